@@ -102,13 +102,7 @@ impl Edge {
         let mut tasks = JoinSet::new();
         tasks.spawn(admin::serve(admin, running.clone()));
         tasks.spawn(follow_ledger(running.clone()));
-        Ok(Self {
-            running,
-            admin_addr,
-            started_with: config,
-            reloading: Mutex::default(),
-            _tasks: tasks,
-        })
+        Ok(Self { running, admin_addr, started_with: config, reloading: Mutex::default(), _tasks: tasks })
     }
 
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.

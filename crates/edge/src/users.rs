@@ -130,7 +130,10 @@ impl Users {
             })?;
         has_valid_types(&claims).then_some(())?;
         let issuer = claims.get("iss").and_then(|issuer| serde_json::from_str(issuer.get()).ok());
-        Some(User { id: user_id(claims.get(&self.claim)?)?, issuer: issuer.unwrap_or_else(|| signer.text.clone()) })
+        Some(User {
+            id: user_id(claims.get(&self.claim)?)?,
+            issuer: issuer.unwrap_or_else(|| signer.text.clone()),
+        })
     }
 }
 

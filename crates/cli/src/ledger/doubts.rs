@@ -305,6 +305,8 @@ pub(super) fn state_words(state: State) -> (&'static str, &'static str) {
     match state {
         State::Running => ("running", "still running"),
         State::Abandoned => ("abandoned", "in doubt: the backend gave no answer"),
-        State::EdgeSilent => ("edge-silent", "in doubt: that edge is silent, and may yet send it unless it is dead"),
+        State::EdgeSilent => {
+            ("edge-silent", "in doubt: that edge is silent, and may yet send it unless it is dead")
+        }
     }
 }

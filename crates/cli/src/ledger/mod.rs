@@ -81,7 +81,9 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
         .context("there is no home folder; give --ledger")?;
     let lines = match command {
         Command::Doubts(command) => return doubts::run(command, &location, json).await,
-        Command::Reconcile(args) => return reconcile::run(&args, &mut Operator::open(&location).await?, json).await,
+        Command::Reconcile(args) => {
+            return reconcile::run(&args, &mut Operator::open(&location).await?, json).await;
+        }
         Command::Setup(command) => setup::run(command, &location).await?,
         Command::Upkeep(command) => upkeep::run(command, &location).await?,
         Command::Gather { listen } => {

@@ -140,7 +140,10 @@ fn shares(growth: &Growth) -> Vec<Line> {
 /// A scope is for good, so a host that no request can name is refused.
 fn host_and_claim(text: &str) -> Result<(String, String)> {
     let (host, claim) = text.split_once('=').unwrap_or((text, ""));
-    ensure!(!claim.is_empty() && claim.trim() == claim, "write a host and a claim, such as api.example.com=sub");
+    ensure!(
+        !claim.is_empty() && claim.trim() == claim,
+        "write a host and a claim, such as api.example.com=sub"
+    );
     let is_host = host.parse::<http::uri::Authority>().is_ok() && !host.contains(['*', '@']);
     ensure!(is_host && !host_name(host).is_empty(), "`{host}` is not a host name with no scheme or wildcard");
     Ok((host_name(host), claim.into()))

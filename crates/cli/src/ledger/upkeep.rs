@@ -67,7 +67,10 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
                 operator.shorten_retention(retention).await?;
             }
             let kept = operator.retention().await?;
-            Line { json: json!({ "seconds": kept.as_secs() }), text: humantime::format_duration(kept).to_string() }
+            Line {
+                json: json!({ "seconds": kept.as_secs() }),
+                text: humantime::format_duration(kept).to_string(),
+            }
         }
         Command::Kept { forget_before } => {
             let mut operator = Operator::open(location).await?;

@@ -178,7 +178,8 @@ async fn expired_keys_stay_used_until_an_operator_forgets_them() {
     let desk = Desk::with_doubts(&[]).await;
     expire_responses(&desk).await;
     assert!(desk.run(&format!("show {C}")).await.unwrap().contains("stays used"));
-    let kept = async |flags| desk.run(&format!("kept --json {flags}")).await.unwrap().parse::<Value>().unwrap();
+    let kept =
+        async |flags| desk.run(&format!("kept --json {flags}")).await.unwrap().parse::<Value>().unwrap();
     assert!(kept("").await["addresses"] == 2 && kept("").await["bytes"].as_u64() > Some(0));
     assert_eq!(kept("--forget-before 2020-01-01").await["forgotten"], 0);
     for date in ["2999-01-01", "2020-02-30", "yesterday"] {

@@ -53,7 +53,8 @@ async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 }
 
 async fn start_edge(stage: &Stage, stores: &[&String]) -> [Process; 2] {
-    let backend = stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
+    let backend =
+        stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
     let location = larkwire_ledger::join_locations(stores).unwrap();
     let mut command = stage.edge(ANY_PORT, backend.address(), location);
     [stage.serve("edge", command.args(["--workers", "1"]).env_remove("RUST_LOG")).await.unwrap(), backend]
@@ -177,7 +178,10 @@ async fn a_hosts_scope_is_declared_once() {
     }
     let hosts = run("scope --per-user b.test=https://b.test/id --json").await.unwrap();
     let hosts = Vec::from_iter(hosts.lines().map(|line| line.parse::<serde_json::Value>().unwrap()));
-    assert_eq!(hosts, [json!({"host": "a.test", "claim": "sub"}), json!({"host": "b.test", "claim": "https://b.test/id"})]);
+    assert_eq!(
+        hosts,
+        [json!({"host": "a.test", "claim": "sub"}), json!({"host": "b.test", "claim": "https://b.test/id"})]
+    );
 }
 
 #[tokio::test]

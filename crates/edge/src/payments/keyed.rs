@@ -12,9 +12,9 @@ use super::credentials;
 use super::name::OPERATION_HEADERS;
 use crate::config::host_name;
 use crate::head::Head;
+use crate::headers;
 use crate::refusal::Refusal;
 use crate::routes::Route;
-use crate::headers;
 
 /// A payment or a question about one.
 pub(crate) struct Keyed {
@@ -101,6 +101,13 @@ impl Proof {
                 || OPERATION_HEADERS.contains(&name.as_str())
         });
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
-        Ok(Box::new(Keyed { attempt, origin, takes_stale_for_unsent: is_early_client, formats, peer, allowance: head.allowance.clone() }))
+        Ok(Box::new(Keyed {
+            attempt,
+            origin,
+            takes_stale_for_unsent: is_early_client,
+            formats,
+            peer,
+            allowance: head.allowance.clone(),
+        }))
     }
 }

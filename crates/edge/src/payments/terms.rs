@@ -104,7 +104,12 @@ fn check_stated(ledger: &Ledger, route: &RouteSettings) -> Result<(), String> {
     Ok(())
 }
 
-fn check_scope(ledger: &Ledger, routes: &[RouteSettings], host: &str, route: &RouteSettings) -> Result<(), String> {
+fn check_scope(
+    ledger: &Ledger,
+    routes: &[RouteSettings],
+    host: &str,
+    route: &RouteSettings,
+) -> Result<(), String> {
     let claim = route.user.as_ref().map(|user| user.claim());
     if let Err(error) = ledger.check_scope(host, claim) {
         return Err(format!("the route {} disagrees with the ledger: {error}", route.name()));
@@ -141,7 +146,10 @@ fn issuer(route: &RouteSettings) -> Option<Issuer<'_>> {
 fn serving<'a>(routes: &'a [RouteSettings], host: &'a str) -> impl Iterator<Item = &'a RouteSettings> {
     let is_own = move |route: &RouteSettings| route.host.as_ref().is_some_and(|name| name.as_str() == host);
     let covers = |outer: &RouteSettings, inner: &RouteSettings| {
-        inner.path.strip_prefix(outer.path.as_str()).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        inner
+            .path
+            .strip_prefix(outer.path.as_str())
+            .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     };
     routes.iter().filter(move |route| match route.host {
         Some(_) => is_own(route),

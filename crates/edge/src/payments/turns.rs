@@ -118,9 +118,7 @@ mod tests {
         for _ in 0..1024 {
             held.extend((1..=500).filter_map(|port| turns.place(peer(port)).ok()));
         }
-        assert!(
-            held.len() > PLACES / 2 && turns.place(peer(1)).is_err() && turns.place(peer(0)).is_ok()
-        );
+        assert!(held.len() > PLACES / 2 && turns.place(peer(1)).is_err() && turns.place(peer(0)).is_ok());
         drop(held);
         assert!(turns.connections.lock().is_empty());
     }

@@ -37,7 +37,8 @@ async fn a_key_whose_response_has_expired_is_answered_as_one_that_ran() {
     let backend = paying_backend();
     let site = Site::start(&format!("key_retention = '1s'\n{}", one_route(&[&backend.url], ""))).await;
     site.ask(payment()).await;
-    eventually("the response to expire", async || site.ask(payment()).await.body.starts_with("forgotten")).await;
+    eventually("the response to expire", async || site.ask(payment()).await.body.starts_with("forgotten"))
+        .await;
     for request in [payment(), question(payment()), with(payment(), &[("authorization", "Bearer fresh")])] {
         assert_eq!(site.ask(request).await.gist(), (410, Some(Verdict::Completed)));
     }

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{self, Absent, Invalid, Mismatch, Replayed, Running, Taken, Unavailable, Unknown};
+use larkwire::payment::Verdict::{
+    self, Absent, Invalid, Mismatch, Replayed, Running, Taken, Unavailable, Unknown,
+};
 use larkwire_ledger::operator::{Operator, Resolution};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::json;
@@ -209,7 +211,9 @@ async fn an_edge_that_disagrees_with_a_per_user_host_takes_no_payment_there_and_
         for key in [KEY, "a-key-that-is-quite-new"] {
             let request = || with(issuer.payment_of("7"), &[("idempotency-key", key)]);
             let refusal = other.ask(request()).await;
-            assert!(refusal.gist() == (503, Some(Unavailable)) && refusal.body.starts_with("ledger_settings"));
+            assert!(
+                refusal.gist() == (503, Some(Unavailable)) && refusal.body.starts_with("ledger_settings")
+            );
             assert_eq!(verdict(&other, question(request())).await, Some(Unavailable));
         }
         assert_eq!(backend.requests(), 1);
@@ -241,7 +245,10 @@ async fn a_reload_that_would_disagree_with_a_per_user_host_is_refused() {
     let keyed = format!("{SUB}\n[[route]]\npath = '/pay'\nrequire_key = true\nrefused_statuses = []");
     for rules in ["", EMAIL, &keyed, &format!("{SUB}\n[[route]]\nhost = 'api.test'")] {
         let refusal = reload(rules).unwrap_err().to_string();
-        assert!(refusal.contains("disagrees with the ledger") && refusal.contains("sub"), "{rules}: {refusal}");
+        assert!(
+            refusal.contains("disagrees with the ledger") && refusal.contains("sub"),
+            "{rules}: {refusal}"
+        );
     }
     assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
     // The host's own route covers the one that has no host.
@@ -252,7 +259,8 @@ async fn a_reload_that_would_disagree_with_a_per_user_host_is_refused() {
 async fn a_per_user_host_has_one_issuer_and_a_shared_one_any_number() {
     for (folder, expected) in [(folder(), None), (per_user().await, Some(Unavailable))] {
         let (riders, drivers, backend) = (Issuer::new(), Issuer::new(), paying_backend());
-        let routes = riders.route(&backend, &format!("{SUB}\n[[route]]\npath = '/payout'\n{}", drivers.rules(SUB)));
+        let routes =
+            riders.route(&backend, &format!("{SUB}\n[[route]]\npath = '/payout'\n{}", drivers.rules(SUB)));
         let site = Site::start_in(folder, &routes).await;
         assert_eq!(verdict(&site, riders.payment_of("17")).await, expected);
         let payout = with(drivers.payment_of("17"), &[("idempotency-key", "the-key-of-a-payout")]);
@@ -283,7 +291,8 @@ async fn a_host_that_has_had_a_key_stays_shared() {
 async fn an_operator_frees_a_users_key_in_either_scope() {
     for (folder, user) in [(folder(), None), (per_user().await, Some(&b"7"[..]))] {
         let (issuer, mut backend) = (Issuer::new(), Mock::start());
-        let site = Site::start_in(folder, &issuer.route(&backend, &format!("{SUB}\nrunning_wait = '1h'"))).await;
+        let site =
+            Site::start_in(folder, &issuer.route(&backend, &format!("{SUB}\nrunning_wait = '1h'"))).await;
         let pay = || site.send(with(issuer.payment_of("7"), &[SECRET]));
         let first = pay();
         drop(backend.next().await);

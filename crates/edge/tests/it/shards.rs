@@ -5,7 +5,9 @@ use larkwire::payment::{Handle, Slots};
 use larkwire_edge::{Config, Edge};
 use larkwire_ledger::simulation::Simulated;
 
-use crate::support::{Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with};
+use crate::support::{
+    Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with,
+};
 
 async fn on(ledger: &Simulated, backend: &Mock) -> Site {
     larkwire_ledger::init(&ledger.location(), &[]).await.unwrap();
@@ -19,7 +21,8 @@ async fn on(ledger: &Simulated, backend: &Mock) -> Site {
 #[tokio::test]
 async fn sqlite_has_no_shards() {
     let folder = folder();
-    let settings = PREAMBLE.replace("'ledger.db'", "['a.db', 'b.db']") + &one_route(&["http://127.0.0.1:1"], "");
+    let settings =
+        PREAMBLE.replace("'ledger.db'", "['a.db', 'b.db']") + &one_route(&["http://127.0.0.1:1"], "");
     let error = match Config::parse(&settings, folder.path()) {
         Ok(config) => Edge::start(config).await.err().unwrap().to_string(),
         Err(error) => error.to_string(),

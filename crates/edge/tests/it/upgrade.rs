@@ -11,7 +11,9 @@ use larkwire_ledger::operator::{Operator, Resolution};
 use tempfile::TempDir;
 
 use crate::scopes::{EMAIL, Issuer, SUB, ledger_in, paying_backend, question, to, verdict};
-use crate::support::{Mock, SECRET, Site, config, eventually, folder, get, one_route, payment, request, with};
+use crate::support::{
+    Mock, SECRET, Site, config, eventually, folder, get, one_route, payment, request, with,
+};
 use crate::users::{EDDSA, signed};
 
 const STATED: &str = "refused_statuses = [401]";
@@ -20,7 +22,11 @@ const STATED: &str = "refused_statuses = [401]";
 fn format_1() -> TempDir {
     let folder = folder();
     let ledger = rusqlite::Connection::open(ledger_in(&folder)).unwrap();
-    for dump in [include_str!("format-1.sql"), include_str!("written-by-0.2.0.sql"), include_str!("scopes-of-0.2.0.sql")] {
+    for dump in [
+        include_str!("format-1.sql"),
+        include_str!("written-by-0.2.0.sql"),
+        include_str!("scopes-of-0.2.0.sql"),
+    ] {
         ledger.execute_batch(dump).unwrap();
     }
     folder
@@ -28,7 +34,9 @@ fn format_1() -> TempDir {
 
 async fn migrate(folder: &TempDir, claim: Option<&str>) {
     let per_user = Vec::from_iter(claim.map(|claim| ("api.test".into(), claim.into())));
-    larkwire_ledger::migrate(&ledger_in(folder), &Migration { per_user, drain: Duration::ZERO }).await.unwrap();
+    larkwire_ledger::migrate(&ledger_in(folder), &Migration { per_user, drain: Duration::ZERO })
+        .await
+        .unwrap();
 }
 
 /// An edge with these rules, on a migrated ledger whose host is shared or is per user by `claim`.
@@ -100,7 +108,8 @@ async fn no_old_key_runs_again_in_any_scope_or_spelling_and_none_opens_without_i
     ];
     for (rules, claim) in SCOPES {
         let issuer = Issuer::new();
-        let (site, backend) = migrated(&issuer, &format!("{rules}\nbackend_deduplicates = true"), claim).await;
+        let (site, backend) =
+            migrated(&issuer, &format!("{rules}\nbackend_deduplicates = true"), claim).await;
         let number = signed(&issuer.0, EDDSA, r#""sub":112233445566778899001,"email":"n@example.com""#);
         for key in keys.into_iter().flat_map(both_spellings) {
             let mut retries = vec![
@@ -115,7 +124,10 @@ async fn no_old_key_runs_again_in_any_scope_or_spelling_and_none_opens_without_i
             }
             for retry in retries {
                 let answer = site.ask(under(&key, retry)).await;
-                assert!(matches!(answer.verdict, Some(Taken | Unknown)), "{key} {rules} {claim:?}: {answer:?}");
+                assert!(
+                    matches!(answer.verdict, Some(Taken | Unknown)),
+                    "{key} {rules} {claim:?}: {answer:?}"
+                );
             }
         }
         assert_eq!(backend.requests(), 0);
@@ -129,10 +141,17 @@ async fn an_old_record_is_replayed_to_its_secret_in_any_scope_and_spelling() {
     for (rules, claim) in SCOPES {
         let issuer = Issuer::new();
         let (site, backend) = migrated(&issuer, rules, claim).await;
-        for key in ["known-by-language", "paid-with-no-user", "paid-by-subject-7"].into_iter().flat_map(both_spellings) {
+        for key in ["known-by-language", "paid-with-no-user", "paid-by-subject-7"]
+            .into_iter()
+            .flat_map(both_spellings)
+        {
             let retry = |secret| with(under(&key, issuer.payment_of("7")), &[(SECRET.0, secret)]);
             let replay = site.ask(retry(SECRET.1)).await;
-            assert_eq!((replay.gist(), &*replay.body), ((201, Some(Replayed)), "paid"), "{key} {rules} {claim:?}");
+            assert_eq!(
+                (replay.gist(), &*replay.body),
+                ((201, Some(Replayed)), "paid"),
+                "{key} {rules} {claim:?}"
+            );
             assert_eq!(verdict(&site, question(retry(SECRET.1))).await, Some(Replayed), "{key} {rules}");
             assert_eq!(verdict(&site, retry("the-secret-of-bob")).await, Some(Taken), "{key} {rules}");
         }
@@ -143,7 +162,8 @@ async fn an_old_record_is_replayed_to_its_secret_in_any_scope_and_spelling() {
 #[tokio::test]
 async fn an_old_doubt_is_never_taken_over_and_an_operator_can_free_it() {
     let (site, backend) = migrated(&Issuer::new(), "backend_deduplicates = true", None).await;
-    let crash = |key: &str| under(key, request("POST", "/crash", &[("authorization", "Bearer ann")], "10 EUR"));
+    let crash =
+        |key: &str| under(key, request("POST", "/crash", &[("authorization", "Bearer ann")], "10 EUR"));
     for key in both_spellings("doubted-in-quotes") {
         assert!(matches!(verdict(&site, crash(&key)).await, Some(Taken | Unknown)));
     }
