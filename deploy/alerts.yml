@@ -41,7 +41,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} cannot commit to the ledger, and refuses payments"
+          summary: "{{ $labels.instance }} refuses payments for its ledger's sake, and its log says why"
 
       - alert: LarkwireLedgerClockStopped
         expr: max(larkwire_ledger_clock_lag_seconds and larkwire_ledger_up == 1) > 30

@@ -1,5 +1,7 @@
 # What must the rules for scopes keep?
 
+Superseded by [one-scope-a-host.md](one-scope-a-host.md) and [stated-refusals.md](stated-refusals.md).
+
 Each patch to these rules had caused another bug. These are the invariants, in order of weight. Where two histories look the same
 to the edge and need different answers, the earlier rule decides.
 
