@@ -1,0 +1,304 @@
+//! Finding and settling payments in doubt, and stating what only an operator can know.
+
+mod entry;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::{Duration, SystemTime};
+
+pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
+pub use crate::claimant::Claimant;
+use crate::key::KeyId;
+use crate::record::Stored;
+use crate::shards::Stores;
+use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled, Table};
+use crate::{Error, Key, Options, Stamp, clock, format1, record};
+
+/// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
+pub struct Operator {
+    stores: Stores,
+    name: String,
+}
+
+/// The addresses that are left of undated keys whose responses have expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Kept {
+    /// How many there are. One whose slot has moved counts on both shards.
+    pub addresses: u64,
+    /// The space that they take.
+    pub bytes: u64,
+}
+
+impl Operator {
+    /// Connects to an existing ledger, and to all of its shards.
+    pub async fn open(location: &str) -> Result<Self, Error> {
+        Ok(Self { stores: Stores::open_whole(location).await?, name: store::name(location)? })
+    }
+
+    /// Connects to a ledger of which `shards` were restored, or all if none is named, and
+    /// [changes its identity](Self::change_identity). Unlike [`open`](Self::open), it takes a backup from before the
+    /// shard was last replaced.
+    pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
+        let mut operator =
+            Self { stores: Stores::open(location, IfMissing::Fail).await?, name: store::name(location)? };
+        operator.take_back(shards).await?;
+        Ok(operator)
+    }
+
+    /// Where the ledger is, for a person to read. It holds no password.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The ledger's identity and clock.
+    pub async fn stamp(&mut self) -> Result<Stamp, Error> {
+        self.stores.on_all(&[]).await?;
+        Ok(self.stores.layout()?.stamp())
+    }
+
+    /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
+    pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
+        let mut claims = Vec::new();
+        for shard in self.stores.shards() {
+            for (id, row) in self.stores.scan(shard, Table::Unsettled, KeyId::ALL).await? {
+                claims.extend(self.entry(shard, id, row)?.and_then(Entry::into_unsettled));
+            }
+        }
+        claims.sort_by_key(|claim| claim.claimed_at);
+        Ok(claims)
+    }
+
+    /// The record of `key`, in exactly its scope.
+    pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
+        let ranges = Vec::from_iter(self.addresses(key)?.into_iter().map(|id| id..=id));
+        Ok(self.entries(&ranges).await?.into_iter().map(|(_, entry)| entry).next())
+    }
+
+    /// The records of the key with this text, bare or in quotes, under any host and user.
+    pub async fn find(&mut self, text: &[u8]) -> Result<Vec<Entry>, Error> {
+        let mut entries: Vec<Entry> = Vec::new();
+        for range in self.ranges(text)? {
+            let mut found = self.entries(&[range]).await?;
+            // A result does not say whose it is, so its other spelling is known by looking alike.
+            found.retain(|(_, entry)| !entries.iter().any(|known| entry.is_settled_like(known)));
+            entries.extend(found.into_iter().map(|(_, entry)| entry));
+        }
+        Ok(entries)
+    }
+
+    /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
+    pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
+        let own = self.addresses(key)?;
+        let ranges = self.ranges(key.text())?;
+        Ok(self.entries(&ranges).await?.iter().any(|(id, _)| !own.contains(id)))
+    }
+
+    /// Those of `texts` that are the key of no record, under any host or user.
+    pub async fn not_held(&mut self, texts: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>, Error> {
+        let ranges = texts.iter().map(|text| self.ranges(text)).collect::<Result<_, _>>()?;
+        let held = self.hold_records(ranges, |_| Ok(true)).await?;
+        Ok(texts.into_iter().zip(held).filter(|(_, is_held)| !is_held).map(|(text, _)| text).collect())
+    }
+
+    /// For each of `keys`, whether a payment was made under it in exactly that scope.
+    pub async fn are_payments(&mut self, keys: &[Key]) -> Result<Vec<bool>, Error> {
+        let ranges = |key| Ok(self.addresses(key)?.into_iter().map(|id| id..=id).collect());
+        let ranges = keys.iter().map(ranges).collect::<Result<_, Error>>()?;
+        self.hold_records(ranges, |row| entry::is_copy(row).map(|is_copy| !is_copy)).await
+    }
+
+    /// Whether something may have happened to a key without leaving a record: the ledger has expired or lost one, or
+    /// was migrated. Ask after reading the key.
+    pub async fn has_gaps(&mut self) -> Result<bool, Error> {
+        Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps))
+    }
+
+    /// Whether an operator has freed `key`, or begun to, within the retention.
+    pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
+        let notes = self.addresses(key)?.into_iter().map(|id| id.of_freeing()..=id.of_freeing()).collect();
+        Ok(self.hold_records(vec![notes], |_| Ok(true)).await?.contains(&true))
+    }
+
+    /// Settles a claim in doubt. Whatever its edge reports later is ignored.
+    pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
+        claim.allows(&resolution)?;
+        let op = match resolution {
+            Resolution::Ran(response) => claim.settle(response.status, Stored::ByOperator(Some(response))),
+            Resolution::RanUnstored(status) => claim.settle(status, Stored::ByOperator(None)),
+            Resolution::DidNotRun { .. } => {
+                self.note_freeing(claim).await?;
+                KeyOp::Release { token: claim.token }
+            }
+        };
+        match self.stores.apply(claim.shard, Op::Key(claim.address, op)).await? {
+            Outcome::Applied => Ok(()),
+            _ => Err(Error::Superseded.into()),
+        }
+    }
+
+    /// Notes a time at which the claim still stood, so that the key can run however old its stamp has become. No shard
+    /// can date a later result earlier.
+    async fn note_freeing(&mut self, claim: &Unsettled) -> Result<(), Error> {
+        let now = self.stores.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0);
+        match self.stores.apply(claim.shard, Op::Key(claim.address, KeyOp::Read)).await?.into_row() {
+            Some(Row::Claim(row)) if row.token == claim.token => {}
+            _ => return Err(Error::Superseded),
+        }
+        let note =
+            Settled { record: record::write(&Stamp::new(0, now).time), at: 0, is_kept: false, is_old: false };
+        self.stores.apply(claim.shard, Op::Key(claim.address.of_freeing(), KeyOp::Put(note))).await.map(drop)
+    }
+
+    /// The hosts whose keys belong to users, each with the claim that names those.
+    pub fn per_user_hosts(&self) -> Vec<(String, String)> {
+        self.stores.charter().map(|charter| charter.per_user_hosts()).unwrap_or_default()
+    }
+
+    /// Makes the keys of `host` belong to the users that `claim` names, for good. It fails once the host has had a key.
+    pub async fn make_per_user(&mut self, host: &str, claim: &str) -> Result<(), Error> {
+        self.stores.make_per_user(host, claim).await
+    }
+
+    /// Gives the ledger a new identity, so that no retry of a payment that it may have forgotten can run.
+    /// Do this after restoring a backup, before any edge connects.
+    pub async fn change_identity(&mut self) -> Result<Stamp, Error> {
+        self.take_back(&[]).await?;
+        self.stamp().await
+    }
+
+    /// The same for one restored shard. The others go on taking undated keys.
+    pub async fn change_identity_of(&mut self, shard: usize) -> Result<Stamp, Error> {
+        self.take_back(&[shard]).await?;
+        self.stamp().await
+    }
+
+    async fn take_back(&mut self, shards: &[usize]) -> Result<(), Error> {
+        let charter = self.stores.charter()?.clone();
+        let count = charter.shards.len().min(self.stores.shards().len());
+        let shards = if shards.is_empty() { Vec::from_iter(0..count) } else { shards.into() };
+        if let Some(shard) = shards.iter().find(|&&shard| shard >= count) {
+            return Err(Error::Unusable(format!(
+                "it has no shard {shard} among the {count} that are listed"
+            )));
+        }
+        let members = Vec::from_iter(shards.iter().copied().filter(|&shard| self.stores.is_member(shard)));
+        self.stores.check_places_but(&members)?;
+        self.stores.seat(charter, &shards).await
+    }
+
+    /// The shards that refuse undated keys, since they have lost commits.
+    pub async fn lost_shards(&mut self) -> Result<Vec<usize>, Error> {
+        self.stores.on_all(&[]).await?;
+        Ok(self.stores.layout()?.lost_shards())
+    }
+
+    /// Lets undated keys run again after commits were lost. It is the operator's word that no lost payment will be retried,
+    /// and that no edge can pay at a store whose place another has taken.
+    pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
+        // This fails any move that is under way, whose copies may be among the lost commits.
+        let charter = self.stores.charter()?.clone();
+        self.stores.change(charter).await?;
+        self.stores.on_all(&[Op::AcceptLoss]).await?;
+        self.stamp().await
+    }
+
+    /// How much is kept of undated keys.
+    pub async fn kept(&mut self) -> Result<Kept, Error> {
+        let mut kept = Kept::default();
+        for shard in self.stores.shards() {
+            let [addresses, bytes] = self.stores.apply(shard, Op::WeighKept).await?.into_numbers()?[..]
+            else {
+                return Err(Error::Damaged);
+            };
+            kept.addresses += addresses.cast_unsigned();
+            kept.bytes += bytes.cast_unsigned();
+        }
+        Ok(kept)
+    }
+
+    /// Drops the addresses of the keys whose responses expired before the day of `before`, in UTC, and counts them.
+    /// Those keys can then run again.
+    pub async fn forget(&mut self, before: SystemTime) -> Result<u64, Error> {
+        let Day(day) =
+            Day::at(clock::millis(before.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()));
+        let mut forgotten = 0;
+        for shard in self.stores.shards() {
+            let mut left = Some(*KeyId::ALL.start());
+            while let Some(from) = left {
+                let Outcome::Forgot { count, next } =
+                    self.stores.apply(shard, Op::Forget { day, from }).await?
+                else {
+                    return Err(Error::Damaged);
+                };
+                forgotten += count.cast_unsigned();
+                left = next;
+            }
+        }
+        Ok(forgotten)
+    }
+
+    /// How long results are kept: the longest retention that an edge has had since it was last shortened.
+    pub async fn retention(&mut self) -> Result<Duration, Error> {
+        let longest = self.stores.on_all(&[]).await?.iter().map(|view| view.retention).max();
+        Ok(Duration::from_millis(longest.unwrap_or(0).cast_unsigned()))
+    }
+
+    /// Lets results expire after `retention`, even those that are stored already. An edge with a longer one raises it again.
+    pub async fn shorten_retention(&mut self, retention: Duration) -> Result<(), Error> {
+        Options { retention, ..Options::default() }.check()?;
+        self.stores.on_all(&[Op::BoundRetention { least: 0, most: clock::millis(retention) }]).await.map(drop)
+    }
+
+    /// The key's address, and those at which format 1 may have put it.
+    fn addresses(&self, key: &Key) -> Result<Vec<KeyId>, Error> {
+        let spellings = format1::spellings(self.stores.charter()?.migration, key.text());
+        Ok(spellings.iter().map(|text| key.spelt(text).id()).collect())
+    }
+
+    fn ranges(&self, text: &[u8]) -> Result<Vec<RangeInclusive<KeyId>>, Error> {
+        let spellings = format1::spellings(self.stores.charter()?.migration, text);
+        Ok(spellings.iter().map(|text| KeyId::in_any_scope(text)).collect())
+    }
+
+    /// One for each address in `ranges`, and claims first. A key whose slot has moved stays on its old shard too.
+    async fn entries(&mut self, ranges: &[RangeInclusive<KeyId>]) -> Result<Vec<(KeyId, Entry)>, Error> {
+        let mut entries = Vec::new();
+        let mut known = BTreeSet::new();
+        for table in Table::ALL {
+            for (shard, range) in
+                self.stores.shards().flat_map(|shard| ranges.iter().map(move |it| (shard, it)))
+            {
+                for (id, row) in self.stores.scan(shard, table, range.clone()).await? {
+                    if let Some(entry) = self.entry(shard, id, row)?
+                        && known.insert(id)
+                    {
+                        entries.push((id, entry));
+                    }
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    /// For each group of ranges, whether the first row of a table in any of them `counts`.
+    async fn hold_records(
+        &mut self,
+        groups: Vec<Vec<RangeInclusive<KeyId>>>,
+        counts: impl Fn(&Row) -> Result<bool, Error>,
+    ) -> Result<Vec<bool>, Error> {
+        let mut held = vec![false; groups.len()];
+        for shard in self.stores.shards() {
+            let mut found = self.stores.first_rows(shard, &groups.concat()).await?.into_iter();
+            for (group, is_held) in groups.iter().zip(&mut held) {
+                for (_, row) in found.by_ref().take(group.len()).flatten() {
+                    *is_held |= counts(&row)?;
+                }
+            }
+        }
+        Ok(held)
+    }
+
+    fn entry(&self, shard: usize, id: KeyId, row: Row) -> Result<Option<Entry>, Error> {
+        Entry::new(shard, &self.stores.view(shard).caught_up(), id, row)
+    }
+}
