@@ -30,7 +30,10 @@ gauge at 0 for 5 s.
 
 ## Earlier phones
 
-Every release takes `completed` as "may have run", so that answers a key whose response has expired. 0.1.0 and 0.2.0 turn `stale`
+A key whose record has expired gets 410 with the verdict `unknown`, which every release takes as "may have run". It was `completed` at
+first. But an address shows neither caller nor request, so a stranger's status query, or one for another amount, would have been told that it had run.
+
+0.1.0 and 0.2.0 turn `stale`
 into "not processed", which is false for a key that a restore may have lost. A request with a stamp and no `larkwire-drawn` is theirs, and gets
 `unknown` for that, with the same status and reason.
 

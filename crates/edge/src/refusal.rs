@@ -59,7 +59,6 @@ refusals! {
     TAKEN: Taken, 403, "taken", "This key is in use under other credentials, headers or cookies. If that request was yours, it may have run. The route's `caller_headers` can name the only headers that must stay the same.";
     RUNNING: Running, 409, "running", "An earlier attempt is still running. Ask again with the same key.";
     COMPLETED: Completed, 410, "completed", "This request ran, but its response was not kept.";
-    FORGOTTEN: Completed, 410, "forgotten", "A request with this key has run, and its response has expired. The key cannot be used again.";
     WITHHELD: Completed, 410, "withheld", "A request with this key has run. Send that request again, with its key, to get its response.";
     ABSENT: Absent, 404, "absent", "No request with this key has run so far.";
 
@@ -67,6 +66,7 @@ refusals! {
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
+    FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
     MAY_HAVE_BEEN_LOST: Unknown, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so the request may have run.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";

@@ -33,14 +33,14 @@ async fn the_gauge_is_down_after_lost_commits_until_an_operator_accepts_them() {
 }
 
 #[tokio::test]
-async fn a_key_whose_response_has_expired_is_answered_as_one_that_ran() {
+async fn a_key_whose_response_has_expired_is_answered_as_one_that_may_have_run() {
     let backend = paying_backend();
     let site = Site::start(&format!("key_retention = '1s'\n{}", one_route(&[&backend.url], ""))).await;
     site.ask(payment()).await;
     eventually("the response to expire", async || site.ask(payment()).await.body.starts_with("forgotten"))
         .await;
     for request in [payment(), question(payment()), with(payment(), &[("authorization", "Bearer fresh")])] {
-        assert_eq!(site.ask(request).await.gist(), (410, Some(Verdict::Completed)));
+        assert_eq!(site.ask(request).await.gist(), (410, Some(Verdict::Unknown)));
     }
     let error = site.client().send(payment()).await.unwrap_err();
     assert_eq!((error.outcome(), backend.requests()), (Outcome::OutcomeUnknown, 1));
