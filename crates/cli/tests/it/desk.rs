@@ -33,10 +33,16 @@ impl Desk {
     /// The doubts are listed in `doubts.json`.
     pub(crate) async fn with_doubts(keys: &[&str]) -> Self {
         let (_folder, stage) = stage();
-        let per_user = [(USERS_HOST.into(), "sub".into())];
-        larkwire_ledger::init(&stage.file("ledger.db").display().to_string(), &per_user).await.unwrap();
-        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
-        let ledger = Ledger::open(&stage.file("ledger.db").display().to_string(), options).await.unwrap();
+        let file = stage.file("ledger.db").display().to_string();
+        larkwire_ledger::init(&file, &[(USERS_HOST.into(), "sub".into())]).await.unwrap();
+        // An earlier edge has set the retention, and this one lets an operator shorten it.
+        Ledger::open(&file, Options::default()).await.unwrap().close().await.unwrap();
+        let options = Options {
+            timeout: Duration::from_secs(60),
+            retention: Duration::from_secs(1),
+            ..Options::default()
+        };
+        let ledger = Ledger::open(&file, options).await.unwrap();
         let desk = Self { ledger, stage, _folder };
         desk.pay(&attempt(HOST, C)).await;
         for key in keys {

@@ -66,15 +66,16 @@ async fn a_key_that_became_another_users_is_not_freed() {
         desk.pay(&of_user("bob", exported)).await;
         desk.doubt(&doubt).await;
         desk.list("").await;
+        // A backend may know the user of a payment on a host that keeps no users apart.
+        let paid = json!({"key": C, "host": HOST, "user": "carol"});
         let bobs = json!({"key": exported, "user": "bob"});
         for changed in [json!({"key": exported, "user": "alice"}), json!({"key": exported})] {
-            for export in [json!([{"key": C}, bobs, changed]), json!([{"key": C}, changed])] {
+            for export in [json!([paid, bobs, changed]), json!([paid, changed])] {
                 desk.refuses(&export.to_string(), FREE_THE_REST, "another host or user").await;
             }
         }
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
-        // A backend may know the user of a payment on a host that keeps no users apart.
-        desk.reconcile(&json!([{"key": C, "user": "carol"}, bobs]).to_string(), FREE_THE_REST).await.unwrap();
+        desk.reconcile(&json!([paid, bobs]).to_string(), FREE_THE_REST).await.unwrap();
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
     }
 }
@@ -148,12 +149,10 @@ async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_d
         claims.push(edge.claim(&attempt(HOST, key), &payment, Reclaim::Never).await.unwrap());
     }
     edge.close().await.unwrap();
-    let listed: Value = loop {
-        match Vec::from_iter(desk.list("").await.lines())[..] {
-            [silent, _] => break silent.parse().unwrap(),
-            _ => tokio::time::sleep(Duration::from_millis(500)).await,
-        }
-    };
+    while desk.status(A).await == Status::Running {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let listed: Value = desk.list("").await.lines().next().unwrap().parse().unwrap();
     let [machine, edge] = ["machine", "edge"].map(|name| listed[name].as_str().unwrap());
     let export = json!([{"key": C}]).to_string();
     let by_machine = format!("--destroyed-machine {machine}");
@@ -199,8 +198,6 @@ async fn expire_all(desk: &Desk) {
 async fn expire_responses(desk: &Desk) {
     let last = attempt(HOST, "the-last-key-to-expire");
     desk.pay(&last).await;
-    let options = Options { retention: Duration::from_secs(1), ..Options::default() };
-    let _edge = Ledger::open(&desk.stage.file("ledger.db").display().to_string(), options).await.unwrap();
     desk.run("retention --shorten 1s").await.unwrap();
     let start = Instant::now();
     while desk.ledger.status(&last).await != Ok(Status::Forgotten) {

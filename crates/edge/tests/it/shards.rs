@@ -37,7 +37,7 @@ async fn the_clients_own_keys_go_round_a_stuck_shard_and_the_apps_wait_for_it() 
     let ledger = Simulated::new(3);
     let site = on(&ledger, &backend).await;
     let client = site.client();
-    let lock = ledger.stall(1);
+    let lock = ledger.stall(1).await;
 
     // The shard stays stuck until all of these are answered, so none can have waited for it.
     let pay = async |prepared| {
