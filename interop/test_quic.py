@@ -302,6 +302,8 @@ def test_rebinding(stage: Stage, host: str) -> None:
     """The client cannot know, so it keeps asking: a server learns of the new address only from a packet."""
     wire = stage.serve([Request(1_000_000), *(Request(100, at_ms=at_ms) for at_ms in range(100, 3000, 100))])
     wire.meddle = after(200, lambda: wire.rebind(host))
+    # Chromium takes a new port of its own whenever the path stalls, which would leave the rebinding untested.
+    wire.lets_clients_move = stage.client != "chromium"
     stage.fetch()
     assert_moved(stage, 2)
 

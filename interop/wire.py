@@ -51,6 +51,8 @@ class Wire:
 
     def __init__(self, host: str, port: int) -> None:
         self.delay_s, self.loss = 0.01, 0.03
+        # If not, a client's new socket gets through only if it starts a handshake.
+        self.lets_clients_move = True
         self.meddle: Callable[[Datagram], None] = lambda _: None
         self.datagrams: list[Datagram] = []
         self.random = random.Random(1)
@@ -103,6 +105,8 @@ class Wire:
     def receive(self, ready: socket.socket) -> None:
         data, [(_, _, tos)], _, source = ready.recvmsg(65536, 64)
         flow, up = self.sockets[ready] or self.flows.get(source), ready is self.inside
+        if flow is None and not self.lets_clients_move and not data[0] & HEADER_FORM:
+            return
         if flow is None:
             flow = self.flows[source] = Flow(len(self.flows), source, self.bind(self.host))
             self.sockets[flow.outside] = flow

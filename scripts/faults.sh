@@ -20,9 +20,11 @@ small)
         "postgres --phones 10 --only primary-cut-off,primary-old-disk,primary-old-disk-late,replica-empty-disk,ledger-clock"
         "postgres --phones 10 --only primary-empty-disk,primary-empty-disk-late,replica-old-disk,replica-old-disk-late,replica-empty-disk-late"
     )
+    cores_each=4
     ;;
 full)
     campaigns=()
+    cores_each=8
     for _ in 1 2 3 4; do campaigns+=("sqlite --phones 100 --faults 85"); done
     for _ in 1 2 3 4; do campaigns+=("postgres --phones 100 --faults 45"); done
     ;;
@@ -50,12 +52,13 @@ out=$(mktemp -d -t larkwire-faults.XXXXXX)
 # PostgreSQL runs as its own user, and has to reach its folder.
 chmod a+x "$out"
 
-# Nine PostgreSQL servers with their Patronis keep three cores busy. Short of CPU, requests miss their deadlines.
+# On average, a small campaign on PostgreSQL keeps 2.4 cores busy and a full one 3.5.
+# Short of CPU, requests miss their deadlines.
 mapfile -t lanes < <(python3 -c '
-import os
+import os, sys
 cores = sorted(os.sched_getaffinity(0))
-count = max(len(cores) // 4, 1)
-for lane in range(count): print(*cores[lane::count], sep=",")')
+count = max(len(cores) // int(sys.argv[1]), 1)
+for lane in range(count): print(*cores[lane::count], sep=",")' $cores_each)
 
 name_of() {
     echo "${campaigns[$1 - 1]%% *}-$((first_seed + $1 - 1))"
