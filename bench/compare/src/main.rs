@@ -12,7 +12,7 @@ use std::time::Duration;
 use clap::Parser;
 use compare::{replay, serve};
 use larkwire_lab::stage::Stage;
-use larkwire_lab::workload::{Generator, Kind, SERVER_NAME, Workload};
+use larkwire_lab::workload::{Apps, Generator, Kind, SERVER_NAME, Workload};
 
 use self::quinn_peer::Tuning;
 
@@ -47,6 +47,8 @@ enum Command {
     WriteWorkload {
         #[arg(long, default_value = "rush-hour")]
         kind: Kind,
+        #[arg(long, default_value = "tuning")]
+        apps: Apps,
         #[arg(long, default_value_t = 100)]
         phones: u32,
         #[arg(long, default_value_t = 40)]
@@ -69,9 +71,9 @@ async fn main() -> anyhow::Result<ExitCode> {
         Command::ServeQuinn { args, tuning } => quinn_peer::server::run(args, tuning).await?,
         Command::ServeNginx(args) => external::nginx(args).await?,
         Command::ServeCaddy(args) => external::caddy(args).await?,
-        Command::WriteWorkload { kind, phones, seconds, seed } => {
+        Command::WriteWorkload { kind, apps, phones, seconds, seed } => {
             let generator = Generator::new(kind, phones, Duration::from_secs(seconds), seed);
-            Workload::generated(generator).write(BufWriter::new(stdout()))?;
+            Workload::generated(Generator { apps, ..generator }).write(BufWriter::new(stdout()))?;
         }
         Command::WriteChain { folder } => drop(Stage::with_long_chain(PathBuf::new(), folder, SERVER_NAME)?),
     }

@@ -17,6 +17,11 @@ use crate::{MAX_DATAGRAM, Tuning};
 /// tokio's timers tick in milliseconds, so a packet due within the next tick leaves now.
 const PACING_SLACK: Duration = Duration::from_millis(1);
 
+/// With early data in flight, quiche's client sets no timer for the probe of RFC 9002 section 6.2.2.1. If its server
+/// has spent the amplification limit and a packet of the handshake is lost, both then wait for good. So the client
+/// repeats its hello this often, which raises that limit as the probe would.
+const HELLO_AGAIN: Duration = Duration::from_millis(200);
+
 /// A request or a response.
 #[derive(Default)]
 pub(crate) struct Message {
@@ -54,6 +59,8 @@ pub(crate) struct Session {
     replies: HashMap<u64, oneshot::Sender<Message>>,
     /// A packet that waits for its time.
     paced: Option<(Instant, Vec<u8>)>,
+    /// A client's first datagram and when it is due again, until the handshake ends.
+    hello: Option<(Instant, Vec<u8>)>,
 }
 
 impl Session {
@@ -65,7 +72,18 @@ impl Session {
     ) -> anyhow::Result<Self> {
         let path = quiche::RecvInfo { from: peer, to: socket.local_addr()? };
         let (arriving, replies) = Default::default();
-        Ok(Self { quic, h3: None, socket, path, tuning, unsent: Vec::new(), arriving, replies, paced: None })
+        Ok(Self {
+            quic,
+            h3: None,
+            socket,
+            path,
+            tuning,
+            unsent: Vec::new(),
+            arriving,
+            replies,
+            paced: None,
+            hello: None,
+        })
     }
 
     /// Runs until the connection or `inputs` closes. Each whole request goes to `on_request`, and `watch` sees the
@@ -98,8 +116,10 @@ impl Session {
             self.write()?;
             self.transmit().await?;
 
-            let timers =
-                [self.quic.timeout_instant().map(Instant::from_std), self.paced.as_ref().map(|p| p.0)];
+            self.repeat_hello().await?;
+
+            let [paced, hello] = [&self.paced, &self.hello].map(|packet| packet.as_ref().map(|(at, _)| *at));
+            let timers = [self.quic.timeout_instant().map(Instant::from_std), paced, hello];
             let wake = timers.into_iter().flatten().min();
             tokio::select! {
                 count = inputs.recv_many(&mut batch, 64) => if count == 0 { break },
@@ -213,10 +233,26 @@ impl Session {
         Ok(())
     }
 
+    async fn repeat_hello(&mut self) -> anyhow::Result<()> {
+        if self.quic.is_server() || self.quic.is_established() {
+            self.hello = None;
+        }
+        if let Some((due, hello)) = &mut self.hello
+            && *due <= Instant::now()
+        {
+            *due = Instant::now() + HELLO_AGAIN;
+            self.socket.send_to(hello, self.path.from).await?;
+        }
+        Ok(())
+    }
+
     async fn transmit(&mut self) -> anyhow::Result<()> {
         loop {
             if let Some((_, packet)) = self.paced.take_if(|(at, _)| *at <= Instant::now() + PACING_SLACK) {
                 self.socket.send_to(&packet, self.path.from).await?;
+                if self.quic.is_in_early_data() {
+                    self.hello.get_or_insert((Instant::now() + HELLO_AGAIN, packet));
+                }
             }
             if self.paced.is_some() {
                 return Ok(());

@@ -81,8 +81,9 @@ impl<'a> Figures<'a> {
     pub(super) fn best(&self, role: Role, measure: Measure) -> Option<&Row<'a>> {
         let rows = || self.rows.iter().filter(|row| row.role == role);
         // A stack that leaves more work undone than another has not saved bytes.
-        let fewest = rows().map(|row| row.median(FAILED)).reduce(f64::min)?;
-        let counts = |row: &&Row| measure.name != MEGABYTES.name || row.median(FAILED) == fewest;
+        let undone = |row: &Row| row.median(FAILED) + row.median(CANCELLED);
+        let fewest = rows().map(undone).reduce(f64::min)?;
+        let counts = |row: &&Row| measure.name != MEGABYTES.name || undone(row) == fewest;
         rows().filter(counts).min_by(|a, b| a.median(measure).total_cmp(&b.median(measure)))
     }
 }
