@@ -3,13 +3,14 @@
 import contextlib
 import itertools
 import json
+import math
 import time
 from argparse import Namespace
 from dataclasses import dataclass
 from pathlib import Path
 
 from cpus import Cpus
-from rig import WARM_UP_S, Phones, Report, Rig, Site, link_flags
+from rig import PROXIES, WARM_UP_S, Phones, Report, Rig, Site, link_flags
 from table import lost, row
 
 # The classes in each kind of traffic, and a factor for the number of phones. Small requests alone leave a worker
@@ -24,8 +25,23 @@ class Trial:
     link: str
 
 
+def swap_cores(sites: list[Site], own: Cpus, groups: list[Phones], seconds: float = math.inf) -> list[float]:
+    """The CPU seconds that each proxy uses in this time, or until the phones have finished."""
+    before = [site.proxy.sample() for site in sites]
+    end = time.monotonic() + seconds
+    # Cores differ by more than proxies may, so they are swapped three times a second.
+    cores = itertools.cycle(own.cores)
+    while time.monotonic() < end and any(group.process.poll() is None for group in groups):
+        for site in sites:
+            site.proxy.move_to(next(cores))
+        next(cores)
+        time.sleep(1 / 3)
+    return [site.proxy.sample().cpu_s - sample.cpu_s for site, sample in zip(sites, before, strict=True)]
+
+
 def cpu(rig: Rig, args: Namespace) -> None:
     """CPU per request on one worker, handshakes left out: 600 phones without loss, or 300 on a link."""
+    proxies = args.proxies or PROXIES
 
     def phones(trial: Trial) -> int:
         return (args.phones or (600 if trial.link == "none" else 300)) * TRAFFIC[trial.traffic][1]
@@ -41,20 +57,12 @@ def cpu(rig: Rig, args: Namespace) -> None:
         return site.fleet("--workload", workload, *link_flags(trial.link))
 
     def measure(cpus: Cpus, trial: Trial) -> str:
-        own, rest = cpus.set_aside(len(args.proxies))
+        own, rest = cpus.set_aside(len(proxies))
         with contextlib.ExitStack() as running:
-            sites = [Site(rig, running, proxy, 1, own, rest) for proxy in args.proxies]
+            sites = [Site(rig, running, proxy, 1, own, rest) for proxy in proxies]
             groups = [start(site, trial) for site in sites]
             groups[0].wait_until(WARM_UP_S)
-            before = [site.proxy.sample() for site in sites]
-            # Cores differ by more than proxies may, so they are swapped three times a second.
-            cores = itertools.cycle(own.cores)
-            while any(group.process.poll() is None for group in groups):
-                for site in sites:
-                    site.proxy.move_to(next(cores))
-                next(cores)
-                time.sleep(1 / 3)
-            used = [site.proxy.sample().cpu_s - sample.cpu_s for site, sample in zip(sites, before, strict=True)]
+            used = swap_cores(sites, own, groups)
             reports = [group.report() for group in groups]
         micros = [s * 1e6 / max(1, it["requests"] - lost(it)) for s, it in zip(used, reports, strict=True)]
         ratio = f"={micros[0] / min(micros[1:]):.2f}" if len(micros) > 1 else ""
@@ -67,7 +75,7 @@ def cpu(rig: Rig, args: Namespace) -> None:
     workloads = dict(zip(kinds, rig.cpus.side_by_side(2, write, kinds), strict=True))
     cells = dict(zip(trials, rig.cpus.side_by_side(8, measure, trials), strict=True))
     columns = list(itertools.product(args.clients, links))
-    row(f"µs {'/'.join(args.proxies)}", *(" ".join(column) for column in columns))
+    row(f"µs {'/'.join(proxies)}", *(" ".join(column) for column in columns))
     for traffic in args.requests:
         row(traffic, *(cells[Trial(traffic, *column)] for column in columns))
     for workload in workloads.values():
@@ -99,7 +107,7 @@ def memory(rig: Rig, args: Namespace) -> None:
         fresh, idle = (grown[max(at for at in grown if at < began + WARM_UP_S + by)] for by in (-1, seconds + rest))
         return fresh, max(grown.values()), idle, lost(report)
 
-    trials = list(itertools.product(args.links or ["city"], args.proxies))
+    trials = list(itertools.product(args.links or ["city"], args.proxies or PROXIES))
     row("KiB a phone", "fresh", "busy", "idle", "failed")
     for (link, proxy), sizes in zip(trials, rig.cpus.side_by_side(16, growth, trials), strict=True):
         row(f"{proxy} {link}", *sizes)

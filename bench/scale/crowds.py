@@ -5,7 +5,7 @@ import statistics
 import time
 from argparse import Namespace
 
-from rig import SOCKETS_A_THREAD, Phones, Rig
+from rig import PROXIES, SOCKETS_A_THREAD, Phones, Rig
 from table import lost, row, wait, waits
 
 CITY = ["--link", "city"]
@@ -67,7 +67,7 @@ def storm(rig: Rig, args: Namespace) -> None:
 def cold(rig: Rig, args: Namespace) -> None:
     """7,500 phones on `city` connect to 4 workers, most within a second, and each sends about 15 requests."""
     row("proxy", "requests", "failed", "interactive p50/99", "tile", "drops", "failures")
-    for proxy in args.proxies:
+    for proxy in args.proxies or PROXIES:
         with rig.site(proxy, args.workers or 4, rig.cpus) as site:
             threads = args.threads or len(site.rest) - 4
             flags = ["--cold", "--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]

@@ -74,19 +74,20 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
 
 def overload(rig: Rig, args: Namespace) -> None:
-    """One worker: its peak, and then the second half of a steady load of twice that."""
+    """One worker: its peak, and then the second half of a steady load of twice that, or --times."""
     seconds = args.seconds or 18
 
     def peak_around(traffic: Traffic, guess: float) -> Peak:
         return find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), 12)
 
-    def trial(traffic: Traffic) -> list[object]:
+    def own_peak(traffic: Traffic) -> Peak:
         peak = peak_around(traffic, args.capacity)
-        if not peak.passed:
-            # Twice a peak that the load never passed would be less than twice the real one.
-            peak = peak_around(traffic, peak.answers)
+        # Twice a peak that the load never passed would be less than twice the real one.
+        return peak if peak.passed else peak_around(traffic, peak.answers)
+
+    def trial(traffic: Traffic, peak: Peak, times: float) -> list[object]:
         with rig.site("edge", 1, rig.cpus) as site:
-            groups = offer(site, traffic, args.times * peak.answers, seconds, 0)
+            groups = offer(site, traffic, times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
         offered = sum(report["requests"] for report in reports) / seconds
         answers = statistics.mean(answers_by_second(reports)[seconds // 2 : seconds])
@@ -104,7 +105,10 @@ def overload(rig: Rig, args: Namespace) -> None:
     row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB", "failures")
     # One at a time: a neighbour's phones would slow the worker more in the overload than at the peak.
     for client, link in itertools.product(args.clients, args.links or ["none"]):
-        row(*trial(Traffic(client, link)))
+        traffic = Traffic(client, link)
+        peak = Peak(args.peak, busy=1, passed=True) if args.peak else own_peak(traffic)
+        for times in args.times:
+            row(*trial(traffic, peak, times))
 
 
 def find_peak(

@@ -10,6 +10,7 @@ import socket
 import subprocess
 import time
 import urllib.request
+from argparse import Namespace
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,6 +26,13 @@ PHONE_RATE = 8.4
 # In a large fleet phones share sockets, so that one system call reads for many.
 SOCKETS_A_THREAD = 4
 
+# What the scenarios compare unless told otherwise.
+PROXIES = ["edge", "nginx", "haproxy"]
+# After a proxy's name, this gives it a cache.
+CACHING = "-cache"
+# Where the tiles of the app `rides` are.
+TILE_PREFIX = "/map"
+
 Report = dict[str, Any]
 
 
@@ -38,6 +46,15 @@ class Sample:
 
     def cores_since(self, earlier: "Sample") -> float:
         return (self.cpu_s - earlier.cpu_s) / (self.at - earlier.at)
+
+
+@dataclass(frozen=True)
+class Identity:
+    """A server's certificate and key, and the root that its clients trust."""
+
+    cert: Path
+    key: Path
+    root: Path
 
 
 @dataclass
@@ -103,21 +120,39 @@ class Phones:
 class Rig:
     """The programs, the CPUs, and a scratch folder with a certificate."""
 
-    def __init__(self, larkwire: Path, lab: Path, compare: Path, peers: Path, scratch: Path, perf: Path | None) -> None:
-        """`larkwire` runs the edge and the phones, and `lab` the backend and the relays."""
-        self.larkwire, self.lab, self.compare, self.scratch, self.perf = larkwire, lab, compare, scratch, perf
-        self.nginx, self.haproxy = (peers / name / "bin" / name for name in ("nginx", "haproxy"))
+    def __init__(self, args: Namespace, scratch: Path) -> None:
+        """Takes the programs from the flags of scale.py."""
+        self.larkwire: Path = args.larkwire.absolute()
+        self.lab: Path = args.lab.absolute()
+        self.compare: Path = args.compare.absolute()
+        self.nginx, self.haproxy = (args.peers.absolute() / name / "bin" / name for name in ("nginx", "haproxy"))
+        self.builds: dict[str, Path] = dict(args.build)
+        self.edges = {"edge": self.larkwire, **self.builds}
+        self.cache_mib: int = args.cache_mib
+        self.perf: Path | None = args.perf
+        self.scratch = scratch
         self.cpus = Cpus.ours()
-        self.cert, self.key = scratch / "cert.pem", scratch / "key.pem"
+        self.self_signed = Identity(scratch / "cert.pem", scratch / "key.pem", scratch / "cert.pem")
+        self.long_chain = Identity(*(scratch / "chain" / f"{name}.pem" for name in ("cert", "key", "root")))
+        subprocess.run([self.compare, "write-chain", scratch / "chain"], check=True)
         self.numbers = itertools.count(1)
         subject = ["-subj", f"/CN={SERVER_NAME}", "-addext", f"subjectAltName=DNS:{SERVER_NAME}"]
-        key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(self.key)]
-        leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(self.cert)]
+        key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(self.self_signed.key)]
+        leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(self.self_signed.cert)]
         subprocess.run(["openssl", "req", "-x509", *subject, *key, *leaf], check=True, capture_output=True)
+
+    def can_run(self, kind: str) -> bool:
+        """False for the cache of a build that has none."""
+        program = self.edges.get(kind.removesuffix(CACHING))
+        if not program or not kind.endswith(CACHING):
+            return True
+        return (
+            "--cache " in subprocess.run([program, "edge", "--help"], check=True, capture_output=True, text=True).stdout
+        )
 
     @contextlib.contextmanager
     def site(self, kind: str, workers: int, cpus: Cpus, pinned: bool = True) -> Iterator["Site"]:
-        """Runs `edge`, `edges`, `nginx` or `haproxy`, with a core for each worker if pinned, until the block ends."""
+        """Runs a proxy, with a core for each worker if pinned, until the block ends."""
         with contextlib.ExitStack() as running:
             yield Site(self, running, kind, workers, *(cpus.set_aside(workers) if pinned else (cpus, cpus)))
 
@@ -136,16 +171,30 @@ class Rig:
 class Site:
     """A proxy on some CPUs, and its backend and phones on others. Of the kind `edges`, each worker is a process."""
 
-    def __init__(self, rig: Rig, running: contextlib.ExitStack, kind: str, workers: int, own: Cpus, rest: Cpus) -> None:
+    def __init__(
+        self,
+        rig: Rig,
+        running: contextlib.ExitStack,
+        kind: str,
+        workers: int,
+        own: Cpus,
+        rest: Cpus,
+        identity: Identity | None = None,
+    ) -> None:
         self.rig, self.running, self.rest = rig, running, rest
+        self.identity = identity or rig.self_signed
         self.backend = self.serve(rest, rig.lab, "backend", "--threads", min(8, 1 + workers))
-        identity = ["--cert", rig.cert, "--key", rig.key]
+        pems = ["--cert", self.identity.cert, "--key", self.identity.key]
+        has_cache = kind.endswith(CACHING)
+        kind = kind.removesuffix(CACHING)
 
         def edge(cpus: Cpus, workers: int) -> Server:
             flags = ["--workers", workers, "--backend", f"http://{self.backend.address}"]
-            return self.serve(cpus, rig.larkwire, "edge", *identity, *flags, "--ledger", rig.new_file("db"))
+            flags += ["--cache", TILE_PREFIX] if has_cache else []
+            program = rig.edges.get(kind, rig.larkwire)
+            return self.serve(cpus, program, "edge", *pems, *flags, "--ledger", rig.new_file("db"))
 
-        if kind == "edge":
+        if kind in rig.edges:
             self.proxies = [edge(own, workers)]
         elif kind == "edges":
             self.proxies = [edge(Cpus((core,)), 1) for core in own.cores]
@@ -153,7 +202,8 @@ class Site:
             self.proxies = [self.haproxy(own, workers)]
         else:
             flags = ["--workers", workers, "--program", rig.nginx, "--backend", self.backend.address]
-            self.proxies = [self.serve(own, rig.compare, "serve-nginx", *identity, *flags)]
+            flags += ["--cache-mib", rig.cache_mib] if has_cache else []
+            self.proxies = [self.serve(own, rig.compare, "serve-nginx", *pems, *flags)]
         self.proxy = self.proxies[0]
         if rig.perf and kind == "edge":
             self.profile(rig.perf)
@@ -164,7 +214,7 @@ class Site:
             probe.bind(("127.0.0.1", 0))
             address = f"127.0.0.1:{probe.getsockname()[1]}"
         pem, config = self.rig.new_file("pem"), self.rig.new_file("cfg")
-        pem.write_text(self.rig.cert.read_text() + self.rig.key.read_text())
+        pem.write_text(self.identity.cert.read_text() + self.identity.key.read_text())
         values = {"WORKERS": workers, "LISTEN": address, "PEM": pem, "BACKEND": self.backend.address}
         template = Path(__file__).with_name("haproxy.cfg").read_text()
         config.write_text(re.sub(r"@([A-Z]+)@", lambda name: str(values[name[1]]), template))
@@ -192,7 +242,7 @@ class Site:
 
     def phones(self, program: list[object], server: Server, flags: tuple[object, ...]) -> Phones:
         output = self.rig.new_file("json")
-        target = ["--edge", server.address, "--ca", self.rig.cert, "--server-name", SERVER_NAME, "--json"]
+        target = ["--edge", server.address, "--ca", self.identity.root, "--server-name", SERVER_NAME, "--json"]
         with output.open("w") as file:
             return Phones(self.start(self.rest, [*program, *target, *flags], file.fileno()), output)
 
@@ -212,7 +262,9 @@ class Site:
         stderr = subprocess.DEVNULL if command[1] == "serve-nginx" else None
         process = self.running.enter_context(subprocess.Popen(words, stdout=stdout, stderr=stderr, text=True, env=env))
         # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
-        self.running.callback(process.kill if command[0] in (self.rig.larkwire, self.rig.lab) else process.terminate)
+        self.running.callback(
+            process.kill if command[0] in (self.rig.lab, *self.rig.edges.values()) else process.terminate
+        )
         return process
 
 

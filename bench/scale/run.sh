@@ -6,8 +6,7 @@ set -euo pipefail
 root=$(realpath "$(dirname "$0")/../..")
 cargo build --release --manifest-path "$root/Cargo.toml" --package larkwire-cli
 cargo build --release --manifest-path "$root/bench/Cargo.toml" --package compare
-for peer in nginx haproxy; do
-    "$root/bench/debian13.sh" "$root/bench/target/peers/$peer" $peer >&2
-done
+SUITE=forky "$root/bench/debian13.sh" "$root/bench/target/peers/nginx" nginx >&2
+"$root/bench/debian13.sh" "$root/bench/target/peers/haproxy" haproxy >&2
 ulimit -n "$(ulimit -Hn)"
 exec python3 -B "$root/bench/scale/scale.py" "$@"
