@@ -29,6 +29,9 @@ pub enum ConnectionError {
     /// Nothing arrived for the idle timeout.
     #[error("timed out")]
     TimedOut,
+    /// The client's address has changed, and the server allows no move or has given no connection ID for one.
+    #[error("the network changed, and the connection could not move to the new one")]
+    CannotMove,
 }
 
 /// A rule that the peer broke.

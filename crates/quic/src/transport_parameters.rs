@@ -22,6 +22,7 @@ macro_rules! parameters {
             $($(#[$doc])* pub(crate) $name: u64,)*
             /// In microseconds. With it the sender takes ACK_FREQUENCY frames.
             pub(crate) min_ack_delay: Option<u64>,
+            pub(crate) disable_active_migration: bool,
             pub(crate) initial_source_id: Option<ConnectionId>,
             pub(crate) original_destination_id: Option<ConnectionId>,
             pub(crate) retry_source_id: Option<ConnectionId>,
@@ -35,6 +36,7 @@ macro_rules! parameters {
                 Self {
                     $($name: $default,)*
                     min_ack_delay: None,
+                    disable_active_migration: false,
                     initial_source_id: None,
                     original_destination_id: None,
                     retry_source_id: None,
@@ -127,8 +129,7 @@ impl TransportParameters {
             ORIGINAL_DESTINATION_ID => self.original_destination_id = Some(ConnectionId::new(value.rest())?),
             RETRY_SOURCE_ID => self.retry_source_id = Some(ConnectionId::new(value.rest())?),
             RESET_TOKEN => self.reset_token = Some(ResetToken(value.array()?)),
-            // We never move of our own accord, only when the address is gone.
-            DISABLE_ACTIVE_MIGRATION => {}
+            DISABLE_ACTIVE_MIGRATION => self.disable_active_migration = true,
             PREFERRED_ADDRESS => {
                 let _addresses = value.bytes(4 + 2 + 16 + 2)?;
                 let id = ConnectionId::new(value.short_counted().filter(|id| !id.is_empty())?)?;

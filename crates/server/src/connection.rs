@@ -27,7 +27,11 @@ pub(super) struct Connection {
 
 impl Connection {
     pub(super) fn new(session: Arc<Session>, account: Arc<Account>, now: Instant) -> Self {
-        session.lock().h3.decode_on_demand();
+        {
+            let h3 = &mut session.lock().h3;
+            h3.decode_on_demand();
+            h3.mark_refusals(&crate::own_answers::UNREADABLE_FIELD);
+        }
         Self { session, handshaking: true, quota: Quota::new(account, now) }
     }
 

@@ -41,7 +41,8 @@ impl Exchange {
     {
         let Self { head, peer, receiver, mut responder } = self;
         let Ok(request) = responder.request(head, peer, receiver, mapped) else {
-            send_status(&mut responder.sender, StatusCode::BAD_REQUEST);
+            let refusal = own_answers::unreadable(StatusCode::BAD_REQUEST).map(|()| Body::empty());
+            send_head(&mut responder.sender, refusal, false);
             return None;
         };
         let is_head = request.method() == Method::HEAD;
@@ -165,10 +166,4 @@ fn try_head<B: http_body::Body>(
     let end = bodiless || body.is_end_stream();
     let fields = heads::response_fields(head, body.size_hint().exact().filter(|_| !bodiless));
     sender.send_response(&fields, end).map(|()| (!end).then_some(body))
-}
-
-fn send_status(sender: &mut Sender, status: StatusCode) {
-    let mut response = Response::new(Body::empty());
-    *response.status_mut() = status;
-    send_head(sender, response, false);
 }

@@ -6,6 +6,16 @@ use http::{HeaderValue, Response, StatusCode};
 use larkwire_runtime::payment::{VERDICT, Verdict};
 use larkwire_runtime::shedding::SHEDDING;
 
+/// The name and value of the field that marks the answer to a head which cannot be read, for answers that other layers
+/// write. Without it a client could take such an answer for its payment's result.
+pub(super) const UNREADABLE_FIELD: (&str, &str) = ("larkwire-verdict", "invalid");
+
+/// The request's head cannot be read. Its method is not known, so the answer has no body.
+pub(super) fn unreadable(status: StatusCode) -> Response<()> {
+    let (name, value) = UNREADABLE_FIELD;
+    Response::builder().status(status).header(name, value).body(()).expect("the field is valid")
+}
+
 /// The request was shed.
 pub(super) fn busy() -> Response<Bytes> {
     let text = "edge_busy: The edge is overloaded. This attempt was not processed.\n";

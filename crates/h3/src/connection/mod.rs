@@ -62,6 +62,8 @@ pub struct Connection {
     /// Requests with bytes of their heads to read, once the application has taken the events before them.
     unread_heads: VecDeque<StreamId>,
     heads_on_demand: bool,
+    /// The name and value of a field for each response that this layer gives by itself.
+    refusal_mark: Option<&'static (&'static str, &'static str)>,
     refuses_bulk_until: Option<Instant>,
     burst: Burst,
     /// A bulk request waits for one of the streams that are kept for interactive ones.
@@ -120,6 +122,7 @@ impl Connection {
             early_priorities: FxHashMap::default(),
             unread_heads: VecDeque::new(),
             heads_on_demand: false,
+            refusal_mark: None,
             refuses_bulk_until: None,
             burst: Burst::default(),
             withheld: false,
@@ -236,7 +239,13 @@ impl Connection {
         &self.quic
     }
 
-    /// The transport underneath, for pings and changes of network. Its streams belong to HTTP/3.
+    /// Tells a client that its own address has changed. If the connection may not move, it ends.
+    pub fn network_changed(&mut self, now: Instant) {
+        self.quic.network_changed(now);
+        self.advance(now);
+    }
+
+    /// The transport underneath, for pings. Its streams belong to HTTP/3.
     pub fn quic_mut(&mut self) -> &mut Quic {
         &mut self.quic
     }

@@ -82,6 +82,11 @@ impl Connection {
         self.heads_on_demand = true;
     }
 
+    /// Adds a field with this name and value to the 431 that answers a head past the limit. Server only.
+    pub fn mark_refusals(&mut self, field: &'static (&'static str, &'static str)) {
+        self.refusal_mark = Some(field);
+    }
+
     /// Until then, a request that its `priority` marks as bulk may be rejected with no [`Event::Head`], where
     /// that spares decoding it. [`Event::Refused`] counts it. Server only.
     pub fn refuse_bulk_until(&mut self, until: Instant) {
@@ -324,7 +329,9 @@ impl Connection {
             Stop::Malformed(rule) => (Code::MESSAGE_ERROR, Failure::unknown(Cause::Malformed(rule))),
             Stop::TooLarge if server && before_head => {
                 self.stop_receiving(id);
-                if self.send_response(now, id, &[Field::new(":status", "431")], true).is_err() {
+                let mut head = vec![Field::new(":status", "431")];
+                head.extend(self.refusal_mark.map(|&(name, value)| Field::new(name, value)));
+                if self.send_response(now, id, &head, true).is_err() {
                     self.reject(id);
                 }
                 return Ok(Recv::Pending);

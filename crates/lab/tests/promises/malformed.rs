@@ -174,9 +174,13 @@ fn a_head_over_the_limit_gets_431_whether_it_is_long_or_expands() {
     let expands = frame(HEADERS, &[&[0, 0][..], &[0xc0 | 31; 2000]].concat());
     for bytes in [long, expands] {
         let mut pair: Pair<Quic, Connection> = connect();
+        pair.server().unwrap().mark_refusals(&("age", "0"));
         let id = pair.client().unwrap().start(Dir::Bi, &bytes);
         run(&mut pair, SECOND);
-        assert_eq!(pair.client().unwrap().take(id), Ok(headers(&fields(&[(":status", "431")]))));
+        assert_eq!(
+            pair.client().unwrap().take(id),
+            Ok(headers(&fields(&[(":status", "431"), ("age", "0")])))
+        );
         assert_eq!(heads(pair.server()), []);
     }
 }

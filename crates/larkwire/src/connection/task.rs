@@ -114,7 +114,7 @@ impl Future for Task {
         let Announcer { session, control } = &*announcer;
         if let Some(socket) = control.next_socket.lock().take() {
             driver.replace_socket(socket);
-            session.update(|state, now| state.h3.quic_mut().network_changed(now));
+            session.update(|state, now| state.h3.network_changed(now));
         }
         let now = driver::now();
         driver.begin(cx, now);

@@ -14,3 +14,4 @@ mod settings;
 #[path = "../it/support.rs"]
 mod support;
 mod trailers;
+mod unreadable;

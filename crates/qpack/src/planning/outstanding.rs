@@ -24,6 +24,8 @@ pub(crate) struct Outstanding<P> {
     /// The highest cancelled streams, in order. A cancellation can overtake the STOP_SENDING that
     /// goes with it, and a block encoded in between would never be acknowledged.
     cancelled: VecDeque<StreamId>,
+    /// The highest that has left that list. Any stream up to it may be cancelled, and is treated so.
+    forgotten: Option<StreamId>,
     known_received: InsertCount,
 }
 
@@ -40,6 +42,7 @@ impl<P> Default for Outstanding<P> {
             sections: VecDeque::new(),
             at_risk: Vec::new(),
             cancelled: VecDeque::new(),
+            forgotten: None,
             known_received: InsertCount::ZERO,
         }
     }
@@ -48,7 +51,7 @@ impl<P> Default for Outstanding<P> {
 impl<P> Outstanding<P> {
     /// The same knowledge for another kind of block, before any has used the table.
     pub(crate) fn restart<Q>(self) -> Outstanding<Q> {
-        Outstanding { cancelled: self.cancelled, ..Outstanding::default() }
+        Outstanding { cancelled: self.cancelled, forgotten: self.forgotten, ..Outstanding::default() }
     }
 
     pub(crate) fn known_received(&self) -> InsertCount {
@@ -61,7 +64,9 @@ impl<P> Outstanding<P> {
 
     /// Whether a block on `stream` may refer to the dynamic table at all.
     fn can_open(&self, stream: StreamId) -> bool {
-        self.len() < MAX_OPEN_SECTIONS && self.cancelled.binary_search(&stream).is_err()
+        let may_be_cancelled =
+            Some(stream) <= self.forgotten || self.cancelled.binary_search(&stream).is_ok();
+        self.len() < MAX_OPEN_SECTIONS && !may_be_cancelled
     }
 
     /// How many more streams may risk blocking under `limit`, counting `stream` if it already does.
@@ -125,7 +130,7 @@ impl<P> Outstanding<P> {
                     self.cancelled.insert(at, stream);
                 }
                 if self.cancelled.len() > REMEMBERED_CANCELLATIONS {
-                    self.cancelled.pop_front();
+                    self.forgotten = self.forgotten.max(self.cancelled.pop_front());
                 }
             }
             DecoderInstruction::InsertCountIncrement(increment) => {

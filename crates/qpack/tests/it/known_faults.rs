@@ -179,14 +179,19 @@ fn a_cancelled_stream_frees_the_entries_that_it_pinned() {
 }
 
 #[test]
-#[should_panic(expected = "known bug R43")]
 fn a_block_encoded_after_hundreds_of_streams_were_cancelled_pins_nothing() {
-    let mut pair = Pair::new(limits(false));
-    pair.send(&numbered(0));
-    (0..300).for_each(|number| pair.decoder.cancel(StreamId(8 + 4 * number)));
-    pair.exchange();
-    assert_eq!(pair.encode(&numbered(0)).0, 8);
-    assert_eq!(pair.encoder.open_sections(), 0, "known bug R43");
+    for compact in [false, true] {
+        let mut pair = Pair::new(limits(compact));
+        pair.send(&numbered(0));
+        (0..300).for_each(|number| pair.decoder.cancel(StreamId(8 + 4 * number)));
+        pair.exchange();
+        for number in 0..300 {
+            assert_eq!(pair.encode(&numbered(0)).0, 8 + 4 * number);
+        }
+        assert_eq!(pair.encoder.open_sections(), 0);
+        pair.encode(&numbered(0));
+        assert_eq!(pair.encoder.open_sections(), 1, "a later stream uses the table again");
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::frame::Control;
 use crate::keys::{OneRttKeys, initial_keys};
 use crate::mtu::MtuDiscovery;
 use crate::packet::SpaceId;
-use crate::path::FourTuple;
+use crate::path::{BackOff, FourTuple};
 use crate::space::{CryptoStream, Space};
 use crate::stream::TooFragmented;
 use crate::stream_id::Side;
@@ -25,6 +25,7 @@ use crate::transport_parameters::TransportParameters;
 pub(super) struct Peer {
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
+    pub(super) allows_migration: bool,
 }
 
 /// How far ahead of what TLS has read a CRYPTO frame may reach (RFC 9000 section 7.5).
@@ -311,7 +312,10 @@ impl Quic {
         self.peer = Peer {
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
+            allows_migration: !peer.disable_active_migration,
         };
+        // Only Larkwire asks for timestamps.
+        self.path.back_off = if peer.timestamps == 1 { BackOff::Bounded } else { BackOff::Doubling };
         self.idle.limit_to(Span::from_millis(peer.max_idle_timeout));
         self.path.mtu = MtuDiscovery::new(peer.max_udp_payload_size.try_into().unwrap_or(u16::MAX));
         self.streams.on_peer_parameters(&peer);

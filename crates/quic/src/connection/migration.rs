@@ -7,15 +7,16 @@ use super::Quic;
 use super::receive::Datagram;
 use super::transmit::ShortDraft;
 use crate::cid::{ConnectionId, LocalId};
+use crate::error::ConnectionError;
 use crate::frame::{self, Control};
 use crate::mtu::BASE_MTU;
-use crate::path::{AMPLIFICATION_FACTOR, FourTuple, Route, Transmit};
+use crate::path::{AMPLIFICATION_FACTOR, BackOff, FourTuple, Route, Transmit};
 use crate::recovery::RttEstimator;
 use crate::time::Time;
 
 /// How many frames may wait for other paths' turn. The oldest makes way, and its sender asks again.
 const MAX_QUEUED: usize = 4;
-/// How many probe timeouts a validation lasts. A challenge leaves at each (RFC 9000 section 8.2.4).
+/// How many probe timeouts a validation lasts (RFC 9000 section 8.2.4).
 const CHALLENGES: u64 = 6;
 
 /// Exists only while there is something to do.
@@ -56,14 +57,20 @@ impl Migration {
 }
 
 impl Quic {
-    /// Tells a client that its own address has changed (RFC 9000 section 9.2).
+    /// Tells a client that its own address has changed (RFC 9000 section 9.2). If it may not move, the connection
+    /// ends with [`ConnectionError::CannotMove`], and no packet leaves from the new address.
     pub fn network_changed(&mut self, now: Instant) {
         self.advance(now);
-        if self.is_confirmed() {
-            self.rotate_peer_id();
-            self.path.mtu.on_new_path();
-            self.path.forget_link(self.now);
+        if !self.is_confirmed() || self.is_closed() {
+            return;
         }
+        // RFC 9000 sections 9 and 9.5. An ID that left from both addresses would link them.
+        if !self.peer.allows_migration || self.path.peer_ids.next().is_none() {
+            return self.abort(ConnectionError::CannotMove);
+        }
+        self.rotate_peer_id();
+        self.path.mtu.on_new_path();
+        self.path.forget_link(self.now);
     }
 
     /// Takes in the peer's newest packet that does more than probe.
@@ -190,14 +197,18 @@ impl Quic {
             self.migration.take_if(|migration| migration.validation.is_none() && migration.probed.is_none());
             return None;
         }
-        let (data, next_at) = (self.random.draw().to_be_bytes(), self.now + self.path.probe_timeout());
+        let data = self.random.draw().to_be_bytes();
         let challenge =
             PathFrame { kind: frame::PATH_CHALLENGE, data, to: self.path.route.addresses, off_path: None };
         let transmit = self.send_path_frame(&challenge, out)?;
         let validation = self.migration.as_mut()?.validation.as_mut()?;
         validation.challenges.drain(..validation.challenges.len().saturating_sub(2 * CHALLENGES as usize));
         validation.challenges.push((data, transmit.size >= usize::from(BASE_MTU)));
-        validation.next_at = next_at;
+        let doublings = match self.path.back_off {
+            BackOff::Doubling => validation.challenges.len() - 1,
+            BackOff::Bounded => 0,
+        };
+        validation.next_at = self.now + self.path.probe_timeout() * (1 << doublings);
         Some(transmit)
     }
 

@@ -118,7 +118,7 @@ impl Quic {
             crypto: CryptoStream::default(),
             streams: Streams::new(side, config),
             control: Pending::default(),
-            peer: Peer { ack_delay_exponent: 3, takes_ack_frequency: false },
+            peer: Peer { ack_delay_exponent: 3, takes_ack_frequency: false, allows_migration: true },
             idle: IdleTimer::new(config.idle_timeout.into()),
             wake_at: None,
             path: Path::new(route, setup.local_id, config.initial_window.into(), &mut random),

@@ -44,6 +44,15 @@ pub(crate) struct Contact {
     nudges: u8,
 }
 
+/// How the wait grows between probes or challenges that go unanswered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BackOff {
+    /// As RFC 9002 section 6.2.1 and RFC 9000 section 9.4 have it.
+    Doubling,
+    /// It stops growing early, since radios lose packets in runs and come back. Only for a peer that is Larkwire.
+    Bounded,
+}
+
 /// What a probe timeout sends.
 pub(crate) enum Probe {
     Ping,
@@ -177,7 +186,7 @@ impl Path {
 
     /// What the probe timeout backs off to, for a packet sent at `sent_at`.
     fn longest_probe_timeout(&self, sent_at: Time) -> Span {
-        if self.contact.timeouts < TIMEOUTS_WITH_DATA {
+        if self.back_off == BackOff::Doubling || self.contact.timeouts < TIMEOUTS_WITH_DATA {
             PROBE_FOR
         } else if self.contact.unanswered_since.is_some_and(|since| sent_at > since + PROBE_FOR) {
             GONE_PROBE_TIMEOUT.max((sent_at - self.contact.heard_at) / 4)

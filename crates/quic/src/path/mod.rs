@@ -8,7 +8,7 @@ mod contact;
 pub(crate) use self::address::{AMPLIFICATION_FACTOR, Route};
 pub use self::address::{FourTuple, Transmit};
 use self::contact::Contact;
-pub(crate) use self::contact::Probe;
+pub(crate) use self::contact::{BackOff, Probe};
 use crate::ack::{MAX_ACK_DELAY, ReceivedPackets};
 use crate::cid::{LocalId, PeerIds};
 use crate::congestion::{Controller, Sent};
@@ -39,6 +39,7 @@ pub(crate) struct Path {
     /// Packets below this number took an earlier route, and say nothing of this one (RFC 9000 section 9.4).
     pub(crate) first_on_route: u64,
     pub(crate) contact: Contact,
+    pub(crate) back_off: BackOff,
     /// The peer's `max_ack_delay`.
     pub(crate) peer_ack_delay: Span,
     pub(crate) rtt: RttEstimator,
@@ -74,6 +75,7 @@ impl Path {
             skip_at: 16 + random.draw() % 48,
             first_on_route: 0,
             contact: Contact::new(),
+            back_off: BackOff::Doubling,
             peer_ack_delay: Span::ZERO,
             rtt: RttEstimator::default(),
             controller: Controller::new(Time::START, initial_window),

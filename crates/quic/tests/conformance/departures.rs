@@ -1,4 +1,4 @@
-//! Rules that the engine does not keep. Each test is expected to fail.
+//! Rules that the engine keeps with other stacks, where it might be tempted not to.
 
 use crate::support::*;
 
@@ -11,7 +11,6 @@ fn backs_off(packets: &[Packet]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug R46")]
 fn a_client_does_not_move_if_its_server_forbids_that() {
     const DISABLE_ACTIVE_MIGRATION: u64 = 0x0c;
     let mut rig =
@@ -22,11 +21,11 @@ fn a_client_does_not_move_if_its_server_forbids_that() {
     let now = rig.now;
     rig.quic().network_changed(now);
     rig.wait(ms(100));
-    assert!(rig.packets.is_empty(), "known bug R46");
+    assert!(rig.packets.is_empty());
+    assert_eq!(rig.lost(), Some(&ConnectionError::CannotMove));
 }
 
 #[test]
-#[should_panic(expected = "known bug R46")]
 fn challenges_back_off() {
     let (mut rig, new) = (standard(Server), address(2, 1000));
     rig.send_from(new, [Ping, Padding(1200)]);
@@ -34,11 +33,10 @@ fn challenges_back_off() {
     rig.wait(ms(3000));
     let mut challenges = rig.with(|frame| matches!(frame, PathChallenge(_)));
     challenges.retain(|packet| packet.sent.destination == new);
-    assert!(backs_off(&challenges), "known bug R46");
+    assert!(backs_off(&challenges));
 }
 
 #[test]
-#[should_panic(expected = "known bug R46")]
 fn the_probe_timeout_goes_on_doubling() {
     let mut rig = standard(Server);
     let id = rig.open(Dir::Uni);
@@ -46,5 +44,5 @@ fn the_probe_timeout_goes_on_doubling() {
     rig.wait(ms(200));
     rig.packets.clear();
     rig.wait(ms(9000));
-    assert!(backs_off(&rig.packets), "known bug R46");
+    assert!(backs_off(&rig.packets));
 }

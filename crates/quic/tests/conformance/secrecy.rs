@@ -3,13 +3,18 @@
 use crate::support::*;
 
 #[test]
-fn a_client_with_no_spare_id_keeps_its_connection_on_a_new_network() {
+fn a_client_uses_each_id_on_one_network_and_ends_the_connection_when_none_is_left() {
     let mut rig = Rig::connected(Client);
-    rig.packets.clear();
-    let now = rig.now;
-    rig.quic().network_changed(now);
-    rig.wait(ms(100));
-    assert!(!rig.packets.is_empty() && rig.is_open());
+    rig.send((1..4).map(|sequence| new_id(sequence, 0)).collect::<Vec<_>>());
+    for sequence in 1..=4u64 {
+        rig.packets.clear();
+        let now = rig.now;
+        rig.quic().network_changed(now);
+        rig.wait(ms(100));
+        assert_eq!(rig.packets.is_empty(), sequence == 4);
+        assert!(rig.packets.iter().all(|it| it.destination == sequence.to_be_bytes()));
+    }
+    assert_eq!(rig.lost(), Some(&ConnectionError::CannotMove));
 }
 
 #[test]

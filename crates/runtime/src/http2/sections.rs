@@ -36,6 +36,9 @@ const MAX_CREDIT: u32 = u32::MAX >> 1;
 /// More streams than a connection can have open. A peer that is owed credit on so many is left to h2.
 const MAX_OWED_STREAMS: usize = 1024;
 const FIELD_OVERHEAD: usize = 32;
+/// The field of a request whose own head was past the limit, which the server must refuse. h2 would answer that
+/// by itself, with no verdict.
+pub const TOO_LARGE: &str = "larkwire-head-too-large";
 /// A reference to entry 0, at which h2 ends the connection with the proper GOAWAY.
 const BAD_BLOCK: [u8; 1] = [0x80];
 
@@ -200,7 +203,7 @@ impl<O: Observer> Sections<O> {
         Some(frames(stream, block.flags, &self.spell_out(stream_id(stream), &block.bytes)?))
     }
 
-    /// A request's head past the limit is cut down to one just past it, which h2 answers with 431. Any other section
+    /// A request's head past the limit gives way to one that has [`TOO_LARGE`]. Any other section
     /// that does not fit becomes a malformed one, at which h2 resets the stream.
     fn spell_out(&mut self, id: u32, block: &[u8]) -> Option<Vec<u8>> {
         let is_head = self.observer.opens(id);
@@ -210,9 +213,8 @@ impl<O: Observer> Sections<O> {
             let Some(left) = room else { return false };
             fields += 1;
             room = left.checked_sub(name.len() + value.len() + FIELD_OVERHEAD);
-            match room {
-                Some(_) => put_literal(&mut literals, name, value, never_indexed),
-                None => put_literal(&mut literals, b"x", &vec![b'x'; left], false),
+            if room.is_some() {
+                put_literal(&mut literals, name, value, never_indexed);
             }
             room.is_some()
         };
@@ -236,8 +238,14 @@ impl<O: Observer> Sections<O> {
         marked.into_value().inspect(|names| _ = put(never_indexed::FIELD.as_bytes(), names, false));
         self.has_passed_head = is_head;
         // To h2, a section of exactly the limit is past it.
-        let fits = || room > Some(0) && self.observer.has_room(id, fields, literals.len());
-        if !is_head && !fits() {
+        let is_within_limit = room > Some(0);
+        if is_head && !is_within_limit {
+            literals.clear();
+            for (name, value) in [(":method", "POST"), (":scheme", "https"), (":path", "/"), (TOO_LARGE, "")]
+            {
+                put_literal(&mut literals, name.as_bytes(), value.as_bytes(), false);
+            }
+        } else if !is_head && !(is_within_limit && self.observer.has_room(id, fields, literals.len())) {
             literals.clear();
             put_literal(&mut literals, b"connection", b"close", false);
         }

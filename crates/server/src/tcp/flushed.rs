@@ -4,25 +4,24 @@
 //! send its request again.
 
 use std::pin::Pin;
-use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use http_body::{Body, Frame, SizeHint};
 
-use super::rewrite::Position;
+use super::rewrite::Answering;
 
 pin_project_lite::pin_project! {
     pub(super) struct Flushed<B: Body> {
         #[pin]
         body: B,
-        position: Rc<Position>,
+        answering: Answering,
         error: Option<B::Error>,
     }
 }
 
 impl<B: Body> Flushed<B> {
-    pub(super) fn new(body: B, position: Rc<Position>) -> Self {
-        Self { body, position, error: None }
+    pub(super) fn new(body: B, answering: Answering) -> Self {
+        Self { body, answering, error: None }
     }
 }
 
@@ -35,14 +34,15 @@ impl<B: Body> Body for Flushed<B> {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let this = self.project();
+        let Answering(position) = &*this.answering;
         if this.error.is_none() {
             match ready!(this.body.poll_frame(cx)) {
                 Some(Err(error)) => *this.error = Some(error),
                 frame => return Poll::Ready(frame),
             }
-            this.position.flushing.replace(Some(cx.waker().clone()));
+            position.flushing.replace(Some(cx.waker().clone()));
         }
-        if this.position.flushing.borrow().is_some() {
+        if position.flushing.borrow().is_some() {
             return Poll::Pending;
         }
         Poll::Ready(this.error.take().map(Err))

@@ -28,7 +28,7 @@ use tower_service::Service;
 
 use super::connection::{ResponseBody, TcpConnection};
 use super::flushed::Flushed;
-use super::rewrite::{self, MAX_FIELDS, Position};
+use super::rewrite::{self, Answering, MAX_FIELDS, Position};
 use super::trailers::{self, Trailed};
 use super::{BUFFER_BYTES, Stream};
 use crate::Upgrade;
@@ -53,7 +53,7 @@ where
     let (position, requests, tunnel) = (Rc::<Position>::default(), Cell::new(0), RefCell::new(None));
     let service = hyper::service::service_fn(|request| {
         requests.update(|requests| requests + 1);
-        Box::pin(answer(&client, request, (requests.get(), &position), &tunnel))
+        Box::pin(answer(&client, request, requests.get(), Answering::begin(position.clone()), &tunnel))
     });
     let (linger, head_limit) = (&client.limits.linger, client.config.headers.section_bytes);
     let stream = TokioIo::new(Rewritten::new(stream, rewrite::Http1::new(head_limit, position.clone())));
@@ -107,13 +107,15 @@ where
 async fn answer<S, B>(
     client: &TcpConnection<S>,
     request: Request<Incoming>,
-    (number, position): (u64, &Rc<Position>),
+    number: u64,
+    answering: Answering,
     tunnel: &RefCell<Option<Tunnel<B>>>,
 ) -> Result<Response<Either<Flushed<Trailed<ResponseBody<B>>>, Empty<Bytes>>>, BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
+    let position = answering.0.clone();
     let has_ended = Arc::new(AtomicBool::new(request.body().is_end_stream()));
     let mut request = request.map(|body| Body::new(Upload { body, has_ended: has_ended.clone() }));
     let asks_upgrade = request.headers().contains_key(UPGRADE)
@@ -154,7 +156,7 @@ where
         None => {
             let may_trail = takes_trailers && !semantics::is_bodiless(is_head, response.status());
             trailers::allow(response, may_trail.then(|| position.clone()))
-                .map(|body| Either::Left(Flushed::new(body, position.clone())))
+                .map(|body| Either::Left(Flushed::new(body, answering)))
         }
     })
 }

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 use http::header::{CONTENT_LENGTH, DATE};
-use http::{HeaderValue, Method, Request, Response};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Body as _;
-use larkwire_runtime::http2::sections::Observer;
+use larkwire_runtime::http2::sections::{Observer, TOO_LARGE};
 use larkwire_runtime::http2::send::{STALLED, send_in_turn, unless_stalled};
 use larkwire_runtime::http2::{mark_never_indexed, receive};
 use larkwire_runtime::rewritten::{Rewritten, STEPS_PER_TURN};
@@ -27,7 +27,7 @@ use super::connection::{Admission, TcpConnection, refusal};
 use super::rewrite;
 use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
-use crate::Interim;
+use crate::{Interim, own_answers};
 
 const STREAMS: u32 = 256;
 /// It is charged when a request with a body is admitted. The connection's window has room for all of them, so an
@@ -138,17 +138,27 @@ fn start<S, B>(
     let body = Body::new(body);
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
-    let Some(admission) = client.admit(&request, window as usize) else {
-        let ((mut head, text), is_head) = (refusal(&request).into_parts(), request.method() == Method::HEAD);
-        head.headers.insert(DATE, date());
-        streams.on_answer(id);
-        let sent = respond.send_response(Response::from_parts(head, ()), is_head);
-        let sent = sent.and_then(|mut stream| if is_head { Ok(()) } else { stream.send_data(text, true) });
-        if sent.is_ok() && has_body {
-            let hold = client.member.account.count(DISCARD_BYTES, false);
-            tasks.spawn_local(async move { drop((receive.await, hold)) });
+    let admitted = if request.headers().contains_key(TOO_LARGE) {
+        Err(own_answers::unreadable(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE).map(|()| Bytes::new()))
+    } else {
+        client.admit(&request, window as usize).ok_or_else(|| refusal(&request))
+    };
+    let admission = match admitted {
+        Ok(admission) => admission,
+        Err(refusal) => {
+            let (mut head, text) = refusal.into_parts();
+            let is_bare = text.is_empty() || request.method() == Method::HEAD;
+            head.headers.insert(DATE, date());
+            streams.on_answer(id);
+            let sent = respond.send_response(Response::from_parts(head, ()), is_bare);
+            let sent =
+                sent.and_then(|mut stream| if is_bare { Ok(()) } else { stream.send_data(text, true) });
+            if sent.is_ok() && has_body {
+                let hold = client.member.account.count(DISCARD_BYTES, false);
+                tasks.spawn_local(async move { drop((receive.await, hold)) });
+            }
+            return;
         }
-        return;
     };
     if has_body {
         streams.begin_upload(id, admission.is_interactive());

@@ -14,7 +14,7 @@ use httparse::Status;
 use larkwire_runtime::rewritten::{Rewrite, Step};
 
 use super::RAW_TARGET;
-use crate::target;
+use crate::{own_answers, target};
 
 pub(in crate::tcp) const MAX_FIELDS: usize = 1000;
 const MAX_CHUNK_LINE_BYTES: usize = 1024;
@@ -43,7 +43,35 @@ pub(in crate::tcp) struct Position {
     pub(in crate::tcp) trailers: Cell<Option<Vec<u8>>>,
     /// How many requests have been answered, and whether the last answer switched protocols.
     answered: Cell<(u64, bool)>,
+    turn: Cell<Turn>,
     reader: Cell<Option<Waker>>,
+}
+
+/// Whose bytes hyper writes next. It is given a head only in its own turn, so its answer to one that it cannot read
+/// never shares a write with the end of a response.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Turn {
+    #[default]
+    Hyper,
+    Service,
+    /// hyper has taken the whole response, and has yet to flush it.
+    Ending,
+}
+
+/// Lasts while hyper has yet to take the end of a response.
+pub(in crate::tcp) struct Answering(pub(in crate::tcp) Rc<Position>);
+
+impl Answering {
+    pub(in crate::tcp) fn begin(position: Rc<Position>) -> Self {
+        position.turn.set(Turn::Service);
+        Self(position)
+    }
+}
+
+impl Drop for Answering {
+    fn drop(&mut self) {
+        self.0.turn.set(Turn::Ending);
+    }
 }
 
 impl Position {
@@ -139,15 +167,31 @@ impl Rewrite for Http1 {
             }
             self.next = if switches { Part::Unknown } else { Part::Head(0) };
         }
+        if has_input && matches!(self.next, Part::Head(_)) && self.position.turn.get() != Turn::Hyper {
+            self.position.reader.set(Some(cx.waker().clone()));
+            return Poll::Pending;
+        }
         Poll::Ready(())
     }
 
     fn replace(&mut self, next: &[u8]) -> Option<(usize, Vec<u8>)> {
+        if self.position.turn.get() == Turn::Hyper {
+            // That is the connection's last answer.
+            self.position.turn.set(Turn::Service);
+            let line = next.split_inclusive(|&byte| byte == b'\n').next()?;
+            let (name, value) = own_answers::UNREADABLE_FIELD;
+            return Some((line.len(), [line, format!("{name}: {value}\r\n").as_bytes()].concat()));
+        }
         let lines = self.position.trailers.take().filter(|_| next.starts_with(LAST_CHUNK))?;
         Some((LAST_CHUNK.len(), [LAST_CHUNK, &lines].concat()))
     }
 
     fn on_flushed(&mut self) {
+        let (_, has_switched) = self.position.answered.get();
+        if self.position.turn.get() == Turn::Ending && !has_switched {
+            self.position.turn.set(Turn::Hyper);
+            self.position.reader.take().into_iter().for_each(Waker::wake);
+        }
         self.position.flushing.take().into_iter().for_each(Waker::wake);
         // A response's body holds its admission until hyper has taken all of it.
         self.position.unflushed.borrow_mut().retain(|admission| Rc::strong_count(admission) > 1);

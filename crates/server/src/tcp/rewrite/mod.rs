@@ -7,7 +7,7 @@ mod http1;
 use http::uri::PathAndQuery;
 use http::{HeaderName, Request};
 
-pub(super) use self::http1::{Http1, MAX_FIELDS, Position};
+pub(super) use self::http1::{Answering, Http1, MAX_FIELDS, Position};
 use crate::target::{self, RawTarget};
 use larkwire_runtime::http2::sections::{Observer, Sections};
 use larkwire_runtime::semantics;
