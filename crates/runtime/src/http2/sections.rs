@@ -239,13 +239,14 @@ impl<O: Observer> Sections<O> {
         self.has_passed_head = is_head;
         // To h2, a section of exactly the limit is past it.
         let is_within_limit = room > Some(0);
+        let fits = || is_within_limit && self.observer.has_room(id, fields, literals.len());
         if is_head && !is_within_limit {
             literals.clear();
             for (name, value) in [(":method", "POST"), (":scheme", "https"), (":path", "/"), (TOO_LARGE, "")]
             {
                 put_literal(&mut literals, name.as_bytes(), value.as_bytes(), false);
             }
-        } else if !is_head && !(is_within_limit && self.observer.has_room(id, fields, literals.len())) {
+        } else if !is_head && !fits() {
             literals.clear();
             put_literal(&mut literals, b"connection", b"close", false);
         }

@@ -10,8 +10,8 @@ use tokio::sync::oneshot;
 use super::connection::section_cost;
 use crate::memory::{Account, Hold};
 
-/// A stream and its queued frames, in tables that never shrink.
-const STREAM_BYTES: usize = 1536;
+/// A stream and its queued frames, in tables that never shrink, and the head of a refusal, for which no request is charged.
+const STREAM_BYTES: usize = 2560;
 /// A stream that is reset stays in h2's queues until they move, which is up to the client.
 const ABANDONED_BYTES: usize = 512;
 /// This much of both is part of every connection's charge.
