@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::model::{buy, receipt};
 use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
@@ -110,7 +110,12 @@ impl World {
                 return;
             }
             *self.listed.borrow_mut() = listed;
-            sleep(up_to(3000)).await;
+            sleep(up_to(6000)).await;
+        }
+        if let Some(edge) = pick(&self.live_edges())
+            && one_in(2)
+        {
+            edge.process.cut_off(0, self.end.min(Instant::now() + up_to(15_000)));
         }
         // Anything else may happen meanwhile.
         let world = self.clone();
@@ -121,6 +126,14 @@ impl World {
                 sleep(up_to(6000)).await;
             }
         });
+        // Trouble is likeliest to matter while the shards differ in their charters.
+        sleep(up_to(150)).await;
+        let until = self.end.min(Instant::now() + up_to(15_000));
+        match below(3) {
+            0 => *self.listed.borrow().last().unwrap().down_until.lock() = until,
+            1 => self.commands.borrow().iter().for_each(|command| command.kill()),
+            _ => {}
+        }
         sleep(up_to(8000)).await;
     }
 

@@ -160,7 +160,7 @@ impl World {
                 1..=3 if troubles[2] => life.cut_off = (below(listed.len() as u64) as usize, until),
                 4 if troubles[3] => *pick(&listed).unwrap().down_until.lock() = until,
                 // It is restarted with the longer list.
-                5..=8 if edge.process.ways.len() < listed.len() => life.steps_left = 0,
+                5.. if edge.process.ways.len() < listed.len() => life.steps_left = 0,
                 _ => {}
             }
         }
@@ -199,6 +199,10 @@ impl Process {
 
     pub(super) fn kill(&self) {
         self.life.lock().steps_left = 0;
+    }
+
+    pub(super) fn cut_off(&self, store: usize, until: Instant) {
+        self.life.lock().cut_off = (store, until);
     }
 
     pub(super) fn lists(&self, machine: &Machine) -> bool {
