@@ -23,7 +23,7 @@ pub(super) struct Evidence {
     names_scope: bool,
     /// A record that was used could as well be about another payment with the same key.
     lacks_scope: bool,
-    /// Such a record names a user, and the doubt has none.
+    /// Such a record names a user, and the doubt is an earlier release's that has none.
     pub(super) adds_a_user: bool,
     other_scope: bool,
 }
@@ -79,9 +79,11 @@ impl Evidence {
         } else if fitting > 1 {
             self.unclear = Some("its key is in doubt on several hosts, and the record names none");
         } else {
-            let names_scope = record.host.is_some() && record.user.is_some() == claim.key.user().is_some();
+            // Today a host has one scope, so a user that its keys do not belong to says nothing.
+            let adds_a_user = claim.is_old && record.user.is_some() && claim.key.user().is_none();
+            let names_scope = record.host.is_some() && !adds_a_user;
             *(if names_scope { &mut self.names_scope } else { &mut self.lacks_scope }) = true;
-            self.adds_a_user |= record.user.is_some() && claim.key.user().is_none();
+            self.adds_a_user |= adds_a_user;
             match &record.says {
                 Says::Ran(outcome) if self.ran.as_ref().is_some_and(|known| known != outcome) => {
                     self.unclear = Some("its records give different responses; keep only the last attempt's");

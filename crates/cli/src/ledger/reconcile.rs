@@ -90,7 +90,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
         if resolution.is_ok() && lacks_scope {
             if operator.is_used_elsewhere(&claim.key).await? {
                 resolution = Err(USED_ELSEWHERE.into());
-            } else if claim.is_old && adds_a_user {
+            } else if adds_a_user {
                 resolution = Err(ADDS_A_USER.into());
             } else if has_gaps && host.is_none() {
                 resolution = Err(NAMES_NO_HOST.into());
