@@ -36,9 +36,7 @@ impl Layout {
                 )));
             }
         }
-        if newest.charter.shards.iter().skip(stores.len()).any(|seat| seat.has_slots) {
-            newest.charter.check_all_listed(stores.len())?;
-        }
+        newest.charter.check_homes_listed(stores.len())?;
         Ok(Some(Self { newest: newest.clone(), stores }))
     }
 
@@ -76,7 +74,7 @@ impl Layout {
 
     /// Whether the shard was as this layout knows it when it gave `view`.
     pub(crate) fn covers(&self, shard: usize, view: &View) -> bool {
-        self.view(shard).is_some_and(|known| known.version == view.version)
+        self.stores[shard].as_ref().is_some_and(|known| known.view.version == view.version)
     }
 
     /// A shard takes a slot's keys until its own charter says otherwise. Only after that does a key's absence there last.

@@ -3,6 +3,10 @@
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod operators;
+#[cfg(test)]
+mod world;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -85,6 +89,11 @@ impl Simulated {
     /// The location of some of them.
     pub fn location_of(&self, stores: impl IntoIterator<Item = usize>) -> String {
         crate::join_locations(stores.into_iter().map(|store| &self.ways[store].location)).unwrap_or_default()
+    }
+
+    /// Lends a store's database, to look into it or to play a fault. It panics if the store has no tables yet.
+    pub fn with_database<T>(&self, store: usize, work: impl FnOnce(&mut Connection) -> T) -> T {
+        work(self.ways[store].disk.db.lock().as_mut().expect("the store has tables"))
     }
 
     /// Keeps a store from answering until the result is dropped.
