@@ -1,9 +1,9 @@
-# Patroni 4 settings for one shard of a Larkwire ledger, on three or more machines. The tests run on this very file.
+# Patroni 4 settings for one shard of a Larkwire ledger, on three machines. The tests run on this very file.
 #
 # Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
 # `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
-# `pg_hba` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs in bin/, Patroni's Python and
-# PostgreSQL's programs. docs/postgresql.md has an example.
+# `pg_hba` and the parameters `larkwire.members` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs
+# in bin/, Patroni's Python and PostgreSQL's programs. docs/postgresql.md has an example.
 scope: larkwire
 
 bootstrap:
@@ -14,9 +14,10 @@ bootstrap:
   # Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect
   # only once the checkpointer is free, and edges take no payments until then. So the setting gets a default that
   # no standby matches, in a file that every node inherits. Unsynced, a power cut could leave it unreadable.
+  # The second file shows that this guard has watched over the data from the start.
   post_bootstrap: >-
     psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM
-    'cat >> postgresql.base.conf && sync postgresql.base.conf'"
+    'cat >> postgresql.base.conf && touch larkwire.guard-2 && sync postgresql.base.conf .'"
   dcs:
     # A commit waits for any one standby, even while there is none.
     synchronous_mode: quorum
@@ -38,6 +39,8 @@ bootstrap:
       use_pg_rewind: true
       parameters:
         synchronous_commit: "on"
+        # With `logical`, a consumer could pass for a standby.
+        wal_level: replica
         # An edge holds one connection, and can leave one more behind while commits are stalled.
         max_connections: 1000
         wal_sender_timeout: 6s

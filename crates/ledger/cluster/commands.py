@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import edges
+import upgrade
 from nodes import HERE, USER, Cluster, ClusterError, Member, Node, Settings, Shard, retry
 from processes import Service, stat
 
@@ -39,7 +40,6 @@ FAULTS: dict[str, tuple[str, Callable[[Node], object]]] = {
     "fill": ("fill the node's disk (needs --disk-mb)", Node.fill_disk),
     "free": ("undo `fill`", Node.free_disk),
     "switchover": ("ask for the node to lead the first shard", lambda node: switch_over(node.members()[0])),
-    "upgrade": ("restart the node's Patronis on this release's files", Node.upgrade),
 }
 
 
@@ -81,6 +81,9 @@ def parser() -> argparse.ArgumentParser:
     healthy.add_argument("--wait", type=float, default=0, metavar="SECONDS")
     verbs.add_parser("reset", help="break all connections and end every cut, dropping what was held back")
     verbs.add_parser("forget", help="delete one of the first shard's keys from etcd").add_argument("key")
+    upgrade_verb = verbs.add_parser("upgrade", help="upgrade each shard from --release; it can be run again")
+    upgrade_verb.add_argument("node", type=int, choices=range(3), nargs="?", help="where the command runs")
+    upgrade_verb.add_argument("--shard", type=int, help="only this one")
     restart = verbs.add_parser("start", help="start a killed node")
     restart.add_argument("node", type=int, choices=range(3))
     restart.add_argument("clock_offset", nargs="?", help="such as +5h; put -- before a negative one")
@@ -115,6 +118,10 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             start_relay(cluster)
         case "forget":
             cluster.local_nodes()[0].change_etcd("deleterange", key=f"/service/larkwire/{args.key}")
+        case "upgrade":
+            node = cluster.local_nodes()[0] if args.node is None else Node(cluster, args.node)
+            for shard in cluster.shards() if args.shard is None else [chosen_shard(cluster, args)]:
+                upgrade.run(Member(node, shard.index))
         case _ if args.node not in cluster.settings.local:
             raise ClusterError(f"node {args.node} is on another machine")
         case "cut" if not cluster.settings.relayed:
@@ -155,7 +162,8 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     relayed = not (args.hosts or args.direct)
     parameters, tags = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag))
     password = password or secrets.token_hex(12)
-    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags)
+    release = str(args.release.resolve()) if args.release else None
+    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release)
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster
@@ -169,9 +177,6 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
             Service(cluster.folder / "watch").start(command, None)
         start_relay(cluster)
         for node in cluster.local_nodes():
-            if args.release and not node.folder.exists():
-                node.folder.mkdir()
-                node.earlier_release.symlink_to(args.release.resolve())
             node.prepare()
             node.start_etcd()
         for node in cluster.local_nodes():
@@ -248,6 +253,11 @@ def check_health(cluster: Cluster) -> None:
     for shard in cluster.shards():
         leader = primary(shard)
         replicas = leader.status().get("replication", [])
+        if leader.earlier_conf.exists() and not Path(cluster.settings.release or "", "bin").exists():
+            # That release has no guard, and one synchronous standby.
+            if sorted(row["sync_state"] for row in replicas) != ["async", "sync"]:
+                raise ClusterError(f"shard {shard.index} lacks a standby; the logs are in {cluster.folder}")
+            continue
         streaming = {row["application_name"] for row in replicas if row["sync_state"] == "quorum"}
         voters = [member for member in synchronous(shard) if member.node.name in streaming]
         if len(ready := [member.node.name for member in voters if member.sql(CAUGHT_UP) == "t"]) != 2:

@@ -4,6 +4,7 @@ A node is a machine. It runs etcd, and one member of each shard: a Patroni with 
 """
 
 import base64
+import compileall
 import errno
 import http.client
 import json
@@ -50,6 +51,8 @@ class Settings:
     disk_mb: int | None
     parameters: dict[str, str]
     tags: dict[str, str] = field(default_factory=dict)
+    # The folder with the patroni.yml, and any bin/, of the earlier release that the cluster began on.
+    release: str | None = None
 
 
 @dataclass(frozen=True)
@@ -124,15 +127,6 @@ class Node:
         return self.folder / "cut"
 
     @property
-    def earlier_release(self) -> Path:
-        """While this link exists, the node runs the `bin` and `patroni.yml` that it leads to."""
-        return self.folder / "release"
-
-    @property
-    def release(self) -> Path:
-        return self.earlier_release if self.earlier_release.exists() else DEPLOY
-
-    @property
     def etcd(self) -> Service:
         return Service(self.folder / "etcd")
 
@@ -154,7 +148,7 @@ class Node:
         for member in self.members():
             member.write_settings()
         self.cut_mark.unlink(missing_ok=True)
-        for path in (self.folder, self.disk, *self.folder.glob("conf*"), *self.folder.glob("conf*/*")):
+        for path in (self.folder, self.disk, *self.folder.glob("*conf*"), *self.folder.glob("*conf*/*")):
             if USER:
                 shutil.chown(path, USER, USER)
 
@@ -179,12 +173,19 @@ class Node:
 
     def link_programs(self, clock_offset: str | None) -> None:
         """Gives Patroni a folder of programs in which only PostgreSQL has the offset: it breaks Python's sleep."""
-        folder, programs = self.folder / "bin", postgres_programs()
+        self.link_release(self.folder / "bin", DEPLOY, clock_offset)
+        if release := self.cluster.settings.release:
+            self.link_release(self.folder / "earlier-bin", Path(release), clock_offset)
+
+    def link_release(self, folder: Path, release: Path, clock_offset: str | None) -> None:
+        programs = postgres_programs()
         remove(folder)
         folder.mkdir()
         for path in programs.iterdir():
             (folder / path.name).symlink_to(path)
-        shutil.copytree(self.release / "bin", folder, dirs_exist_ok=True)
+        if (release / "bin").exists():
+            shutil.copytree(release / "bin", folder, dirs_exist_ok=True)
+            compileall.compile_dir(folder, quiet=1)
         if clock_offset:
             library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
             if not library:
@@ -194,19 +195,6 @@ class Node:
             wrapper.unlink()
             wrapper.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(programs / "postgres")])} "$@"\n')
             wrapper.chmod(0o755)
-
-    def upgrade(self) -> None:
-        """As the manual has it: stops each Patroni cleanly, replaces the files and starts them again."""
-        for member in self.members():
-            member.patroni.terminate()
-        retry(self.check_stopped, 60)
-        self.earlier_release.unlink(missing_ok=True)
-        self.prepare()
-        self.start()
-
-    def check_stopped(self) -> None:
-        if any(member.patroni.processes() for member in self.members()):
-            raise ClusterError(f"{self.name} is still running")
 
     def check_etcd(self) -> None:
         """Patroni exits if it meets an etcd that has yet to agree on its version."""
@@ -278,13 +266,21 @@ class Member:
     def conf(self) -> Path:
         return self.node.folder / self.own("conf")
 
+    @property
+    def earlier_conf(self) -> Path:
+        """The member runs the earlier release for as long as this exists."""
+        return self.node.folder / self.own("earlier-conf")
+
     def address(self, port: int) -> str:
         return f"{self.node.host}:{port + self.shard}"
 
     def start(self) -> None:
-        path = os.pathsep.join([str(self.node.folder / "bin"), str(PATRONI), os.defpath])
-        env = {"HOME": str(self.node.folder), "no_proxy": "*", "PATH": path}
-        self.patroni.start([program(str(PATRONI / "patroni")), str(self.conf)], USER, env)
+        programs, conf = ("earlier-bin", self.earlier_conf) if self.earlier_conf.exists() else ("bin", self.conf)
+        self.patroni.start([program(str(PATRONI / "patroni")), str(conf)], USER, self.environment(programs))
+
+    def environment(self, programs: str = "bin") -> dict[str, str]:
+        path = os.pathsep.join([str(self.node.folder / programs), str(PATRONI), os.defpath])
+        return {"HOME": str(self.node.folder), "no_proxy": "*", "PATH": path}
 
     def status(self, check: str = "patroni") -> dict[str, Any]:
         """Patroni's own word on the member, or nothing if it is silent or fails the health check."""
@@ -300,9 +296,11 @@ class Member:
         return result.stdout.strip()
 
     def write_settings(self) -> None:
-        self.conf.mkdir(exist_ok=True)
-        write_private(self.conf / "1-ledger.yml", (self.node.release / "patroni.yml").read_text())
-        write_private(self.conf / "2-node.yml", json.dumps(self.settings(), indent=2))
+        settings = self.settings()
+        if (release := self.node.cluster.settings.release) and not self.conf.exists():
+            write_conf(self.earlier_conf, Path(release), settings)
+        settings["postgresql"]["parameters"].setdefault("larkwire.members", "node0,node1,node2")
+        write_conf(self.conf, DEPLOY, settings)
 
     def settings(self) -> dict[str, Any]:
         node, settings = self.node, self.node.cluster.settings
@@ -334,6 +332,12 @@ class Member:
                 "parameters": parameters | shared,
             },
         }
+
+
+def write_conf(folder: Path, release: Path, settings: dict[str, Any]) -> None:
+    folder.mkdir(exist_ok=True)
+    write_private(folder / "1-ledger.yml", (release / "patroni.yml").read_text())
+    write_private(folder / "2-node.yml", json.dumps(settings, indent=2))
 
 
 def wal_limits(disk_mb: int | None) -> dict[str, str]:

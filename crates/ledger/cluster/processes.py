@@ -71,11 +71,6 @@ class Service:
             family.extend(pid for pid, found in table.items() if found.parent == parent)
         return family
 
-    def terminate(self) -> None:
-        """Asks the program itself to end. It is the keeper's first child."""
-        for keeper in self.processes()[:1]:
-            send([int(Path(f"/proc/{keeper}/task/{keeper}/children").read_text().split()[0])], signal.SIGTERM)
-
     def kill(self) -> None:
         Group([self]).kill()
 

@@ -1,9 +1,11 @@
 //! Each step of a failover under Patroni, with a second fault aimed at it.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use larkwire_ledger::{Ledger, Options};
+use nix::sys::signal::{Signal, kill};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -272,40 +274,44 @@ async fn an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_sto
     run.check().await;
 }
 
-#[test]
+#[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-fn a_position_on_one_of_two_timelines_with_one_number_proves_nothing_of_the_other() {
-    let script = "
-from types import SimpleNamespace
-from larkwire_guard.election import Record, Report, Tally
-view = SimpleNamespace(record=Record(1, 1), size=3)
-for fork, winners in ((100, ['a']), (90, [])):
-    live = {1: 100, 2: 200}
-    reports = {'a': Report({1: fork, 2: 900}, False), 'b': Report(live, True, False), 'c': Report(live, False, False)}
-    assert list(filter(Tally(view, reports).proves, reports)) == winners, fork
-";
-    run_beside_the_guard(script);
+async fn a_winner_that_is_promoted_after_the_next_election_begins_the_timeline_that_it_reserved() {
+    let run = Run::start(&[]).await;
+    let [_, late, _] = run.roles().await;
+    let pg_ctl = run.file(&late, "bin/pg_ctl");
+    let real = fs::read_link(&pg_ctl).unwrap();
+    let wait = r#"[ $1 = promote ] && touch "$HOME/stalled" && until [ -e "$HOME/go" ]; do sleep 0.05; done"#;
+    fs::remove_file(&pg_ctl).unwrap();
+    fs::write(&pg_ctl, format!("#!/bin/sh\n{wait}\nexec {} \"$@\"\n", real.display())).unwrap();
+    fs::set_permissions(&pg_ctl, fs::Permissions::from_mode(0o755)).unwrap();
+    run.cluster(&["switchover", &late]).await;
+    until("it is about to be promoted", async || run.file(&late, "stalled").exists()).await;
+
+    // Its server and its guard run on.
+    let patroni = run.process("patroni", &late);
+    kill(patroni, Signal::SIGSTOP).unwrap();
+    run.until_resumed(Instant::now(), "its Patroni's pause").await;
+    sleep(Duration::from_secs(5)).await;
+    fs::write(run.file(&late, "go"), "").unwrap();
+    run.until_logged(&late, IS_PROMOTED).await;
+    assert!(run.log_of(&late).contains(&format!("{IS_PROMOTED}: 2")));
+    kill(patroni, Signal::SIGCONT).unwrap();
+    run.until_healthy().await;
+    run.check().await;
 }
 
-#[test]
+#[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-fn a_timeline_of_an_earlier_release_wins_nothing_if_two_nodes_went_on_without_it() {
-    let script = "
-from types import SimpleNamespace
-from larkwire_guard.election import Record, Report, Tally
-view = SimpleNamespace(record=Record(1, 1), size=3)
-for third, winners in (({1: 150}, []), ({1: 100}, ['a']), ({1: 100, 2: 110}, ['a'])):
-    reports = {'a': Report({1: 100, 2: 120}, False), 'b': Report({1: 200}, False), 'c': Report(third, True)}
-    assert list(filter(Tally(view, reports).proves, reports)) == winners, third
-";
-    run_beside_the_guard(script);
-}
-
-fn run_beside_the_guard(script: &str) {
-    let patroni = std::env::var("LARKWIRE_PATRONI").unwrap_or_else(|_| "/opt/larkwire-patroni".into());
-    let mut python = std::process::Command::new(format!("{patroni}/bin/python"));
-    python
-        .args(["-Bc", script])
-        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/patroni/bin"));
-    assert!(python.status().unwrap().success());
+async fn a_shard_whose_record_etcd_has_lost_writes_it_again_and_fails_over() {
+    let run = Run::start(&[]).await;
+    let [_, second, _] = run.roles().await;
+    run.cluster(&["switchover", &second]).await;
+    run.until_logged(&second, "established timeline 2").await;
+    run.until_healthy().await;
+    let is_recorded = run.first_to_log("established timeline 2");
+    run.survive(&["forget", "larkwire"]).await;
+    assert_eq!(is_recorded.await, second);
+    run.survive(&["kill", &second]).await;
+    run.check().await;
 }

@@ -17,8 +17,9 @@ from patroni.postgresql.misc import parse_lsn
 from psycopg.conninfo import make_conninfo
 
 from . import wal
-from .folder import COPY, READY, UNFINISHED, condemn, discard, empty, replace, reprieve
+from .folder import COPY, READY, UNFINISHED, condemn, discard, empty, origin, replace, reprieve
 from .node import TIMELINE, WRITE_WAL, Node, leads_to, log
+from .rules import Origin, Replacement
 
 # A second copy is begun only if the disk has this many times its size free. Other shards may share that disk.
 ROOM_FOR_A_COPY = 1.25
@@ -38,14 +39,24 @@ def rewind(node: Node, arguments: list[str]) -> int:
             log.warning("not rewinding: nothing proves that the source holds every confirmed commit")
             return 1
         source, timeline = proved
-        if node.register.read().record.established == timeline:
+        if replacement(node, timeline) == Replacement.IN_PLACE:
             return rewind_in_place(node, source, arguments)
         copy_beside(node, source, timeline, until_established=True)
-        if not (node.data / READY).exists() and node.register.read().record.established != timeline:
+        if not (node.data / READY).exists() and replacement(node, timeline) != Replacement.IN_PLACE:
             # Patroni logs the reason only once this has ended. It then starts the server, and tries again.
             return 1
     replace(node.data, node.data / READY)
     return 0
+
+
+def can_rewind(node: Node) -> bool:
+    """The data of an earlier release is replaced while its server runs, so that it can report to an election."""
+    return origin(node.data, node.register.read()) == Origin.NATIVE and proved_leader(node) is not None
+
+
+def replacement(node: Node, primarys_timeline: int) -> Replacement:
+    view = node.register.read()
+    return view.replacement(origin(node.data, view), timelines(node.data)[1], primarys_timeline)
 
 
 def rewind_in_place(node: Node, source: Any, arguments: list[str]) -> int:
@@ -85,13 +96,19 @@ def complete(node: Node, source: Any, start: int) -> bool:
 
 
 def give_up_disk(node: Node, leader: Any, timeline: int) -> None:
-    """For a standby whose WAL ends before the primary's oldest. A member that streams holds all that it has."""
+    """For a standby whose WAL ends before the primary's oldest."""
     log.warning("giving up this disk, which is older than all of the primary's WAL")
-    if node.register.read().members.intersection(node.ask(leader, STREAMING)[0]):
+    if node.register.read().replacement_when_behind(node.ask(leader, STREAMING)[0]) == Replacement.IN_PLACE:
         # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
         condemn(node.data)
     else:
         copy_beside(node, leader, timeline)
+
+
+def leave_earlier_release(node: Node) -> None:
+    """For a standby whose data is not native. Its gate is closed."""
+    if (proved := proved_leader(node)) and replacement(node, proved[1]) == Replacement.BESIDE:
+        copy_beside(node, *proved)
 
 
 def copy_beside(node: Node, source: Any, timeline: int, until_established: bool = False) -> None:
@@ -110,6 +127,7 @@ def copy_beside(node: Node, source: Any, timeline: int, until_established: bool 
         with TemporaryDirectory(prefix=COPY, dir=node.data, ignore_cleanup_errors=True) as folder:
             if back_up(node, source, Path(folder), is_needed):
                 Path(folder).rename(node.data / READY)
+                log.warning("the copy is whole, and replaces this data at the next start")
                 return
     deadline = time.monotonic() + RETRY_SECONDS
     while time.monotonic() < deadline and is_needed():
@@ -144,9 +162,10 @@ def proved_leader(node: Node) -> tuple[Any, int] | None:
 
 def proved_source(node: Node, arguments: list[str]) -> tuple[Any, int] | None:
     source = arguments[arguments.index("--source-server") + 1]
-    _, own = timelines(node.data)
     proved = proved_leader(node)
-    return proved if proved and leads_to(source, proved[0]) and proved[1] > own else None
+    if proved and leads_to(source, proved[0]) and replacement(node, proved[1]) != Replacement.NOT_YET:
+        return proved
+    return None
 
 
 def control_file(data: Path) -> dict[str, str]:

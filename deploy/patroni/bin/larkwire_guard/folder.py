@@ -9,7 +9,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .node import log
+from .rules import Origin, Standing
 
+# A folder's origin. The first is in every one that this guard has watched over, and so in its copies.
+MARK, REPLAYED_UPGRADE = "larkwire.guard-2", "larkwire.upgrade"
 # `larkwire-postgres` starts no folder that has it. It is a FIFO, since pg_rewind deletes any file that its source lacks.
 UNFINISHED = ".larkwire-unfinished"
 # Patroni ignores such names. A copy is being taken, waits for the server to stop, ...
@@ -20,6 +23,17 @@ WHOLE, MOVING = ".larkwire-whole", ".larkwire-moving"
 VERSION = "PG_VERSION"
 # With these, Patroni gets as far as `larkwire-postgres`.
 STARTABLE = (VERSION, "global", "postgresql.conf", "postgresql.base.conf")
+
+
+def origin(data: Path, standing: Standing) -> Origin:
+    replayed = data / REPLAYED_UPGRADE
+    return standing.origin((data / MARK).exists(), replayed.read_text() if replayed.exists() else None)
+
+
+def mark_as_native(data: Path) -> None:
+    if not (data / MARK).exists():
+        (data / MARK).touch(0o600)
+        sync(data)
 
 
 def replace(data: Path, copy: Path) -> None:
@@ -99,7 +113,11 @@ def is_given_up(data: Path) -> bool:
 
 
 def reprieve(data: Path) -> None:
-    (data / UNFINISHED).unlink()
+    """The next start keeps this data after all."""
+    (data / UNFINISHED).unlink(missing_ok=True)
+    if (data / READY).exists():
+        # That start deletes it.
+        (data / READY).rename(data / f"{COPY}-{os.getpid()}")
     sync(data)
 
 

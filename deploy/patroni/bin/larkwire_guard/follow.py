@@ -1,20 +1,21 @@
 """Keeps one guard running beside every server. Patroni starts a callback only once, so the nodes watch each other's."""
 
 import os
+import signal
 import time
 from contextlib import suppress
-from functools import partial
 from threading import Thread
 from typing import Any
 
+import psutil
 from patroni import psycopg
 from urllib3.exceptions import HTTPError
 
-from .node import Node, Settings, log
+from .node import STARTED_BY_GUARD, Node, Settings, log
 from .primary import Primary
+from .shape import REFUSED_SETTINGS
 from .standby import Standby, Stopwatch
 from .trust import identity
-from .upgrade import look_after
 
 # It is in the data folder, and names the running guard, which keeps touching it. `larkwire-postgres` creates it.
 PULSE = ".larkwire-pulse"
@@ -32,7 +33,7 @@ def follow(event: str) -> None:
         (settings.data / PULSE).write_text(identity(os.getpid()))
     Thread(target=beat, args=[settings], daemon=True).start()
     node = Node()
-    Thread(target=node.repeat, args=[partial(watch, node, {})], daemon=True).start()
+    Thread(target=node.repeat, args=[Watch(node).step], daemon=True).start()
     node.repeat(Follower(node).step)
 
 
@@ -50,8 +51,20 @@ class Follower:
         except FileNotFoundError:
             return 0.3
         if not self.role or server != self.server:
+            if not was_started_by_guard(server[0], self.node):
+                log.warning("stopping a server that was started without this guard")
+                os.kill(server[0], signal.SIGQUIT)
+                return 1
             self.server, self.role = server, Standby(self.node) if server[1] else Primary(self.node)
         return self.role.step()
+
+
+def was_started_by_guard(postmaster: int, settings: Settings) -> bool:
+    """Any other has no gate. It raises if the server has gone, even if another process has its ID by now."""
+    process = psutil.Process(postmaster)
+    if not settings.data.samefile(process.cwd()):
+        raise psutil.NoSuchProcess(postmaster)
+    return STARTED_BY_GUARD in process.cmdline()
 
 
 def has_rival(settings: Settings) -> bool:
@@ -73,21 +86,35 @@ def beat(settings: Settings) -> None:
     os._exit(0)
 
 
-def watch(node: Node, pulses: dict[str, Stopwatch]) -> float:
-    for member in node.register.last_members:
-        if member.name != node.name and member.conn_url:
+class Watch:
+    """Over the other members' guards, and over this server's settings."""
+
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        self.pulses: dict[str, Stopwatch] = {}
+        self.refused: list[str] = []
+
+    def step(self) -> float:
+        for member in self.node.register.last_members:
             try:
-                revive_if_silent(node, member, pulses)
-                look_after(node, member)
+                if member.name == self.node.name:
+                    self.check_settings(member)
+                elif member.name in self.node.members and member.conn_url:
+                    self.revive_if_silent(member)
             except (psycopg.Error, HTTPError, OSError):
-                pulses.pop(member.name, None)
-    return BEAT_SECONDS
+                self.pulses.pop(member.name, None)
+        return BEAT_SECONDS
 
+    def check_settings(self, me: Any) -> None:
+        refused = self.node.ask(me, REFUSED_SETTINGS)[0]
+        for reason in refused:
+            if reason not in self.refused:
+                log.warning("refusing a setting: %s", reason)
+        self.refused = refused
 
-def revive_if_silent(node: Node, member: Any, pulses: dict[str, Stopwatch]) -> None:
-    """An earlier release has no pulse."""
-    pulse = node.ask(member, f"SELECT (pg_stat_file('{PULSE}', true)).modification")[0]
-    if pulse and pulses.setdefault(member.name, Stopwatch()).seconds_at(pulse) > SILENT_SECONDS:
-        log.warning("asking %s to reload, since its guard has stopped", member.name)
-        del pulses[member.name]
-        node.rest(member, "POST", "reload", timeout=1, retries=0)
+    def revive_if_silent(self, member: Any) -> None:
+        pulse = self.node.ask(member, f"SELECT (pg_stat_file('{PULSE}', true)).modification")[0]
+        if pulse and self.pulses.setdefault(member.name, Stopwatch()).seconds_at(pulse) > SILENT_SECONDS:
+            log.warning("asking %s to reload, since its guard has stopped", member.name)
+            del self.pulses[member.name]
+            self.node.rest(member, "POST", "reload", timeout=1, retries=0)

@@ -4,7 +4,6 @@ Otherwise an old disk could acknowledge the commits of a primary that was replac
 """
 
 from contextlib import suppress
-from dataclasses import replace
 from typing import Any
 
 from patroni import psycopg
@@ -12,6 +11,7 @@ from patroni import psycopg
 from . import wal
 from .node import Node, log
 from .register import View
+from .rules import Report
 from .trust import Trust
 
 # How much of the primary's timeline is fetched. The first record would do.
@@ -24,27 +24,19 @@ class Gate:
         self.trust = trust
         self.fetched: int | None = None
 
-    def try_to_open(self, run: str) -> None:
+    def try_to_open(self) -> None:
         node, view = self.node, self.node.register.read()
-        if node.name in view.bystanders - view.known:
-            # It may replay with a delay, and so never settle.
-            self.trust.open_gate()
-            return
-        if not (standby := wal.of_standby(node, view.member(node.name))):
+        if not (standby := wal.of_standby(node, view, view.member(node.name))):
             return
         own, _ = standby
-        if own.timeline < view.oldest_to_follow(node.name):
-            if view.holder != node.name and (leader := view.member(view.holder)):
-                # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
-                with suppress(psycopg.Error):
-                    self.cross_the_fork(view, leader, own)
-        elif node.name in view.known:
+        if view.may_stream(own.origin, own.timeline):
             self.trust.open_gate()
-        elif node.register.write(view, replace(view.record, members=sorted({*view.known, node.name}))):
-            # A newcomer has acknowledged nothing, so it cannot have lost anything.
-            self.trust.earn(run)
+        elif view.holder != node.name and (leader := view.member(view.holder)):
+            # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
+            with suppress(psycopg.Error):
+                self.cross_the_fork(view, leader, own)
 
-    def cross_the_fork(self, view: View, leader: Any, own: wal.Report) -> None:
+    def cross_the_fork(self, view: View, leader: Any, own: Report) -> None:
         """Patroni rewinds a node that has diverged."""
         ends = wal.of_primary(self.node, leader)
         timeline = max(ends)

@@ -2,21 +2,17 @@
 
 import os
 import signal
-import subprocess
 from typing import Any
 
 from patroni import psycopg
 from patroni.postgresql.misc import parse_lsn
 
-from . import wal
-from .copies import control_file, give_up_disk, proved_leader, timelines
-from .folder import is_given_up
-from .node import Node
-from .standby import Stopwatch
+from . import shape, wal
+from .copies import control_file, give_up_disk, leave_earlier_release, proved_leader, timelines
+from .folder import is_given_up, origin
+from .node import Node, refuse
+from .rules import Origin
 from .trust import Trust, identity
-
-# How long an archive gets to bring the next WAL file. Before the first, PostgreSQL may sync the whole data folder.
-ARCHIVE_SECONDS = 600
 
 
 class Launch:
@@ -25,7 +21,6 @@ class Launch:
         self.trust = Trust(node)
         self.postmaster, self.server = postmaster, identity(postmaster)
         self.fetched = (0, 0)
-        self.growth = Stopwatch()
 
     def step(self) -> float | None:
         node, view = self.node, self.node.register.read()
@@ -43,8 +38,12 @@ class Launch:
             self.trust.close_gate()
             os.kill(self.postmaster, signal.SIGQUIT)
             return None
+        refuse(shape.faults_of_members(node.members, view.record.members))
+        if (own := origin(node.data, view)) != Origin.NATIVE:
+            leave_earlier_release(node)
+            return 1
         # The control file can only understate how far the server has got.
-        if view.needs_no_entry(node.name) and timelines(node.data)[1] >= view.oldest_to_follow(node.name):
+        if view.may_stream(own, timelines(node.data)[1]):
             self.trust.open_gate()
         if proved := proved_leader(node):
             self.catch_up(*proved)
@@ -58,17 +57,9 @@ class Launch:
         last_file = max(start - start % size, wal.newest_file(node.data))
         # If the two meet, only the end of its last file may be missing. The primary's next file to go settles that.
         if last_file + size < oldest:
-            if self.growth.seconds_at(last_file) > ARCHIVE_SECONDS or not self.may_have_an_archive():
-                give_up_disk(node, leader, timeline)
+            give_up_disk(node, leader, timeline)
         elif last_file >= oldest and not self.trust.is_gate_open():
             self.feed(leader, timeline, control, max(start, oldest))
-
-    def may_have_an_archive(self) -> bool:
-        data = self.node.data
-        settings = f"{self.node.config['postgresql'].get('config_dir') or data}/postgresql.conf"
-        command = ["postgres", "-C", "restore_command", "-D", str(data), f"--config-file={settings}"]
-        result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
-        return result.returncode != 0 or bool(result.stdout.strip())
 
     def feed(self, leader: Any, timeline: int, control: dict[str, str], start: int) -> None:
         """Once it takes connections, `gate.py` does the rest."""

@@ -6,13 +6,15 @@ import signal
 import sys
 from pathlib import Path
 
-from . import copies, folder
+from patroni.exceptions import ConfigParseError
+
+from . import copies, folder, shape
 from .election import win
 from .follow import follow
 from .launch import Launch
-from .newcomer import objection
-from .node import Node, Settings
+from .node import Node, Settings, refuse
 from .trust import Trust
+from .upgrade import upgrade
 
 CAN_REWIND_SECONDS = 4
 
@@ -20,6 +22,13 @@ CAN_REWIND_SECONDS = 4
 def main(usage: str) -> None:
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     match sys.argv[1:]:
+        case ["upgrade", settings]:
+            try:
+                upgrade(Node(folder=settings))
+            except ConfigParseError as error:
+                sys.exit(f"larkwire-guard: cannot read Patroni's settings in {settings}: {error}")
+            except KeyboardInterrupt:
+                sys.exit("larkwire-guard: interrupted; it is safe to run this again")
         case ["promote"]:
             # Threads may be waiting for a silent node, and must not hold the promotion up.
             os._exit(0 if win(Node()) else 1)
@@ -33,14 +42,16 @@ def main(usage: str) -> None:
         case ["can-rewind"]:
             # Patroni's loop waits for this.
             signal.alarm(CAN_REWIND_SECONDS)
-            sys.exit(copies.proved_leader(Node()) is None)
+            sys.exit(not copies.can_rewind(Node()))
         case ["rewind", *arguments]:
             # So that it ends what it has started.
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
             sys.exit(copies.rewind(Node(), arguments))
         case ["copy", *arguments]:
-            settings = Settings()
-            sys.exit(objection(settings) or copies.copy(settings.data, arguments))
+            node = Node()
+            refuse(shape.faults_of_members(node.members, node.register.read().record.members))
+            refuse(shape.faults_of_tags(node.name, node.config.get("tags", {})))
+            sys.exit(copies.copy(node.data, arguments))
         case ["discard", data]:
             sys.exit(folder.discard(Path(data)))
         case ["adopt", data]:

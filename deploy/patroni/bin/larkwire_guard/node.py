@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 from threading import Timer
@@ -19,6 +19,7 @@ from patroni.dcs import get_dcs
 from patroni.request import PatroniRequest
 from urllib3.exceptions import HTTPError
 
+from . import shape
 from .register import Register
 
 # Patroni's client shares it out among etcd's hosts, and gives each at least a second.
@@ -27,10 +28,9 @@ SESSION_SECONDS = 3
 # Both are on while a primary is on trial. Edges heed the second, in case their login is exempt from the first.
 READ_ONLY = "default_transaction_read_only"
 ON_TRIAL = "larkwire.on_trial"
-# It goes by the file's value, since the guard's sessions override that.
-HAS_A_TRIAL = f"EXISTS (SELECT FROM pg_file_settings WHERE name = '{ON_TRIAL}')"
-# False under the hooks of release 0.2.0.
-IS_GUARDED = "current_setting('larkwire.guarded', true) IS NOT DISTINCT FROM 'on'"
+# `larkwire-postgres` starts every server with it.
+STARTED_BY_GUARD = "--larkwire.guard=2"
+IS_STARTED_BY_GUARD = "current_setting('larkwire.guard', true) IS NOT DISTINCT FROM '2'"
 SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off -c {ON_TRIAL}=off"
 
 # Of a primary.
@@ -41,11 +41,11 @@ log = logging.getLogger("larkwire-guard")
 
 
 class Settings:
-    """Those of the Patroni that started this program, unless another process is given."""
+    """Those of the Patroni that started this program, unless another process or a folder is given."""
 
-    def __init__(self, patroni: int | None = None) -> None:
+    def __init__(self, patroni: int | None = None, folder: str | None = None) -> None:
         self.patroni = psutil.Process(patroni or os.getppid())
-        self.config = Config(self.patroni.cmdline()[-1])
+        self.config = Config(folder or self.patroni.cmdline()[-1])
         self.name: str = self.config["name"]
         self.data = Path(self.config["postgresql"]["data_dir"])
 
@@ -54,13 +54,11 @@ class Settings:
 
 
 class Node(Settings):
-    def __init__(self, patroni: int | None = None) -> None:
-        super().__init__(patroni)
-        if "etcd3" not in self.config:
-            sys.exit("larkwire-guard needs Patroni to keep its state in `etcd3`")
-        if not self.config["postgresql"]["parameters"].get("larkwire.guarded"):
-            sys.exit("larkwire-guard needs the patroni.yml of its own release, which sets `larkwire.guarded`")
-        self.register = Register(self.connect_to_dcs())
+    def __init__(self, patroni: int | None = None, folder: str | None = None) -> None:
+        super().__init__(patroni, folder)
+        refuse(shape.faults_of_settings(self.config))
+        self.members = shape.members_of(self.config)
+        self.register = Register(self.connect_to_dcs(), self.members)
         self.rest = PatroniRequest(self.config)
 
     def connect_to_dcs(self) -> Any:
@@ -123,10 +121,9 @@ class Node(Settings):
         return json.loads(self.rest(member, timeout=1, retries=0).data)
 
 
-def end_read_only(run: Callable[[str], Any]) -> None:
-    for setting in (READ_ONLY, ON_TRIAL):
-        run(f"ALTER SYSTEM RESET {setting}")
-    run("SELECT pg_reload_conf()")
+def refuse(faults: Iterable[str]) -> None:
+    if reasons := "; ".join(faults):
+        sys.exit(f"larkwire-guard: refusing this node: {reasons}")
 
 
 def leads_to(conninfo: str, member: Any) -> bool:

@@ -7,13 +7,14 @@ from patroni import psycopg
 from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
-from . import wal
-from .copies import copy_beside, give_up_disk
-from .folder import is_given_up
+from . import shape, wal
+from .copies import give_up_disk, leave_earlier_release
+from .folder import is_given_up, origin
 from .gate import Gate
-from .node import HAS_A_TRIAL, IS_GUARDED, TIMELINE, WRITE_WAL, Node, log
+from .node import TIMELINE, WRITE_WAL, Node, Settings, log
 from .register import View
-from .trust import IS_TRUSTED, THIS_RUN, Trust
+from .rules import MEMBERS, Origin, Position, has_caught_up
+from .trust import IS_TRUSTED, THIS_RUN, Trust, end_stream
 
 # How long a preferred node follows before it takes the lead back.
 SETTLE_SECONDS = 10
@@ -56,7 +57,8 @@ class Standby:
         self.trust = Trust(node)
         self.gate = Gate(node, self.trust)
         self.timeout = float(node.config.get("tags", {}).get("larkwire_primary_timeout", PRIMARY_TIMEOUT_SECONDS))
-        self.goal: tuple[str, int, int] | None = None
+        self.goal: tuple[str, Position] | None = None
+        self.faults = ""
         self.key, self.replay, self.all_received, self.in_step = (Stopwatch() for _ in range(4))
         self.leader_answered = time.monotonic()
 
@@ -72,12 +74,22 @@ class Standby:
             return 0.5
         run, replayed, _ = own
         self.trust.inherit(run)
+        if self.is_refused(view):
+            return 1
         held_for = self.key.seconds_at((view.holder, view.key_revision))
         stuck_for = self.replay.seconds_at((view.key_revision, replayed))
         if not view.holder and held_for > VACANCY_SECONDS:
             self.take_key(view, "taking the vacant key")
+        if not self.trust.may_follow():
+            if leader and leader is not me:
+                # It won an election, and lost the key. Patroni restarts nothing while it may still promote.
+                node.rest(me, "POST", "restart", {})
+            return 0.3
+        if origin(node.data, view) != Origin.NATIVE:
+            leave_earlier_release(node)
+            return 0.3
         if not self.trust.is_gate_open():
-            self.gate.try_to_open(run)
+            self.gate.try_to_open()
         if not leader or leader is me:
             return 0.3
         try:
@@ -94,6 +106,21 @@ class Standby:
             self.take_lead_back(view)
         return 1 if is_in_step else 0.3
 
+    def is_refused(self, view: View) -> bool:
+        """A node of another shape streams from nobody, so no commit waits for it and the shard shows as degraded."""
+        node, me = self.node, view.member(self.node.name)
+        faults = list(shape.faults_of_members(node.members, view.record.members))
+        # Patroni publishes `nosync` by itself before it stops a server, so the files have the last word.
+        if any(shape.faults_of_tags(node.name, me.tags)):
+            faults += shape.faults_of_tags(node.name, Settings().config.get("tags", {}))
+        if self.faults != (reasons := "; ".join(faults)) and reasons:
+            log.warning("refusing this node: %s", reasons)
+        self.faults = reasons
+        if faults:
+            self.trust.close_gate()
+            end_stream(node, me)
+        return bool(faults)
+
     def ask_its_patroni(self, leader: Any) -> None:
         """A Patroni that answers looks after its own PostgreSQL."""
         try:
@@ -108,37 +135,23 @@ class Standby:
         me, (flushed, timeline) = view.member(node.name), primary
         if not view.is_proved(timeline):
             return False
-        if not self.goal or self.goal[:2] != (run, timeline):
-            if self.has_a_twin_of(view, timeline):
-                log.warning("giving up this disk, which has another timeline %d than the primary", timeline)
-                self.trust.close_gate()
-                copy_beside(node, view.member(view.holder), timeline)
-                return False
-            self.goal = (run, timeline, flushed)
+        if not self.goal or self.goal[0] != run or self.goal[1].timeline != timeline:
+            self.goal = (run, Position(timeline, flushed))
         run, replayed, followed = node.ask(me, OWN)
-        if (run, followed) == self.goal[:2] and replayed >= self.goal[2]:
+        if run == self.goal[0] and has_caught_up(Position(followed, replayed), self.goal[1]):
             self.trust.earn(run)
             return True
         if followed == timeline or stuck_for < 1:
             return False
         leader = view.member(view.holder)
         if followed is None and replayed < node.ask(leader, wal.OLDEST)[0]:
+            self.trust.close_gate()
             give_up_disk(node, leader, timeline)
         elif stuck_for > STALL_SECONDS and self.is_misled(timeline, replayed):
             log.warning("restarting, to leave a timeline that was given up")
             self.replay = Stopwatch()
             node.rest(me, "POST", "restart", {})
         return False
-
-    def has_a_twin_of(self, view: View, timeline: int) -> bool:
-        """Whether the primary is of an earlier release, and has reused the number of a trial that this disk never left."""
-        node, leader = self.node, view.member(view.holder)
-        history = node.data / f"pg_wal/{timeline:08X}.history"
-        if not history.exists() or node.ask(leader, f"SELECT {IS_GUARDED}")[0]:
-            return False
-        forks = {parent: end for parent, end, _ in parse_history(history.read_text())}
-        own, primary = wal.Report({**forks, timeline: 0}, False), wal.Report(wal.of_primary(node, leader), True)
-        return own.contradicts(primary, timeline) and bool(node.ask(view.member(node.name), f"SELECT {HAS_A_TRIAL}")[0])
 
     def is_misled(self, timeline: int, replayed: int) -> bool:
         """PostgreSQL turns only to a descendant of the last timeline that it heard of, even if it has none of that."""
@@ -148,7 +161,7 @@ class Standby:
     def depose_if_lost(self, view: View, silent_for: float) -> None:
         """Only if the shard can commit nothing as it is, and the other nodes can elect a successor."""
         others = [view.member(name) for name in sorted(view.members - {view.holder})]
-        if len(others) < view.size - 1 or not all(others):
+        if len(others) != MEMBERS - 1 or not all(others):
             return
         trusted, received, heard = zip(*(self.node.ask(member, HEARING) for member in others), strict=True)
         stalled_for = self.all_received.seconds_at((view.key_revision, received))

@@ -4,19 +4,27 @@ import os
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
-from .node import Settings
+import psutil
+
+from . import rules
+from .node import IS_STARTED_BY_GUARD, Node, Settings
 
 # These are in the data folder. Each names a process, so it is void after a restart or a restore.
 CAUGHT_UP = "larkwire.caught-up"
 POSTMASTER = "larkwire.postmaster"
 HANDED_ON = "larkwire.handed-on"
 HAND_ON_SECONDS = 60
+# How long a stream gets to end.
+END_SECONDS = 3
 # `larkwire-postgres` removes it, and has libpq connect to nothing while this service is not defined there.
 GATE, SERVICE = "pg_service.conf", "approved-by-larkwire-guard"
+# It is there from an election's end until the promotion, or else until `larkwire-postgres` removes it.
+APPROVED = ".larkwire-approved"
 
 THIS_RUN = "extract(epoch FROM pg_postmaster_start_time())::text"
-IS_TRUSTED = f"pg_read_file('{CAUGHT_UP}', 0, 64, true) IS NOT DISTINCT FROM {THIS_RUN}"
+IS_TRUSTED = f"{IS_STARTED_BY_GUARD} AND pg_read_file('{CAUGHT_UP}', 0, 64, true) IS NOT DISTINCT FROM {THIS_RUN}"
 
 
 class Trust:
@@ -35,7 +43,7 @@ class Trust:
 
     def open_gate(self) -> None:
         """Lets the server stream, for as long as it runs."""
-        if not self.is_gate_open():
+        if self.may_follow() and not self.is_gate_open():
             (self.node.data / GATE).write_text(f"[{SERVICE}]\n")
 
     def close_gate(self) -> None:
@@ -44,6 +52,13 @@ class Trust:
     def is_gate_open(self) -> bool:
         gate = self.node.data / GATE
         return gate.exists() and gate.stat().st_size > 0
+
+    def await_promotion(self) -> None:
+        (self.node.data / APPROVED).touch()
+        self.close_gate()
+
+    def may_follow(self) -> bool:
+        return rules.may_follow((self.node.data / APPROVED).exists())
 
     def hand_on(self) -> None:
         """When Patroni stops a running server and starts it again at once, the disk stays the same."""
@@ -61,6 +76,15 @@ class Trust:
                 stopped_for = start_ticks(current) / os.sysconf("SC_CLK_TCK") - float(when)
                 if stopped_for < HAND_ON_SECONDS:
                     self.earn(run)
+
+
+def end_stream(node: Node, me: Any) -> None:
+    """A closed gate stops only new connections."""
+    if receiver := node.ask(me, "SELECT pid FROM pg_stat_wal_receiver"):
+        with suppress(psutil.NoSuchProcess):
+            process = psutil.Process(receiver[0])
+            process.terminate()
+            process.wait(END_SECONDS)
 
 
 def identity(pid: int) -> str:

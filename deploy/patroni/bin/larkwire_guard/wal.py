@@ -4,14 +4,14 @@ import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from patroni.postgresql.misc import parse_history
 
-from .folder import opened, sync
-from .node import IS_GUARDED, TIMELINE, Node
+from .folder import MARK, REPLAYED_UPGRADE, opened, sync
+from .node import IS_STARTED_BY_GUARD, TIMELINE, Node
+from .rules import Report, Standing
 from .trust import IS_TRUSTED
 
 # Each takes a session, and has to arrive within that session's limit.
@@ -24,10 +24,11 @@ STANDBY = f"""
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
                 AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
         {IS_TRUSTED},
-        {IS_GUARDED},
+        (pg_stat_file('{MARK}', true)).size IS NOT NULL,
+        pg_read_file('{REPLAYED_UPGRADE}', 0, 64, true),
         ARRAY(SELECT current_setting('primary_conninfo')
               UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
-    WHERE pg_is_in_recovery()
+    WHERE pg_is_in_recovery() AND {IS_STARTED_BY_GUARD}
 """
 # A file's name is its timeline, and then its position in two halves.
 OLDEST = """
@@ -37,40 +38,16 @@ OLDEST = """
 """
 
 
-@dataclass(frozen=True)
-class Report:
-    """What a node holds."""
-
-    # Where each timeline in its history ends.
-    ends: Mapping[int, int]
-    trusted: bool
-    guarded: bool = True
-
-    @property
-    def timeline(self) -> int:
-        return max(self.ends, default=0)
-
-    @property
-    def end(self) -> int:
-        return self.ends[self.timeline]
-
-    def contradicts(self, other: "Report", timeline: int) -> bool:
-        """Whether the two have different timelines of that number, so that their positions there mean different WAL."""
-        shared = self.ends.keys() & other.ends.keys()
-        return timeline in shared and any(self.ends[it] != other.ends[it] for it in shared if it < timeline)
-
-    def is_part_of(self, ends: Mapping[int, int]) -> bool:
-        return self.end <= ends.get(self.timeline, -1)
-
-
-def of_standby(node: Node, member: Any) -> tuple[Report, list[str]] | None:
+def of_standby(node: Node, standing: Standing, member: Any) -> tuple[Report, list[str]] | None:
     """Its report and where it may stream from, once it has replayed all that it has."""
     with node.session(member, replication="database") as run:
         timeline = int(run("IDENTIFY_SYSTEM")[1])
         if not (standby := run(STANDBY)):
             return None
-        lsn, replayed_all, trusted, guarded, sources = standby
-        report = Report({**forks(run, timeline), timeline: int(lsn)}, trusted, guarded)
+        lsn, replayed_all, trusted, has_mark, replayed_upgrade, sources = standby
+        report = Report(
+            {**forks(run, timeline), timeline: int(lsn)}, trusted, standing.origin(has_mark, replayed_upgrade)
+        )
         return (report, sources) if replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1]) else None
 
 

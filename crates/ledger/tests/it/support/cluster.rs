@@ -59,6 +59,18 @@ impl Run {
         Self::start_in(folder, &[]).await
     }
 
+    /// On the `patroni.yml` and the hooks of an earlier release.
+    pub(crate) async fn on_release(commit: &str, flags: &[&str]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let release = folder.path().join("release");
+        let unpack = r#"mkdir "$1" && git archive "$0:crates/ledger/cluster" | tar -xC "$1""#;
+        let mut command = Command::new("sh");
+        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+        assert!(command.args(["-c", unpack, commit]).arg(&release).status().await.unwrap().success());
+        let release = format!("--release={}", release.display());
+        Self::start_in(folder, &[&[release.as_str()], flags].concat()).await
+    }
+
     async fn start_in(folder: TempDir, flags: &[&str]) -> Self {
         let owner = format!("--owner={}", std::process::id());
         let url = script(&folder, &[&["up", "--shards=1", &owner], flags].concat()).await.unwrap();
@@ -76,6 +88,47 @@ impl Run {
         let run = Self { folder, url, load, tasks };
         run.until_resumed(Instant::now(), "the start").await;
         run
+    }
+
+    /// Starts a node 3, with the others' settings and then these.
+    pub(crate) async fn add_a_fourth_node(&self, settings: &str) {
+        const ADD: &str = "
+import dataclasses, pathlib, sys, nodes
+old = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
+hosts = [*old.settings.hosts[:3], old.settings.hosts[0][:-1] + '3']
+new = nodes.Cluster(old.folder, dataclasses.replace(old.settings, hosts=hosts, local=[0, 1, 2, 3]))
+new.save()
+node = new.nodes()[3]
+node.patronis().kill()
+node.prepare()
+for conf in node.folder.glob('*conf'):
+    (conf / '3-etcd.yml').write_text(f'etcd3: {{hosts: [\"{hosts[0]}:{nodes.ETCD}\"]}}')
+    (conf / '4-test.yml').write_text(sys.argv[2])
+node.start()
+";
+        self.run_in_rig(ADD, settings).await;
+    }
+
+    pub(crate) async fn remove_the_fourth_node(&self) {
+        const REMOVE: &str = "
+import dataclasses, pathlib, sys, nodes
+old = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
+old.nodes()[3].patronis().kill()
+nodes.Cluster(old.folder, dataclasses.replace(old.settings, hosts=old.settings.hosts[:3], local=[0, 1, 2])).save()
+old.nodes()[0].change_etcd('deleterange', key='/service/larkwire/members/node3')
+";
+        self.run_in_rig(REMOVE, "").await;
+    }
+
+    async fn run_in_rig(&self, program: &str, argument: &str) {
+        let mut python = Command::new("python3");
+        python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));
+        python.args(["-B", "-c", program]).arg(self.folder.path()).arg(argument);
+        assert!(python.status().await.unwrap().success());
+    }
+
+    pub(crate) async fn until_logged(&self, node: &str, text: &str) {
+        until(&format!("node {node} logs \"{text}\""), async || self.log_of(node).contains(text)).await;
     }
 
     /// The ledger's URL with only that node in it.
@@ -268,7 +321,7 @@ impl Drop for Run {
 }
 
 /// The environment that gives a cluster's programs their stalling disks, if they have those.
-pub(crate) fn preload(folder: &TempDir) -> Option<(&'static str, PathBuf)> {
+fn preload(folder: &TempDir) -> Option<(&'static str, PathBuf)> {
     Some(("LD_PRELOAD", folder.path().join(PRELOAD))).filter(|(_, library)| library.exists())
 }
 

@@ -15,9 +15,9 @@ use larkwire_ledger::{
 };
 use tempfile::TempDir;
 
-pub(crate) use self::cluster::{Run, preload};
+pub(crate) use self::cluster::Run;
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
-pub(crate) use self::postgres::{PORT, Postgres, connect, pause_checkpointer};
+pub(crate) use self::postgres::{PORT, Postgres, connect, pause, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
 pub(crate) use self::stores::{DAY, Store, join_shards, listed, spread_shards};
 

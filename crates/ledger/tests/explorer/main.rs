@@ -1,0 +1,49 @@
+//! Explores the guard's rules exhaustively: no order of steps and faults may lose a confirmed commit, and with any one
+//! rule taken out, some order has to. Every decision is made by `deploy/patroni/bin/larkwire_guard/rules.py` itself.
+//!
+//! `cargo test -p larkwire-ledger --test explorer -- --nocapture` prints the number of states and each counterexample.
+
+mod a_commit_is_lost_unless;
+mod hash;
+mod rules;
+mod search;
+mod shard;
+mod steps;
+mod wal;
+
+use self::search::explore;
+use self::shard::Shard;
+use self::steps::{Scenario, Step};
+
+const FAILOVERS: Scenario = Scenario { start: Shard::healthy, elections: 2, commits: 2, loses_record: false };
+const THREE_ELECTIONS: Scenario = Scenario { elections: 3, commits: 1, ..FAILOVERS };
+const LOST_RECORD: Scenario = Scenario { loses_record: true, ..FAILOVERS };
+const UPGRADE: Scenario = Scenario { start: Shard::upgrading, commits: 1, ..FAILOVERS };
+
+fn assert_loses_nothing(scenario: Scenario) {
+    let explored =
+        explore(scenario, None).unwrap_or_else(|steps| panic!("a confirmed commit is lost:\n{steps}"));
+    println!("{} states", explored.states);
+    // Rules that allowed nothing would lose nothing either.
+    assert_eq!(explored.last_confirming_timeline, (scenario.start)().standing.reserved + scenario.elections);
+    for step in [Step::FetchesWal, Step::TakesACopy, Step::EmptiesItsFolder, Step::ReturnsWithAnotherDisk] {
+        assert!(explored.has_taken(step), "no node ever {step:?}");
+    }
+    assert_eq!(explored.has_taken(Step::SeesEtcdLoseTheRecord), scenario.loses_record);
+}
+
+/// It includes every state of [`FAILOVERS`].
+#[test]
+fn two_elections_lose_nothing_even_if_etcd_loses_the_record() {
+    assert_loses_nothing(LOST_RECORD);
+}
+
+#[test]
+fn three_elections_lose_nothing() {
+    assert_loses_nothing(THREE_ELECTIONS);
+}
+
+#[test]
+fn an_upgrade_loses_nothing_whatever_the_earlier_release_has_left() {
+    assert_loses_nothing(UPGRADE);
+}
