@@ -1,5 +1,7 @@
 # F260: A fourth node that was still copying stopped a failover
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The tester of the cluster's fixes found it. The primary was lost while a new member took its first copy. Nobody was promoted in 60 s.
 
 **Cause.** Every node with a key in etcd counted as one that might hold a commit, so the proof wanted three trusted nodes.

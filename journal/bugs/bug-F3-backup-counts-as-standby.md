@@ -1,5 +1,7 @@
 # F3: A base backup confirmed commits
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The ledger tester found it. With both standbys down, a running `pg_basebackup` released commits, which one old disk then lost.
 
 **Cause.** Patroni sets `synchronous_standby_names` to `ANY 1 (*)` when it has no standby, and the edge checked only that the setting was not empty.

@@ -1,5 +1,7 @@
 # F315: A delayed fourth node stopped a failover
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The second tester of the cluster's fixes found it. A fourth member, tagged `nosync`, replayed an hour late. When the primary was lost, the election waited for it.
 
 **Cause.** Every running member counted as one that might hold a commit.

@@ -1,5 +1,7 @@
 # F317: In a rolling upgrade, an election ignored the live timeline
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The second tester of the cluster's fixes found it. An upgraded node reserved timeline 2 and crashed. A node of 0.2.0 then led on timeline 2. A later election compared positions on
 timeline 1, promoted a node that lagged, and erased 138 of 1,183 confirmed payments.
 

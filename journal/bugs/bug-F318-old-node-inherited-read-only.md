@@ -1,5 +1,7 @@
 # F318: A node of 0.2.0 inherited a trial's read-only setting
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The second tester of the cluster's fixes found it. In a rolling upgrade, a node of 0.2.0 was rewound from a primary on trial. When it later led, it took no payment.
 
 **Cause.** The setting is in `postgresql.auto.conf`, which a rewind or a copy carries along, and only the new guard resets it.

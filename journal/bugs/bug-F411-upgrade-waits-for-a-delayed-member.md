@@ -1,5 +1,7 @@
 # F411: An upgrade from 0.2.0 stalls if a fourth member is delayed
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The tester of the cluster's fixes found it. At the primary's turn the election waited for that member, and payments got 503 for the 75 s that were watched. It is open.
 
 **Cause.** Until a primary of this release has recorded the members, every node that is present counts, also one that is tagged `nosync`.

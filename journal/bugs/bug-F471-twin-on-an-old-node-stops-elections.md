@@ -1,5 +1,7 @@
 # F471: A twin timeline on a node of 0.2.0 stops every later election
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The tester of the cluster's fixes found it. A node of 0.2.0 was promoted unheard and killed, and an upgraded one later began a timeline of the same number. The first returned, streamed and looked healthy.
 At the next loss of the primary, with the upgrade finished, the election waited for good. **It is open, and no fix was tried.**
 

@@ -1,5 +1,7 @@
 # F485: A node of 0.2.0 that was promoted unheard won a later election
 
+Superseded by [one shape of shard](../one-shape-of-shard.md).
+
 The tester of the cluster's fixes found this mirror of F317. In a rolling upgrade, the primary hung, and a node of 0.2.0 was promoted and killed before anyone heard of it.
 The primary went on. At its next restart the upgraded guard handed the key to that node, which had 1 of 22 rows, and 20 confirmed payments ran again.
 

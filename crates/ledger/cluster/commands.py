@@ -277,3 +277,7 @@ def create_database(shard: Shard) -> None:
         SELECT 'CREATE DATABASE larkwire OWNER larkwire'
         WHERE NOT EXISTS (SELECT FROM pg_database WHERE datname = 'larkwire') \\gexec
     """)
+    # A login at a standby that lacks them is an error, and no reason to wait.
+    for member in shard.members():
+        if not member.sql("SELECT true FROM pg_database WHERE datname = 'larkwire'"):
+            raise ClusterError(f"{member.node.name} has yet to replay the ledger's database")
