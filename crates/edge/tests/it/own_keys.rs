@@ -5,8 +5,9 @@ use larkwire::client::{Keyed, Status};
 use larkwire::payment::{DRAWN, Handle, Verdict};
 use larkwire_ledger::operator::Operator;
 
-use crate::scopes::{ledger_in, paying_backend, question};
+use crate::scopes::{paying_backend, question};
 use crate::support::*;
+use crate::users::ledger_in;
 
 async fn stamp(site: &Site) -> String {
     let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;

@@ -14,7 +14,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::support::{KEY, Mock, PAID, SECRET, Site, config, folder, one_route, payment, with};
-use crate::users::{claims, public_key, token};
+use crate::users::{claims, ledger_in, per_user, public_key, token};
 
 pub(crate) const SUB: &str = "user = { jwks = 'JWKS' }";
 pub(crate) const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
@@ -56,17 +56,6 @@ pub(crate) fn paying_backend() -> Mock {
     let mut backend = Mock::start();
     backend.always("paid");
     backend
-}
-
-pub(crate) fn ledger_in(folder: &TempDir) -> String {
-    folder.path().join("ledger.db").display().to_string()
-}
-
-/// A folder whose ledger keeps the keys of `api.test` for each `sub`.
-pub(crate) async fn per_user() -> TempDir {
-    let folder = folder();
-    larkwire_ledger::init(&ledger_in(&folder), &[("api.test".into(), "sub".into())]).await.unwrap();
-    folder
 }
 
 pub(crate) async fn verdict(site: &Site, request: Request<Body>) -> Option<Verdict> {

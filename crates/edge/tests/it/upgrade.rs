@@ -10,11 +10,11 @@ use larkwire_ledger::Migration;
 use larkwire_ledger::operator::{Operator, Resolution};
 use tempfile::TempDir;
 
-use crate::scopes::{EMAIL, Issuer, SUB, ledger_in, paying_backend, question, to, verdict};
+use crate::scopes::{EMAIL, Issuer, SUB, paying_backend, question, to, verdict};
 use crate::support::{
     Mock, SECRET, Site, config, eventually, folder, get, one_route, payment, request, with,
 };
-use crate::users::{EDDSA, signed};
+use crate::users::{EDDSA, ledger_in, signed};
 
 const STATED: &str = "refused_statuses = [401]";
 

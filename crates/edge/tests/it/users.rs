@@ -4,9 +4,20 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp
 use larkwire::payment::Verdict::{Invalid, Replayed};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::scopes::per_user;
-use crate::support::{Mock, Site, one_route, payment, with};
+use crate::support::{Mock, Site, folder, one_route, payment, with};
+
+pub(crate) fn ledger_in(folder: &TempDir) -> String {
+    folder.path().join("ledger.db").display().to_string()
+}
+
+/// A folder whose ledger keeps the keys of `api.test` for each `sub`.
+pub(crate) async fn per_user() -> TempDir {
+    let folder = folder();
+    larkwire_ledger::init(&ledger_in(&folder), &[("api.test".into(), "sub".into())]).await.unwrap();
+    folder
+}
 
 pub(crate) fn public_key(issuer: &KeyPair) -> Value {
     json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(issuer.public_key_raw())})
