@@ -10,7 +10,8 @@ use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, RecordKey};
-use crate::store::{KeyOp, Op, Outcome, Row, Token};
+use crate::store::{KeyOp, Op, Outcome, Row, Settled};
+use crate::token::Token;
 use crate::{Attempt, Error, Key, Payment, Response, clock};
 
 /// A durable claim on a key. Its holder may forward the request once.
@@ -25,10 +26,10 @@ pub struct Claim {
     driver: Driver,
     id: KeyId,
     token: Token,
-    terms: Terms,
+    terms: Box<Terms>,
     key: RecordKey,
     /// The key as the first attempt wrote it, if this claim took over from that one.
-    taken_over: Option<Key>,
+    taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
 }
 
@@ -77,7 +78,7 @@ impl Claim {
 
     /// The key as the first attempt wrote it, if this claim took over from that one. A backend may know no other.
     pub fn first_spelling(&self) -> Option<&[u8]> {
-        self.taken_over.as_ref().map(Key::text)
+        self.taken_over.as_deref()
     }
 
     /// Frees the key. Call it only if this attempt provably did not run.
@@ -97,7 +98,7 @@ impl Claim {
     }
 
     async fn settle(self, status: u16, response: Stored) -> Result<(), Error> {
-        let row = self.terms.settle(status, response);
+        let row = Settled::new(&self.terms, status, response);
         let record = row.record.clone();
         let op = KeyOp::Settle { token: self.token, row };
         match self.finish(op).await? {
@@ -168,6 +169,8 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
         });
         let token = Token::random();
+        let terms = Box::new(terms);
+        let taken_over = taken_over.map(|first| Bytes::copy_from_slice(first.text()));
         let mut claim =
             Claim { driver: driver.clone(), id: self.id, token, terms, key, taken_over, on_drop: None };
         claim.on_drop = Some(claim.undo());

@@ -9,9 +9,10 @@ use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use crate::charter::SLOTS;
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::shards::{SLOTS, Shards};
+use crate::shards::Shards;
 use crate::store::Op;
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
 

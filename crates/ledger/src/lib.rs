@@ -33,6 +33,7 @@
 //! spread over several stores: see [`init`] and [`Growth`].
 
 mod attempt;
+mod charter;
 mod claim;
 mod claimant;
 mod clock;
@@ -44,6 +45,8 @@ mod hash;
 mod key;
 mod ledger;
 mod lookup;
+#[cfg(test)]
+mod model;
 pub mod operator;
 mod options;
 mod payment;
@@ -54,10 +57,15 @@ mod safeguard;
 mod seal;
 mod shards;
 #[cfg(any(test, feature = "simulation"))]
-pub mod simulation;
+pub mod simulation {
+    //! Stores in memory, for tests.
+    pub use crate::store::simulated::Simulated;
+}
 mod store;
+mod token;
 
 pub use attempt::{Attempt, Response};
+pub use charter::SLOTS;
 pub use claim::Claim;
 pub use clock::Stamp;
 pub use decision::{Decision, Origin, Reclaim, Status};
@@ -68,5 +76,5 @@ pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
-pub use shards::{Growth, SLOTS, Share, init};
+pub use shards::{Growth, Share, init};
 pub use store::{Gatherer, check_location, check_stores, join_locations, location_in};

@@ -2,6 +2,7 @@
 
 use futures_util::future::try_join_all;
 
+use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
 use crate::driver::IfLate;
@@ -9,7 +10,7 @@ use crate::format1::{self, Asker};
 use crate::key::KeyId;
 use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
-use crate::shards::{Halt, Layout, Scope, Shards, Slot};
+use crate::shards::{Halt, Layout, Shards};
 use crate::store::{KeyOp, Op, Outcome, Page, Row};
 use crate::{Attempt, Decision, Key, Origin, Payment, Reclaim, Stamp, Status, record};
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claimant::Claimant;
 use crate::seal::{Fingerprint, Lock};
-use crate::store::Token;
+use crate::token::Token;
 use crate::{Error, Key, Response};
 
 /// A record's first byte. One of format 1 starts with the number of its lock's masks, which is far less.
@@ -57,20 +57,6 @@ pub(crate) enum Stored {
     Sealed { token: Token, data: Bytes },
     /// An operator has no caller's proof to seal a response with.
     ByOperator(Option<Response>),
-}
-
-impl Terms {
-    /// The row that ends the claim.
-    pub(crate) fn settle(&self, status: u16, response: Stored) -> crate::store::Settled {
-        let record =
-            SettledRecord { lock: self.lock.clone(), fingerprint: self.fingerprint, status, response };
-        crate::store::Settled {
-            record: write(&record),
-            at: self.not_before,
-            is_kept: self.is_kept,
-            is_old: false,
-        }
-    }
 }
 
 /// Whether a record is of format 1.

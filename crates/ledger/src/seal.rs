@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::hash::hash;
 use crate::key::{KeyId, User};
 use crate::payment::Payment;
-use crate::store::Token;
+use crate::token::Token;
 
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.
 #[derive(Clone)]

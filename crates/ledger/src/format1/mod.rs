@@ -8,16 +8,19 @@ mod migrate;
 mod postgres;
 mod records;
 mod sqlite;
+mod steps;
 
 use std::ops::RangeInclusive;
 
-pub use self::migrate::{Migrated, Migration, migrate};
+pub use self::migrate::{Migrated, migrate};
 use self::records::Kin;
 pub(crate) use self::records::{OldClaim, OldLock, OldResult};
+pub use self::steps::Migration;
+use crate::charter::{OldRows, Scope};
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::record::{self, SettledRecord};
-use crate::shards::{Halt, OldRows, Scope};
+use crate::shards::Halt;
 use crate::store::{Page, Row, Table};
 use crate::{Attempt, Error, Key, Origin, Payment, Status, rules};
 

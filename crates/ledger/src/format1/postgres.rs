@@ -1,8 +1,8 @@
-//! The [migration](super::migrate)'s steps on PostgreSQL.
+//! The [migration](crate::migrate)'s steps on PostgreSQL.
 
 use tokio::time::Instant;
 
-use super::migrate::{
+use super::steps::{
     HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
 };
 use crate::clock::SILENCE;
@@ -21,7 +21,18 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         let survey = survey(shard).await?;
         if survey.format != 1 {
             check_format(survey.format)?;
-            is_open |= !shard.query("SELECT FROM larkwire.charter WHERE version > 0").await?.is_empty();
+            let sql =
+                "SELECT version > 0, to_regclass('larkwire.migration') IS NOT NULL FROM larkwire.charter";
+            let row = shard.query(sql).await?.pop().ok_or(Error::Damaged)?;
+            let (has_charter, is_fenced): (bool, bool) = (row.get(0), row.get(1));
+            if !has_charter && !is_fenced {
+                return Err(Error::Unusable(format!(
+                    "the store that is listed as shard {} holds no ledger; check the URL, and for a new ledger run \
+                     `larkwire ledger init`",
+                    surveys.len()
+                )));
+            }
+            is_open |= has_charter;
         }
         surveys.push(survey);
     }

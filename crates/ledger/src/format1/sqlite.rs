@@ -1,4 +1,4 @@
-//! The [migration](super::migrate)'s steps on SQLite.
+//! The [migration](crate::migrate)'s steps on SQLite.
 //!
 //! The results of other shards are copied into the first file while the old edges go on paying. After their fences only
 //! the latest are left to copy, and then one transaction both fences and opens the first.
@@ -10,11 +10,11 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
 use tokio::time::Instant;
 
-use super::migrate::{
+use super::steps::{
     HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
 };
+use crate::charter::{Charter, OldRows};
 use crate::clock::SILENCE;
-use crate::shards::{Charter, OldRows};
 use crate::store::sqlite::{Sqlite, apply, open_ledger, wall};
 use crate::store::{FORMAT, IfMissing, MERGED, check_format};
 use crate::{Error, random, record};
@@ -46,9 +46,11 @@ struct Fenced {
     horizon: i64,
     retention: i64,
     is_lost: bool,
-    /// The columns of each.
-    claims: Vec<(Vec<u8>, i64, i64, bool, Vec<u8>)>,
+    claims: Vec<ClaimColumns>,
 }
+
+/// Its address, token and session, whether it is abandoned, and its record.
+type ClaimColumns = (Vec<u8>, i64, i64, bool, Vec<u8>);
 
 /// Returns when claims stopped, unless there was nothing to do.
 pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Option<Instant>, Error> {

@@ -8,7 +8,8 @@ use crate::format1::{OldClaim, OldLock, OldResult};
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
-use crate::store::{ClaimRow, KeyOp, Row, Token};
+use crate::store::{ClaimRow, KeyOp, Row, Settled};
+use crate::token::Token;
 use crate::{Error, Key, Response};
 
 /// A key's record, as far as it can be read without the caller's credentials.
@@ -199,7 +200,7 @@ impl Unsettled {
 
     pub(super) fn settle(&self, status: u16, response: Stored) -> KeyOp {
         let row = match &self.heritage {
-            Heritage::Terms(terms) => terms.settle(status, response),
+            Heritage::Terms(terms) => Settled::new(terms, status, response),
             Heritage::Old(lock) => lock.settle(status, response),
         };
         KeyOp::Settle { token: self.token, row }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use super::charter::{Charter, MAX_SHARDS, Seat};
 use super::moves;
 use super::stores::Stores;
 use crate::Error;
+use crate::charter::{Charter, MAX_SHARDS, Seat};
 use crate::store::{IfMissing, is_file, shard_locations};
 
 /// Creates a ledger on the stores at `location`, with these hosts per user by these claims. Returns false if it was there
@@ -56,7 +56,7 @@ pub struct Growth {
     stores: Stores,
 }
 
-/// One shard's part of the [`SLOTS`](super::SLOTS).
+/// One shard's part of the [`SLOTS`](crate::SLOTS).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     /// The slots whose new keys it takes.

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::charter::{Charter, Membership, Slot};
+use crate::charter::{Charter, Membership, Slot};
 use crate::clock::View;
 use crate::rules::Memory;
 use crate::safeguard::Safeguard;

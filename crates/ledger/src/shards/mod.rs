@@ -1,9 +1,8 @@
 //! A ledger over one or several stores. With several, the loss of one stops only some of the keys.
 //!
-//! Keys hash to [slots](SLOTS), and the [`Charter`] gives each slot to a shard. An edge lists only where the shards are.
+//! Keys hash to [slots](crate::SLOTS), and the [charter](crate::charter) gives each slot to a shard. An edge lists only where the shards are.
 //! Their answers bring it the charter, and a store takes a claim only from an edge that knows the version that it has.
 
-mod charter;
 mod growth;
 mod layout;
 mod moves;
@@ -16,8 +15,6 @@ use futures_util::FutureExt;
 use futures_util::future::{select_ok, try_join_all};
 use parking_lot::Mutex;
 
-pub use self::charter::SLOTS;
-pub(crate) use self::charter::{Charter, Membership, OldRows, Scope, Slot};
 pub use self::growth::{Growth, Share, init};
 pub(crate) use self::layout::Layout;
 pub(crate) use self::stores::Stores;

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::charter::{Charter, Slot};
 use super::stores::Stores;
+use crate::charter::{Charter, Slot};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, KeyOp, Op, Page, Row, Table};

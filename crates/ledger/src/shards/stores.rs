@@ -2,8 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::charter::{Charter, Membership, PerUser, host_name};
 use super::layout::Layout;
+use crate::charter::{Charter, Membership, PerUser, host_name};
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
-use crate::{Error, random};
+use crate::record::{self, SettledRecord, Stored, Terms};
+use crate::token::Token;
 
 /// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
 pub(super) const MAX_BATCH_OPS: usize = 256;
@@ -185,10 +187,6 @@ pub(crate) struct Settled {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Day(pub(crate) i16);
 
-/// Names one holding of a claim. A write that shows another token does nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Token(#[serde(with = "postcard::fixint::be")] pub(crate) i64);
-
 impl Op {
     /// The size of the response that it stores. All else is small.
     fn bytes(&self) -> usize {
@@ -242,6 +240,15 @@ impl Row {
     }
 }
 
+impl Settled {
+    /// The row that ends a claim with these terms.
+    pub(crate) fn new(terms: &Terms, status: u16, response: Stored) -> Self {
+        let record =
+            SettledRecord { lock: terms.lock.clone(), fingerprint: terms.fingerprint, status, response };
+        Self { record: record::write(&record), at: terms.not_before, is_kept: terms.is_kept, is_old: false }
+    }
+}
+
 impl Day {
     /// That of a [host's note](KeyId::of_host), which is never dropped or counted.
     pub(crate) const FOR_GOOD: Self = Self(i16::MAX);
@@ -252,12 +259,6 @@ impl Day {
 
     pub(crate) fn is_old(self) -> bool {
         self.0 < 0
-    }
-}
-
-impl Token {
-    pub(crate) fn random() -> Self {
-        Self(random::number().cast_signed())
     }
 }
 

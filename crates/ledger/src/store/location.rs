@@ -4,6 +4,9 @@ use std::path::Path;
 
 use crate::Error;
 
+#[cfg(any(test, feature = "simulation"))]
+pub(super) const SIMULATED: &str = "simulated://";
+
 /// Makes one location of several shards' own.
 pub fn join_locations(shards: impl IntoIterator<Item: AsRef<str>>) -> Option<String> {
     let shards: Vec<String> = shards.into_iter().map(|shard| shard.as_ref().into()).collect();
@@ -66,7 +69,7 @@ fn looks_like_a_list(path: &str) -> bool {
 
 pub(crate) fn is_file(location: &str) -> bool {
     #[cfg(any(test, feature = "simulation"))]
-    if location.starts_with(crate::simulation::SCHEME) {
+    if location.starts_with(SIMULATED) {
         return false;
     }
     !is_postgres(location)

@@ -14,6 +14,8 @@
 mod batch;
 mod location;
 pub(crate) mod postgres;
+#[cfg(any(test, feature = "simulation"))]
+pub(crate) mod simulated;
 pub(crate) mod sqlite;
 
 use std::path::Path;
@@ -23,14 +25,14 @@ use futures_util::FutureExt;
 use futures_util::future::ready;
 
 pub(crate) use self::batch::{
-    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, Token, batch_len,
+    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
 };
 use self::batch::{EXPIRY_STEP, Pending, RUN_LIFE};
 pub use self::location::{check_location, join_locations};
 pub(crate) use self::location::{check_one_location, is_file, is_postgres, locations};
 pub use self::postgres::Gatherer;
+use crate::charter::Membership;
 use crate::clock::View;
-use crate::shards::Membership;
 use crate::{Error, random, record};
 
 /// The version of the tables and of the records in them.
@@ -64,7 +66,7 @@ enum Store {
     Sqlite(sqlite::Sqlite),
     Postgres(Box<postgres::Postgres>),
     #[cfg(any(test, feature = "simulation"))]
-    Simulated(crate::simulation::Link),
+    Simulated(simulated::Link),
 }
 
 /// What a session does where there are no tables.
@@ -91,7 +93,7 @@ impl Session {
     fn with(location: &str, if_missing: IfMissing, client: postgres::Client) -> Result<Self, Error> {
         let header = Header { run: random::identity(), ..Header::default() };
         #[cfg(any(test, feature = "simulation"))]
-        if let Some(link) = crate::simulation::Link::find(location, if_missing) {
+        if let Some(link) = simulated::Link::find(location, if_missing) {
             return Ok(Self { store: Store::Simulated(link), header, last: None });
         }
         check_one_location(location)?;

@@ -9,9 +9,8 @@ use super::connection::Connection;
 use crate::Error;
 use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{
-    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled, Token,
-};
+use crate::store::{Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled};
+use crate::token::Token;
 
 /// Operations as the arrays that the function takes.
 #[derive(Default)]

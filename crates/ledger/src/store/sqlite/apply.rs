@@ -7,8 +7,8 @@ use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{
     Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table,
-    Token,
 };
+use crate::token::Token;
 
 /// What an address takes in `kept`, as measured on a million.
 const KEPT_BYTES: i64 = 26;

@@ -16,7 +16,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, params};
 
 use self::file::{check_has_one_name, check_is_within_reach};
 use super::{Answer, FORMAT, Header, IfMissing, Op};
-use crate::shards::{Charter, Membership};
+use crate::charter::{Charter, Membership};
 use crate::{Error, clock, random, record};
 
 /// "LARK", in the file's header.

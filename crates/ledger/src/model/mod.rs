@@ -6,6 +6,9 @@
 //!
 //! `LARKWIRE_SEEDS=FIRST..END` runs other seeds.
 
+mod operators;
+mod world;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,7 +18,7 @@ use rand::SeedableRng;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, sleep_until};
 
-use super::world::{Edge, Machine, Process, World, below, one_in, pick, up_to};
+use self::world::{Edge, Machine, Process, World, below, one_in, pick, up_to};
 use crate::operator::{Operator, State};
 use crate::safeguard::{Safeguard, TAKEN_OUT};
 use crate::{Attempt, Caller, Decision, Key, Payment, Reclaim, Response, Status, random};
@@ -26,10 +29,10 @@ const SEEDS: Range<u64> = 0..400;
 const SEEDS_TO_NOTICE: Range<u64> = 0..3000;
 
 /// One thing that a user pays for, and what the backend knows of it.
-pub(super) struct Purchase {
+struct Purchase {
     attempt: Attempt,
     reclaim: Reclaim,
-    pub(super) has_run: Cell<bool>,
+    has_run: Cell<bool>,
     /// Whether a claim that was no takeover has been forwarded.
     was_forwarded: Cell<bool>,
     /// An operator has said that it is not retried any more.
@@ -39,27 +42,36 @@ pub(super) struct Purchase {
 }
 
 impl Purchase {
-    pub(super) fn is_at_a_live_edge(&self) -> bool {
+    fn is_at_a_live_edge(&self) -> bool {
         self.at.borrow().iter().any(|process| process.is_alive())
     }
 
-    pub(super) fn give_up_unless_dated(&self) {
+    fn give_up_unless_dated(&self) {
         self.is_given_up.set(!self.attempt.is_dated());
     }
 }
 
 impl World {
-    pub(super) fn purchase_with(&self, key: &Key) -> Rc<Purchase> {
+    /// The latest purchases are all retried at once, as when a change has just been made.
+    fn retry_all(self: &Rc<Self>) {
+        for purchase in self.purchases.borrow().iter().rev().take(60) {
+            if let Some(edge) = pick(&self.live_edges()) {
+                spawn_local(serve(self.clone(), edge, purchase.clone()));
+            }
+        }
+    }
+
+    fn purchase_with(&self, key: &Key) -> Rc<Purchase> {
         self.purchases.borrow().iter().find(|it| it.attempt.key.text() == key.text()).unwrap().clone()
     }
 }
 
-pub(super) fn receipt(purchase: &Purchase) -> Response {
+fn receipt(purchase: &Purchase) -> Response {
     Response { status: 201, headers: Vec::new(), body: purchase.attempt.key.text().to_vec().into() }
 }
 
 /// A phone, from its first attempt to its last retry. It goes on even after it has had its answer.
-pub(super) async fn buy(world: Rc<World>, host: String, delay: Duration) {
+async fn buy(world: Rc<World>, host: String, delay: Duration) {
     sleep(delay).await;
     let Some(stamp) = pick(&world.live_edges()).and_then(|edge| edge.ledger.stamp()) else { return };
     let text = format!("{:016x}", random::number());

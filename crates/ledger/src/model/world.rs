@@ -10,8 +10,8 @@ use rusqlite::Connection;
 use rusqlite::backup::Backup;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::model::Purchase;
-use super::{Disk, Trip, Way};
+use super::Purchase;
+use crate::store::simulated::{Disk, Trip, Way};
 use crate::{Ledger, Options, random};
 
 const START: i64 = 1_800_000_000_000;

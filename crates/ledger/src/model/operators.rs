@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::model::{buy, receipt};
 use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
+use super::{buy, receipt};
 use crate::operator::{Operator, Resolution};
 use crate::{Error, Growth};
 
@@ -112,9 +112,7 @@ impl World {
             *self.listed.borrow_mut() = listed;
             sleep(up_to(6000)).await;
         }
-        if let Some(edge) = pick(&self.live_edges())
-            && one_in(2)
-        {
+        if let Some(edge) = pick(&self.live_edges()) {
             edge.process.cut_off(0, self.end.min(Instant::now() + up_to(15_000)));
         }
         // Anything else may happen meanwhile.
@@ -125,14 +123,21 @@ impl World {
             {
                 sleep(up_to(6000)).await;
             }
+            sleep(up_to(2000)).await;
+            if world.goes_on() {
+                world.retry_all();
+            }
         });
         // Trouble is likeliest to matter while the shards differ in their charters.
-        sleep(up_to(150)).await;
+        sleep(up_to(pick(&[120, 1000]).unwrap())).await;
         let until = self.end.min(Instant::now() + up_to(15_000));
         match below(3) {
             0 => *self.listed.borrow().last().unwrap().down_until.lock() = until,
             1 => self.commands.borrow().iter().for_each(|command| command.kill()),
             _ => {}
+        }
+        for _ in 0..15 {
+            tokio::task::spawn_local(buy(self.clone(), "pay.example".into(), up_to(1500)));
         }
         sleep(up_to(8000)).await;
     }

@@ -13,7 +13,7 @@ use crate::{Error, Key, random};
 
 /// How many slots the keys hash to, whatever the number of shards.
 pub const SLOTS: usize = 1024;
-pub(super) const MAX_SHARDS: usize = 64;
+pub(crate) const MAX_SHARDS: usize = 64;
 
 /// It is stored in postcard's wire format, so a change to these types needs a new [`FORMAT`](crate::store::FORMAT).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,14 +137,14 @@ impl Charter {
     }
 
     /// Fails if a list of so many shards leaves out one that has slots.
-    pub(super) fn check_homes_listed(&self, listed: usize) -> Result<(), Error> {
+    pub(crate) fn check_homes_listed(&self, listed: usize) -> Result<(), Error> {
         match self.shards.iter().skip(listed).any(|seat| seat.has_slots) {
             true => self.check_all_listed(listed),
             false => Ok(()),
         }
     }
 
-    pub(super) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {
+    pub(crate) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {
         if listed >= self.shards.len() {
             return Ok(());
         }
@@ -162,14 +162,14 @@ impl Charter {
     }
 
     /// How many slots each shard is the home of.
-    pub(super) fn shares(&self) -> Vec<usize> {
+    pub(crate) fn shares(&self) -> Vec<usize> {
         (0..self.shards.len())
             .map(|shard| self.slots.iter().filter(|slot| slot.home == shard).count())
             .collect()
     }
 
     /// Starts as few moves as make the shares even. Returns whether there are any.
-    pub(super) fn even_out(&mut self) -> bool {
+    pub(crate) fn even_out(&mut self) -> bool {
         let mut shares = self.shares();
         let mut has_moved = false;
         let count = shares.len();
@@ -196,7 +196,7 @@ impl Charter {
 }
 
 impl Seat {
-    pub(super) fn new(identity: i64) -> Self {
+    pub(crate) fn new(identity: i64) -> Self {
         Self { term: identity, identity, has_slots: false }
     }
 }

@@ -1,13 +1,6 @@
 //! Stores in memory, for tests. They run SQLite's own batches on the caller's runtime and by its clock, which may be
 //! paused. Unlike files they can be shards, and the way to each can be made to fail.
 
-#[cfg(test)]
-mod model;
-#[cfg(test)]
-mod operators;
-#[cfg(test)]
-mod world;
-
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,11 +12,10 @@ use rusqlite::Connection;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
-use crate::store::sqlite::apply;
-use crate::store::{Answer, Header, IfMissing, Op};
+use super::location::{SIMULATED, join_locations};
+use super::sqlite::apply;
+use super::{Answer, Header, IfMissing, Op};
 use crate::{Error, clock, random};
-
-pub(crate) const SCHEME: &str = "simulated://";
 
 /// The ways that have a location.
 static WAYS: Mutex<BTreeMap<String, Weak<Way>>> = Mutex::new(BTreeMap::new());
@@ -34,26 +26,26 @@ pub struct Simulated {
 }
 
 /// One store's data, and its machine's clock.
-struct Disk {
-    db: Mutex<Option<Connection>>,
+pub(crate) struct Disk {
+    pub(crate) db: Mutex<Option<Connection>>,
     /// That clock's reading at `made`.
     start: i64,
     made: Instant,
-    is_file: bool,
+    pub(crate) is_file: bool,
     stall: Arc<RwLock<()>>,
 }
 
 /// How a process reaches a store.
-struct Way {
-    location: String,
-    disk: Arc<Disk>,
+pub(crate) struct Way {
+    pub(crate) location: String,
+    pub(crate) disk: Arc<Disk>,
     next_trip: Box<dyn Fn() -> Trip + Send + Sync>,
 }
 
 /// What becomes of one batch.
 #[derive(Clone, Copy)]
 #[cfg_attr(not(test), expect(dead_code, reason = "only the crate's own simulation has faults"))]
-enum Trip {
+pub(crate) enum Trip {
     Answered {
         there: Duration,
         back: Duration,
@@ -68,7 +60,7 @@ enum Trip {
 }
 
 /// A session's end of a [`Way`].
-pub(crate) struct Link {
+pub(super) struct Link {
     way: Arc<Way>,
     if_missing: IfMissing,
 }
@@ -88,7 +80,7 @@ impl Simulated {
 
     /// The location of some of them.
     pub fn location_of(&self, stores: impl IntoIterator<Item = usize>) -> String {
-        crate::join_locations(stores.into_iter().map(|store| &self.ways[store].location)).unwrap_or_default()
+        join_locations(stores.into_iter().map(|store| &self.ways[store].location)).unwrap_or_default()
     }
 
     /// Lends a store's database, to look into it or to play a fault. It panics if the store has no tables yet.
@@ -103,7 +95,7 @@ impl Simulated {
 }
 
 impl Disk {
-    fn new(start: i64, is_file: bool) -> Arc<Self> {
+    pub(crate) fn new(start: i64, is_file: bool) -> Arc<Self> {
         Arc::new(Self { db: Mutex::new(None), start, made: Instant::now(), is_file, stall: Arc::default() })
     }
 
@@ -123,10 +115,13 @@ impl Disk {
 }
 
 impl Way {
-    fn new(disk: Arc<Disk>, next_trip: Box<dyn Fn() -> Trip + Send + Sync>) -> Arc<Self> {
+    pub(crate) fn new(disk: Arc<Disk>, next_trip: Box<dyn Fn() -> Trip + Send + Sync>) -> Arc<Self> {
         static COUNT: AtomicU64 = AtomicU64::new(0);
-        let way =
-            Arc::new(Self { location: format!("{SCHEME}{}", COUNT.fetch_add(1, Relaxed)), disk, next_trip });
+        let way = Arc::new(Self {
+            location: format!("{SIMULATED}{}", COUNT.fetch_add(1, Relaxed)),
+            disk,
+            next_trip,
+        });
         WAYS.lock().insert(way.location.clone(), Arc::downgrade(&way));
         way
     }

@@ -1,0 +1,150 @@
+//! What the migration's steps have in common on both stores.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use super::records::OldClaim;
+use crate::Error;
+use crate::charter::{Charter, OldRows, Slot};
+
+/// The milliseconds for which 0.3.0 refused an app's own keys after a loss had passed the horizon.
+pub(super) const LOSS_LIFE: i64 = 30 * 86_400_000;
+/// Whether 0.1.0 or 0.2.0 may have written a row, as SQL. 0.3.0 marked its sessions, and those were dropped after 30 days.
+pub(super) const HAD_EARLIER_RELEASE: &str = "(EXISTS (SELECT 1 FROM sessions WHERE id & 65535 <> 19507)
+    OR EXISTS (SELECT 1 FROM ledger WHERE horizon > 0 AND now - horizon > 2500000000))";
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+/// How to [`migrate`](crate::migrate).
+#[derive(Clone, Debug)]
+pub struct Migration {
+    /// The hosts whose keys belong to users, each with the claim that names those. All others are shared.
+    pub per_user: Vec<(String, String)>,
+    /// How long running payments get to end, once new ones have stopped: 10 s by default. The rest are left in doubt.
+    pub drain: Duration,
+}
+
+/// What one store says before, or after, its fence.
+pub(super) struct Survey {
+    pub(super) format: i32,
+    pub(super) membership: Option<OldMembership>,
+    pub(super) had_earlier_release: bool,
+}
+
+#[derive(Deserialize)]
+pub(super) struct OldMembership {
+    index: usize,
+    map: OldMap,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct OldMap {
+    name: i64,
+    version: i64,
+    /// Each one's identity, and its clock less the ledger's.
+    shards: Vec<(i64, i64)>,
+    slots: Vec<Slot>,
+    salt: i64,
+    _moving_since: i64,
+    horizon: i64,
+    _spellings_until: Option<i64>,
+}
+
+impl Default for Migration {
+    fn default() -> Self {
+        Self { per_user: Vec::new(), drain: Duration::from_secs(10) }
+    }
+}
+
+/// Waits until `running` counts no payment, or for the `limit`.
+pub(super) async fn drain(
+    limit: Duration,
+    mut running: impl AsyncFnMut() -> Result<i64, Error>,
+) -> Result<(), Error> {
+    let start = Instant::now();
+    while running().await? > 0 && start.elapsed() < limit {
+        sleep(DRAIN_POLL).await;
+    }
+    Ok(())
+}
+
+/// The Unix second at which claims go on, should the fence never come.
+pub(super) fn end_of_pause(migration: &Migration) -> u64 {
+    (crate::clock::unix_time() + migration.drain.min(Duration::from_secs(86_400))).as_secs() + 30
+}
+
+impl OldMap {
+    /// The newest map of the stores, if they are all of its shards, in their order. A lone store gets one too.
+    pub(super) fn agreed(surveys: &[Survey]) -> Result<Self, Error> {
+        let refuse = |cause: String| {
+            Err(Error::Unusable(format!("{cause}; list every shard as the edges do, in their order")))
+        };
+        let maps = surveys.iter().filter_map(|survey| Some(&survey.membership.as_ref()?.map));
+        let Some(map) = maps.max_by_key(|map| map.version) else {
+            if surveys.len() > 1 {
+                return refuse("no store that is listed is a shard".into());
+            }
+            let slots = vec![Slot::default(); crate::SLOTS];
+            let shards = vec![(0, 0)];
+            return Ok(Self {
+                name: 0,
+                version: 0,
+                shards,
+                slots,
+                salt: 0,
+                _moving_since: 0,
+                horizon: 0,
+                _spellings_until: None,
+            });
+        };
+        if map.shards.len() != surveys.len() {
+            return refuse(format!("it has {} shards, and {} are listed", map.shards.len(), surveys.len()));
+        }
+        for (shard, survey) in surveys.iter().enumerate() {
+            match &survey.membership {
+                Some(own) if own.map.name != map.name => {
+                    return refuse("the stores belong to different ledgers".into());
+                }
+                Some(own) if own.index != shard => {
+                    return refuse(format!("shard {} is listed as shard {shard}", own.index));
+                }
+                Some(own) if own.map.offset(shard) == map.offset(shard) => {}
+                _ => {
+                    return refuse(format!(
+                        "the store that is listed as shard {shard} has not joined, or has been replaced"
+                    ));
+                }
+            }
+        }
+        Ok(map.clone())
+    }
+
+    pub(super) fn offset(&self, shard: usize) -> i64 {
+        self.shards.get(shard).map_or(0, |&(_, offset)| offset)
+    }
+
+    /// The charter that goes on from this map, under the same identity. `now` is the latest of the shards' times.
+    pub(super) fn charter(&self, identities: &[i64], now: i64, has_spellings: bool) -> Charter {
+        let mut charter = Charter::new(identities);
+        charter.slots.clone_from(&self.slots);
+        charter.note_homes();
+        charter.salt = self.salt;
+        charter.horizon = self.horizon;
+        charter.migration = Some(OldRows { until: now, has_spellings });
+        charter
+    }
+}
+
+/// Whether any of these claims' records has its key in quotes. A doubt outlives all other signs of its release.
+pub(super) fn has_quotes<'a>(mut records: impl Iterator<Item = &'a [u8]>) -> bool {
+    records.any(|record| {
+        OldClaim::read(record).is_ok_and(|it| it.key != it.key.bare() && !it.lock.is_of_last_release())
+    })
+}
+
+impl OldMembership {
+    pub(super) fn offset(&self) -> i64 {
+        self.map.offset(self.index)
+    }
+}
