@@ -110,6 +110,10 @@ impl World {
                 return;
             }
             *self.listed.borrow_mut() = listed;
+            // The new shard's horizon is then earlier than the others'.
+            if one_in(4) {
+                self.retention.set(Duration::from_secs(40));
+            }
             sleep(up_to(6000)).await;
         }
         if let Some(edge) = pick(&self.live_edges()) {

@@ -33,6 +33,8 @@ pub(super) struct World {
     pub(super) end: Instant,
     /// Of a thousand batches, how many fail.
     failures: u64,
+    /// That of the edges that start from now on.
+    pub(super) retention: Cell<Duration>,
 }
 
 /// A store, and until when nobody reaches it.
@@ -89,6 +91,7 @@ impl World {
             purchases: RefCell::default(),
             violation: RefCell::default(),
             end: Instant::now() + length,
+            retention: OPTIONS.retention.into(),
             failures: pick(&[0, 5, 50]).unwrap(),
         })
     }
@@ -134,7 +137,9 @@ impl World {
         let process = self.process(machines, steps);
         // A restore has to be able to stop it while it starts.
         self.commands.borrow_mut().push(process.clone());
-        let ledger = Ledger::open(&process.location, OPTIONS).await.ok()?;
+        let ledger = Ledger::open(&process.location, Options { retention: self.retention.get(), ..OPTIONS })
+            .await
+            .ok()?;
         self.commands.borrow_mut().retain(|other| !Arc::ptr_eq(&other.life, &process.life));
         Some(Rc::new(Edge { ledger, process }))
     }
