@@ -66,7 +66,7 @@ name_of() {
 
 # play PART CORES: becomes that campaign.
 play() {
-    local name store flags command
+    local name store flags command cores
     name=$(name_of "$1")
     read -r store flags <<<"${campaigns[$1 - 1]}"
     if [ "$store" = sqlite ]; then
@@ -76,7 +76,12 @@ play() {
         command=(unshare --mount sh -c 'mount -t tmpfs -o size=400m ledger "$0" && exec "$@" --small-disk "$0"'
             "$out/disk-$1" "$LARKWIRE" faults)
     else
-        command=("$LARKWIRE" faults --cluster crates/ledger/cluster/cluster)
+        # The ledger stays off a quarter of the cores. Copying disks, its hundred processes would starve the phones.
+        IFS=, read -ra cores <<<"$2"
+        printf '#!/usr/bin/env bash\nexec taskset --cpu-list %s %q "$@"\n' \
+            "$(IFS=, && echo "${cores[*]:${#cores[@]} / 4}")" "$PWD/crates/ledger/cluster/cluster" >"$out/launcher-$1"
+        chmod +x "$out/launcher-$1"
+        command=("$LARKWIRE" faults --cluster "$out/launcher-$1")
     fi
     # shellcheck disable=SC2086
     exec taskset --cpu-list "$2" "${command[@]}" $flags --out "$out/$name" --seed $((first_seed + $1 - 1)) \
