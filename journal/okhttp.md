@@ -1,5 +1,7 @@
 # Where in OkHttp does Larkwire go?
 
+Superseded by [one-write.md](one-write.md) from "A second `proceed`" on.
+
 ## The problem
 
 The first interceptor answered from the last application interceptor, so everything below it never ran: follow-ups,

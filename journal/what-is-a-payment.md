@@ -1,5 +1,7 @@
 # Which POSTs get a key
 
+Superseded in part by [one-write.md](one-write.md): no route makes a payment now.
+
 0.1.0 took every POST for a payment. The edge refused one with no key, so a Django login, a GraphQL query and every gRPC call got
 400. The client keyed them all, so a backend crash under 50 GraphQL reads left 50 keys for an operator, reads failed with the
 ledger, and a streamed answer was held back until it timed out.

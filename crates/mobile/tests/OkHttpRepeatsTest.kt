@@ -156,7 +156,17 @@ suspend fun repeatsThroughOkHttp() {
             chain.proceed(chain.request())
         }
         doubtOf { ours { addInterceptor(twice) }.fetch(get("/count/$name")) }
-        assertEquals(1, count(name))
+        doubtOf { ours { addInterceptor(twice).addInterceptor(keying) }.fetch(get("/count/$name")) }
+        assertEquals(2, count(name))
+    }
+    test("a write keeps an interceptor's key although others tag it as REPEATABLE and change its path and body") { name ->
+        for ((route, key) in listOf("" to "a-$name", "/open" to "b-$name")) {
+            val http = plain {
+                addInterceptor(rewriting { it.newBuilder().header("Idempotency-Key", key).build() }).addInterceptor(shared)
+                addInterceptor(rewriting { it.rewritten("$route/pay/$key", "sealed").newBuilder().marked(Kind.REPEATABLE).build() })
+            }
+            repeat(2) { assertEquals("200 paid sealed" to 1, http.fetch(post("/old/orders").header("Authorization", "fresh")) to count(key)) }
+        }
     }
     test("OkHttp's own retry after a 503 gets that 503") { name ->
         assertEquals("503 " to 1, ours().fetch(post("/open/pay-and-stall/$name")) to count(name))

@@ -44,7 +44,8 @@ final class Writes {
     private Handle moved;
     /** The whole response to a write with no key, which has no ledger to replay it. */
     private Exchange.Kept kept;
-    private boolean isAnswered;
+    /** That of the holder's last attempt, or 0 if none came. */
+    private int status;
     /** The holder may have run, and its last attempt got a 401. */
     private boolean isUnauthorized;
 
@@ -95,7 +96,7 @@ final class Writes {
                     place = Place.TAKEN;
                     holder = write;
                     kept = null;
-                    isAnswered = false;
+                    status = 0;
                     isUnauthorized = false;
                     Writes.this.key = key != null ? key : Writes.this.key;
                 }
@@ -134,7 +135,7 @@ final class Writes {
                 if (!takesPlace) {
                     return;
                 }
-                isAnswered = true;
+                Writes.this.status = status;
                 moved = handle != null ? sent : null;
                 // A token request must not take the key with the place.
                 if (status == 401 && place != Place.TAKEN) {
@@ -150,7 +151,7 @@ final class Writes {
                 if (!takesPlace) {
                     return;
                 }
-                isAnswered = true;
+                Writes.this.status = status;
                 Writes.this.handle = handle != null ? handle : sent;
                 if (keepsMethod(status) && sent == null && placeBefore != Place.TAKEN) {
                     place = Place.REDIRECTED;
@@ -187,8 +188,7 @@ final class Writes {
 
         void keep(okhttp3.Response head, ByteString body) {
             synchronized (Writes.this) {
-                // The app has made one request, but an interceptor may mean its own to succeed twice.
-                if (holder == write && (head.code() >= 400 || write.hasTargetOf(own))) {
+                if (holder == write) {
                     kept = new Exchange.Kept(head, body);
                 }
             }
@@ -278,11 +278,15 @@ final class Writes {
                 }
                 break;
             case TAKEN:
-                if (isRepeat && kept != null) {
-                    return new Attempt(write, true, null, null, kept);
-                }
                 if (!isRepeat) {
                     throw refusal(request, "its call has already sent another write, which this may repeat" + ADVICE);
+                }
+                // The app has made one request, but an interceptor may mean its own to succeed twice.
+                if (status != 0 && status < 400 && payment == null && !write.hasTargetOf(own)) {
+                    throw refusal(request, "one just like it has succeeded in its call" + ADVICE);
+                }
+                if (kept != null) {
+                    return new Attempt(write, true, null, null, kept);
                 }
                 if (handle == null || !write.isByLarkwire()) {
                     throw refusal(request, "its call has already sent it, and no ledger holds it to one run. Make it a"
@@ -318,7 +322,7 @@ final class Writes {
 
     /** Whether a keyed write may have run, and has had no answer. */
     synchronized boolean owesAnswer() {
-        return place == Place.TAKEN && handle != null && !isAnswered;
+        return place == Place.TAKEN && handle != null && status == 0;
     }
 
     /** Whether the app's handle may have run in another call. Once this one has sent it, the client keeps that count. */
