@@ -186,6 +186,49 @@ async fn a_disk_with_a_timeline_that_the_earlier_release_abandoned_wins_nothing_
     run.check().await;
 }
 
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn servers_that_outlive_the_earlier_releases_patronis_are_started_again_under_the_guard() {
+    let run = Run::on_release(V0_1_0, &[]).await;
+    // `down` ends every service in that folder.
+    let orphans = run.folder.path().join("edges");
+    fs::create_dir(&orphans).unwrap();
+    for node in NODES {
+        kill(run.process("patroni", node), Signal::SIGKILL).unwrap();
+        fs::rename(run.file(node, "patroni.pid"), orphans.join(format!("{node}.pid"))).unwrap();
+    }
+    run.cluster(&["upgrade"]).await;
+    for node in NODES {
+        assert!(run.log_of(node).contains("stopping a server that was started without this guard"));
+    }
+    finish(run).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_backup_from_before_the_upgrade_leads_only_if_an_operator_forces_it() {
+    let run = Run::on_release(V0_1_0, &[]).await;
+    let [restored, others @ ..] = run.roles().await;
+    run.survive(&["save", &restored]).await;
+    run.cluster(&["upgrade"]).await;
+    run.until_resumed(Instant::now(), "the upgrade").await;
+    let edge = run.stop_paying().await;
+    run.lose(&NODES).await;
+    run.cluster(&["restore", &restored]).await;
+    for node in &others {
+        run.cluster(&["wipe", node]).await;
+    }
+    run.cluster(&["start", &restored]).await;
+    run.until_logged(&restored, "is from before `larkwire-guard upgrade`, and counts as none").await;
+    fs::write(run.file(&restored, "disk/data/larkwire.force"), "").unwrap();
+    run.until_logged(&restored, "leading without proof").await;
+    for node in &others {
+        run.cluster(&["start", node]).await;
+    }
+    run.until_healthy().await;
+    until_status(&edge, &attempt("from a third-party client"), larkwire_ledger::Status::MayBeLost).await;
+}
+
 mod release {
     use super::*;
 
