@@ -58,7 +58,7 @@ def parser() -> argparse.ArgumentParser:
 
     start = verbs.add_parser("up", help="start the cluster, wait until it is healthy and print its URL")
     start.add_argument("--shards", type=int, choices=range(1, 13), default=3, metavar="N", help="default: 3")
-    start.add_argument("--edges", type=int, default=0, help="also start this many edges and a demo backend")
+    start.add_argument("--edges", type=int, default=0, help="also create the ledger, and start edges and a backend")
     start.add_argument("--larkwire", type=Path, default=HERE / "../../../target/release/larkwire", help="its path")
     start.add_argument("--hosts", help="three machines' IP addresses, with commas; run `up` on each at once")
     start.add_argument("--node", type=int, choices=range(3), help="which of --hosts this machine is")

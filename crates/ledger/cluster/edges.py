@@ -1,5 +1,6 @@
 """A demo backend and edges on top of the cluster."""
 
+import os
 import re
 import subprocess
 from pathlib import Path
@@ -28,10 +29,19 @@ def start(cluster: Cluster, larkwire: Path, count: int) -> str:
         Service(folder / name).start(command, None, {"LARKWIRE_LEDGER": cluster.url()})
         return retry(lambda: announced_address(log), 30)
 
+    create_ledger(cluster, larkwire)
     backend = serve("backend", "backend")
     flags = [f"--backend=http://{backend}", f"--cert={certificate}", f"--key={key}", "--workers=2"]
     edges = ",".join(serve(f"edge{index}", "edge", *flags) for index in range(count))
     return f"{larkwire} fleet --edge {edges} --ca {certificate} --server-name localhost --link city"
+
+
+def create_ledger(cluster: Cluster, larkwire: Path) -> None:
+    """An earlier release has no such command, and its edges create the ledger."""
+    command = [str(larkwire), "ledger", "init"]
+    if subprocess.run([*command, "--help"], capture_output=True, check=False).returncode == 0:
+        environment = {**os.environ, "LARKWIRE_LEDGER": cluster.url()}
+        subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
 
 
 def stop(cluster: Cluster) -> None:
