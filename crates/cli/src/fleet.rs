@@ -48,6 +48,12 @@ pub(crate) struct Args {
     /// The time that phones have to connect beforehand [default: 5]
     #[arg(long, value_name = "S", conflicts_with = "cold")]
     warm_up_seconds: Option<u16>,
+    /// How long a request waits for its response's head, and for a stalled body
+    #[arg(long, value_name = "S", default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..))]
+    timeout: u16,
+    /// Fail a request sooner, once nothing has answered for this long
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u16).range(1..))]
+    silence_limit: Option<u16>,
     /// Record every request here, for `larkwire check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -92,7 +98,14 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Args {
     fn options(&self) -> anyhow::Result<Options> {
         let tls = ClientTls::from_pem_file(&self.ca)?.with_key_log();
-        let target = Target { edges: self.edge.clone(), server_name: self.server_name.clone(), tls };
+        let timeout = Duration::from_secs(self.timeout.into());
+        let target = Target {
+            edges: self.edge.clone(),
+            server_name: self.server_name.clone(),
+            tls,
+            timeouts: larkwire::Timeouts { head: timeout, body_stall: timeout },
+            silence_limit: self.silence_limit.map(|seconds| Duration::from_secs(seconds.into())),
+        };
         let Scenario { standard, mint_ids, cold, ref link, .. } = self.scenario;
         // The seed decides the idempotency keys too, and a ledger would replay those of an earlier run.
         let workload = self.scenario.workload_from(link.seed.unwrap_or_else(rand::random))?;
@@ -101,8 +114,10 @@ impl Args {
         let threads = self.threads.map_or(wanted.min(process::cores().div_ceil(2)), NonZeroUsize::get);
         process::raise_open_file_limit();
         let files = process::open_file_limit()?.saturating_sub(SPARE_FILES + threads * FILES_PER_THREAD);
-        let history =
-            self.history.as_deref().map(|path| history::Writer::create(path, fleet::history_role()));
+        let history = self
+            .history
+            .as_deref()
+            .map(|path| history::Writer::create(path, fleet::history_role(target.timeouts)));
         Ok(Options {
             link: link.spec_if_given().map(Arc::new),
             standard,

@@ -70,6 +70,9 @@ pub(crate) struct Args {
     /// How long to wait for the response's head, and for a stalled body [default: 75]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
+    /// Give up sooner, once nothing has answered for this long
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    silence_limit: Option<Duration>,
     /// Never fall back to TCP
     #[arg(long)]
     http3_only: bool,
@@ -124,6 +127,9 @@ impl Args {
         builder = self.edge_host.iter().fold(builder, |builder, host| builder.edge_host(host));
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
+        }
+        if let Some(limit) = self.silence_limit {
+            builder = builder.silence_limit(limit);
         }
         if let Some(timeout) = self.timeout {
             builder = builder.timeouts(Timeouts { head: timeout, body_stall: timeout });

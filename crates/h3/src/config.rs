@@ -18,13 +18,14 @@ pub struct Config {
     /// What that may grow to, if it is more, when a flood of messages or a field that keeps coming finds too little room.
     pub flood_table_bytes: usize,
     /// How long the handshake may take. Once a QUIC client has answered from its address, a server allows it
-    /// `silence_limit`, if that is longer.
+    /// `silence_limit` or a minute, whichever is less, if that is longer.
     pub handshake_limit: Duration,
     /// While requests are open, how long the peer may be quiet before it is pinged. A client pings ever less often
     /// as a wait goes on.
     pub ping_interval: Duration,
     /// Open requests fail this long after the first packet that goes unanswered. A client allows each request
-    /// this long, and up to three times as long on a link that it has seen stall.
+    /// this long, and up to three times as long on a link that it has seen stall. By default a client has no such
+    /// limit: its requests wait through a tunnel until their deadlines, or the idle timeout.
     pub silence_limit: Duration,
     /// The limits on a request that the peer opened, until [`Connection::set_timeouts`] changes them.
     ///
@@ -50,7 +51,7 @@ impl Config {
             flood_table_bytes: FLOOD_TABLE_BYTES,
             handshake_limit: Duration::from_secs(10),
             ping_interval: Duration::from_millis(500),
-            silence_limit: Duration::from_secs(10),
+            silence_limit: Duration::MAX,
             timeouts: Timeouts::default(),
             extra_settings: Vec::new(),
         }
@@ -71,9 +72,17 @@ impl Config {
             flood_table_bytes: 0,
             // Often enough for a NAT mapping. Each ping wakes the client's radio.
             ping_interval: Duration::from_secs(25),
-            // Whether to sit out a tunnel is the client's decision, so the edge is the more patient end.
-            silence_limit: Duration::from_secs(60),
+            // Whether to sit out a tunnel is the client's decision, so this is above its usual deadline.
+            silence_limit: Duration::from_secs(80),
             ..client
+        }
+    }
+
+    /// How long a client's request may wait in silence, which is never past the idle timeout.
+    pub fn effective_silence_limit(&self) -> Duration {
+        match self.quic.idle_timeout {
+            Duration::ZERO => self.silence_limit,
+            idle_timeout => self.silence_limit.min(idle_timeout),
         }
     }
 

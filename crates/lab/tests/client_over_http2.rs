@@ -26,3 +26,4 @@ mod world;
 mod writes;
 
 const WIRE: http::Version = http::Version::HTTP_2;
+const SILENCE_LIMIT: Option<std::time::Duration> = Some(std::time::Duration::from_secs(10));

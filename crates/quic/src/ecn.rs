@@ -41,6 +41,8 @@ impl EcnCounts {
 pub(crate) struct EcnSender {
     validation: Validation,
     marked: u64,
+    /// Whether a client's newest packet was marked, once any has been.
+    client_marks: Option<bool>,
     reported: EcnCounts,
 }
 
@@ -49,12 +51,22 @@ enum Validation {
     #[default]
     Testing,
     Capable,
+    /// It was capable until it fell silent. Once unmarked packets are answered, it is tested again.
+    Paused,
     Failed,
 }
 
 impl EcnSender {
     pub(crate) fn codepoint(&self) -> Option<EcnCodepoint> {
-        (self.validation != Validation::Failed).then_some(EcnCodepoint::Ect0)
+        let may_mark = matches!(self.validation, Validation::Testing | Validation::Capable);
+        (may_mark && self.client_marks != Some(false)).then_some(EcnCodepoint::Ect0)
+    }
+
+    /// A server stops marking when its client does. It may be sending only acknowledgements, whose loss it cannot see.
+    pub(crate) fn follow_client(&mut self, is_marked: bool) {
+        if is_marked || self.client_marks.is_some() {
+            self.client_marks = Some(is_marked);
+        }
     }
 
     pub(crate) fn on_marked(&mut self) {
@@ -74,18 +86,21 @@ impl EcnSender {
             self.validation = Validation::Failed;
             return 0;
         }
-        if marked > 0 {
+        if self.validation == Validation::Paused {
+            self.validation = Validation::Testing;
+        } else if marked > 0 {
             self.validation = Validation::Capable;
         }
         self.reported = new;
         new.ce - old.ce
     }
 
-    /// Probes have gone unanswered. A path that has yet to deliver a marked packet may be dropping them all.
+    /// Packets have gone unanswered. The path may be dropping marked packets, also if it once delivered them.
     pub(crate) fn on_silence(&mut self) {
-        if self.validation == Validation::Testing {
-            self.validation = Validation::Failed;
-        }
+        self.validation = match self.validation {
+            Validation::Capable | Validation::Paused => Validation::Paused,
+            Validation::Testing | Validation::Failed => Validation::Failed,
+        };
     }
 
     pub(crate) fn on_new_path(&mut self) {

@@ -26,6 +26,13 @@ pub struct Load(pub u8);
 impl Load {
     /// The edge takes no new connections.
     pub const DRAINING: Self = Self(u8::MAX);
+    /// It does, but can serve nothing. Clients that do not know this value take it for a high load.
+    pub const SICK: Self = Self(u8::MAX - 1);
+
+    /// Whether a client had better go elsewhere.
+    pub fn is_shut(self) -> bool {
+        self >= Self::SICK
+    }
 }
 
 pub fn request(ids: Ids) -> Vec<u8> {

@@ -29,6 +29,10 @@ const MAX_SILENCE_FACTOR: u32 = 3;
 const STALL_MEMORY: Duration = Duration::from_secs(300);
 /// After this many silence limits a client's connection ends, however young its requests are.
 const MAX_SILENCE: u32 = 6;
+/// Longer than a request's usual deadline. Only streams wait so long, and they are in less of a hurry.
+const LONG_SILENCE: Duration = Duration::from_secs(80);
+const LONG_SILENCE_PING_INTERVAL: Duration = Duration::from_secs(5);
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(60);
 /// However short an idle timeout the peer asks for, it cannot make us ping faster than this.
 const SHORTEST_PING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -188,7 +192,8 @@ impl Connection {
 
     /// How long a request may wait in silence. A radio that has stalled for a second or more may well stall for ten.
     pub fn silence_limit(&self) -> Duration {
-        let limit = self.config.silence_limit;
+        let limit =
+            if self.is_server() { self.config.silence_limit } else { self.config.effective_silence_limit() };
         (self.longest_stall() * STALLS_OUTLASTED).clamp(limit, limit.saturating_mul(MAX_SILENCE_FACTOR))
     }
 
@@ -308,7 +313,7 @@ impl Connection {
         if self.is_server() && self.quic.has_peer_answered() {
             // The address is no forgery. A third-party client doubles its wait after each loss, and may already have
             // sent requests, which would all fail.
-            limit = limit.max(self.config.silence_limit);
+            limit = limit.max(self.config.silence_limit.min(LONGEST_HANDSHAKE));
         }
         self.liveness.started.checked_add(limit)
     }
@@ -321,8 +326,10 @@ impl Connection {
             self.liveness;
         let (usual, quiet) =
             (self.config.ping_interval, last_contact.saturating_duration_since(last_progress));
-        let interval = if self.is_server() || self.quic.unanswered_since().is_some() {
+        let interval = if self.is_server() {
             usual
+        } else if let Some(since) = self.silence_began() {
+            if last_contact < since + LONG_SILENCE { usual } else { usual.max(LONG_SILENCE_PING_INTERVAL) }
         } else if !self.requests.values().any(|request| request.is_incomplete()) {
             // Each ping wakes the radio, so a stream is left alone until its next event is overdue.
             let wait =

@@ -15,6 +15,8 @@ const NO_REQUEST_REFUSED: u64 = (1 << 62) - 4;
 const STEP_ROUND_TRIPS: u32 = 4;
 const SHORTEST_STEP: Duration = Duration::from_millis(100);
 const LONGEST_STEP: Duration = Duration::from_secs(4);
+/// How long a client that has been told to go away leaves the close to its server.
+const LONGEST_LINGER: Duration = Duration::from_secs(10);
 
 /// How far a connection is on its way to closing.
 #[derive(Debug, Clone, Copy)]
@@ -66,6 +68,11 @@ impl Connection {
         self.terminate(now, ConnectionError::Closed);
     }
 
+    /// Ends it as the silence limit would, for a caller who knows that the silence is the peer's.
+    pub fn give_up(&mut self, now: Instant) {
+        self.terminate(now, ConnectionError::Silent);
+    }
+
     /// The server sent GOAWAY.
     pub(super) fn on_goaway(&mut self, now: Instant, first_refused: u64) {
         if !self.is_going_away() {
@@ -97,7 +104,7 @@ impl Connection {
         if let Shutdown::Told { .. } = self.shutdown {
             // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
             // were lost, nobody would be left to answer the server, which would wait out its whole drain.
-            let linger = now + self.config.silence_limit;
+            let linger = now + self.config.silence_limit.min(LONGEST_LINGER);
             self.shutdown = Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger };
         } else if let Shutdown::Draining { first_refused, .. } = self.shutdown {
             // Closing would discard responses, or uploads that were answered early, that are still on their way.

@@ -67,7 +67,7 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     let deck = Fault::deal(&options.allowed_kinds()?, options.faults, &mut rng);
     let mut rig = Rig::start(options, deck.contains(&Fault::LedgerGrowth)).await?;
     let path = rig.stage.file("phones.jsonl");
-    let history = Arc::new(Writer::create(&path, fleet::history_role())?);
+    let history = Arc::new(Writer::create(&path, fleet::history_role(larkwire::Timeouts::default()))?);
     rig.histories.push(path);
     let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
     let (timeline, played, blows, confirmed, recoveries) = Default::default();

@@ -38,8 +38,7 @@ pub struct Fleet {
 }
 
 /// The role, and so the deadlines, to start a fleet's history with.
-pub fn history_role() -> Role {
-    let Timeouts { head, body_stall } = Timeouts::default();
+pub fn history_role(Timeouts { head, body_stall }: Timeouts) -> Role {
     Role::Phones { head_limit_ms: millis(head), stall_limit_ms: millis(body_stall) }
 }
 

@@ -24,13 +24,18 @@ pub struct Target {
     pub server_name: String,
     /// The roots to trust.
     pub tls: ClientTls,
+    /// Each request's time limits.
+    pub timeouts: Timeouts,
+    /// See [`client::Builder::silence_limit`].
+    pub silence_limit: Option<Duration>,
 }
 
 impl Target {
     /// The settings of one phone's client. It resumes no other phone's TLS sessions.
     pub fn client(&self) -> client::Builder {
         let builder = Client::builder().server_name(&self.server_name).tls(self.tls.clone().fresh_sessions());
-        self.edges.iter().fold(builder.timeouts(Timeouts::default()), client::Builder::edge)
+        let builder = self.silence_limit.into_iter().fold(builder, client::Builder::silence_limit);
+        self.edges.iter().fold(builder.timeouts(self.timeouts), client::Builder::edge)
     }
 
     /// A phone on a client built from [`Target::client`].

@@ -93,7 +93,7 @@ impl Worker {
         timetables.wait().await;
         requests.close();
         // A request that outlasts both of its limits and a very slow transfer is left open: it is unfinished.
-        let Timeouts { head, body_stall } = Timeouts::default();
+        let Timeouts { head, body_stall } = self.options.target.timeouts;
         let transfer = Duration::from_secs(self.tally.lock().largest_exchange / CRAWL_BYTES_PER_SECOND);
         let _ = timeout(head + body_stall + transfer + Duration::from_secs(5), requests.wait()).await;
         self.tally.lock().read_meters(&tower, &riders);

@@ -46,7 +46,7 @@ async fn broken(
     let world = World::new(1, move |visit: Visit, request| {
         serve(request, steps[visit.earlier.min(steps.len() - 1)], backends.clone())
     });
-    let history = Some(Arc::new(Writer::create(&paths[0], fleet::history_role()).unwrap()));
+    let history = Some(Arc::new(Writer::create(&paths[0], fleet::history_role(Default::default())).unwrap()));
     let phone = fleet::Phone {
         number: 0,
         client: world.phone().client,

@@ -8,9 +8,9 @@ use larkwire::payment::Verdict;
 use tokio::time::Instant;
 
 use crate::payments::verdict;
-use crate::world::{World, address, get, ok, pass, post, slowly, trickle, unkeyed_post, with_a_silence};
-
-const SILENCE_LIMIT_AND_A_SECOND: Duration = Duration::from_secs(11);
+use crate::world::{
+    World, address, get, longest_wait, ok, pass, post, slowly, trickle, unkeyed_post, with_a_silence,
+};
 
 #[tokio::test(start_paused = true)]
 async fn an_event_stream_does_not_hide_that_its_edge_has_gone_deaf() {
@@ -27,11 +27,7 @@ async fn an_event_stream_does_not_hide_that_its_edge_has_gone_deaf() {
         assert_eq!(phone.fetch(get()).await.unwrap().is_ok(), edges == 2);
         assert!(
             started.elapsed()
-                < if edges == 2 {
-                    with_a_silence(Duration::from_secs(2))
-                } else {
-                    SILENCE_LIMIT_AND_A_SECOND
-                }
+                < if edges == 2 { with_a_silence(Duration::from_secs(2)) } else { longest_wait() }
         );
     }
 }
@@ -104,10 +100,10 @@ async fn with_no_edge_left_every_request_ends_within_the_silence_limit_and_a_sec
     for fetched in join_all(caught).await {
         assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
     }
-    assert!(killed.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", killed.elapsed());
+    assert!(killed.elapsed() <= longest_wait(), "{:?}", killed.elapsed());
     // A payment is not sent into a known silence, so nobody need wonder about it.
     assert_eq!(held.await.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
-    assert!(later.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", later.elapsed());
+    assert!(later.elapsed() <= longest_wait(), "{:?}", later.elapsed());
 
     pass(5000).await;
     let sent = phone.radio.packets_sent();
@@ -211,7 +207,7 @@ async fn a_retry_on_a_second_edge_does_not_wait_out_the_silence_limit_twice() {
     let entered = Instant::now();
 
     assert_eq!(payment.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
-    assert!(entered.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", entered.elapsed());
+    assert!(entered.elapsed() <= longest_wait(), "{:?}", entered.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -231,7 +227,7 @@ async fn a_retry_that_leaves_during_a_silence_gets_only_the_rest_of_the_limit() 
     let (entered, _shows_the_silence) = (Instant::now(), phone.fetch(get()));
 
     assert!(refused.await.unwrap().is_err());
-    assert!(entered.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", entered.elapsed());
+    assert!(entered.elapsed() <= longest_wait(), "{:?}", entered.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

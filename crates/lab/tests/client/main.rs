@@ -1,5 +1,7 @@
 //! The real client against real servers, over emulated links, in virtual time.
 
+#![expect(dead_code, reason = "the tests at the defaults use the rest of the world and its network")]
+
 mod balancing;
 mod battery;
 mod city;
@@ -23,3 +25,4 @@ mod world;
 mod writes;
 
 const WIRE: http::Version = http::Version::HTTP_3;
+const SILENCE_LIMIT: Option<std::time::Duration> = Some(std::time::Duration::from_secs(10));

@@ -21,7 +21,7 @@ fn numbers_seen(world: &World) -> Vec<u32> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_waited_out_an_outage_is_sent_rides_first_and_then_oldest_first() {
+async fn what_waited_out_an_outage_is_sent_rides_first_and_then_the_newest_tiles() {
     for is_connected in [false, true] {
         let mut world = World::new(1, async |_, _| ok());
         let phone = if is_connected { world.connected_phone().await } else { world.phone() };
@@ -40,7 +40,10 @@ async fn what_waited_out_an_outage_is_sent_rides_first_and_then_oldest_first() {
         join_all(fetches).await.into_iter().for_each(|fetched| assert_eq!(fetched.unwrap().unwrap(), "ok"));
 
         let order = numbers_seen(&world);
-        assert!(order.is_sorted_by_key(|number| (number % 10 != 9, number)), "{order:?}");
+        assert!(
+            order.is_sorted_by_key(|number| if number % 10 == 9 { (0, *number) } else { (1, 400 - number) }),
+            "{order:?}"
+        );
     }
 }
 

@@ -21,9 +21,9 @@ use larkwire_lab::link::LinkSpec;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
-use crate::WIRE;
 use crate::network::{Internet, Radio};
 use crate::tcp_edge::TcpEdge;
+use crate::{SILENCE_LIMIT, WIRE};
 
 type Handler = dyn Fn(Visit, Request<Body>) -> BoxFuture<'static, Response<Body>> + Send + Sync;
 
@@ -42,6 +42,7 @@ pub(crate) struct World {
     seen: Arc<Mutex<Vec<(usize, Parts)>>>,
     tls: (ServerTls, ClientTls),
     phones: AtomicU64,
+    has_tcp: bool,
 }
 
 pub(crate) struct Phone {
@@ -74,9 +75,17 @@ impl World {
                 ClientTls::from_pem(cert.as_bytes()).unwrap(),
             ),
             phones: AtomicU64::new(0),
+            has_tcp: WIRE == Version::HTTP_2,
         };
         (0..count).for_each(|edge| world.start(edge));
         world
+    }
+
+    /// Has edges and phones speak TCP beside QUIC.
+    pub(crate) fn on_both_wires(mut self) -> Self {
+        self.has_tcp = true;
+        (0..self.edges.len()).for_each(|edge| self.start(edge));
+        self
     }
 
     /// Starts a fresh process at the edge's address.
@@ -99,7 +108,7 @@ impl World {
         };
         let (socket, tcp) = (self.internet.listen(address(edge)), TcpEdge::default());
         *tcp.stamp.lock() = Some(stamp(1));
-        if WIRE == Version::HTTP_2 {
+        if self.has_tcp {
             tcp.serve(self.internet.accept(address(edge)), &self.tls.0, handle.clone());
         }
         let service = tower::service_fn(move |request| handle(request).map(Ok::<_, Infallible>));
@@ -157,7 +166,8 @@ impl World {
         let radio = Radio::new(&self.internet, &self.link, self.phones.fetch_add(1, Ordering::Relaxed));
         let builder = edges.into_iter().fold(Client::builder(), |builder, edge| builder.edge(address(edge)));
         let builder = builder.server_name("edge.test").tls(self.tls.1.clone().fresh_sessions());
-        let builder = builder.tcp_fallback(WIRE == Version::HTTP_2).bypass_proxy(true);
+        let builder = builder.tcp_fallback(self.has_tcp).bypass_proxy(true);
+        let builder = SILENCE_LIMIT.into_iter().fold(builder, larkwire::client::Builder::silence_limit);
         Phone { client: adjust(builder.network(Arc::new(radio.clone()))).build().unwrap(), radio }
     }
 
@@ -201,6 +211,11 @@ pub(crate) fn with_a_dial(limit: Duration) -> Duration {
 /// The same, where a silence must be noticed too. Over TCP a ping follows a second of it, and is overdue after another.
 pub(crate) fn with_a_silence(limit: Duration) -> Duration {
     with_a_dial(limit) + Duration::from_secs(if WIRE == Version::HTTP_2 { 2 } else { 0 })
+}
+
+/// How long a request may go on while nothing answers: the silence limit, or else its deadline, and a second.
+pub(crate) fn longest_wait() -> Duration {
+    SILENCE_LIMIT.unwrap_or(Duration::from_secs(75)) + Duration::from_secs(1)
 }
 
 pub(crate) fn address(edge: usize) -> SocketAddr {

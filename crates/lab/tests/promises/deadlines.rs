@@ -24,7 +24,8 @@ fn time_to_fail(pair: &mut Pair) -> (Cause, Duration) {
 #[test]
 fn a_silent_server_fails_requests_within_the_silence_limit_and_a_second() {
     for head_start in [Duration::ZERO, 3 * SECOND] {
-        let mut pair: Pair = connect();
+        let client = Config { silence_limit: 10 * SECOND, ..Config::client() };
+        let mut pair: Pair = connect_with(LinkSpec::clean(), client, Config::server());
         send(&mut pair, &request("POST", &[]), true);
         run(&mut pair, head_start);
         pair.take_server();

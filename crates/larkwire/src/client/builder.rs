@@ -9,7 +9,7 @@ use rustls::pki_types::ServerName;
 
 use super::authority;
 use super::context::Context;
-use super::edges::Edge;
+use super::navigator::Edge;
 use super::proxy::{Proxy, ProxyRefused};
 use super::route::Routes;
 use super::saved_state::SavedState;
@@ -17,9 +17,6 @@ use super::tcp;
 use crate::net::Network;
 use crate::tls::{self, ClientTls};
 use crate::{ConnectOptions, Timeouts};
-
-/// How long a server that is no edge is waited for. It may answer no probe, so many dials to it overlap.
-const DIRECT_DIAL_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Builds a [`Client`](crate::Client). Every setting is optional.
 #[derive(Clone, Default)]
@@ -36,6 +33,7 @@ pub struct Builder {
     standard: bool,
     tcp_fallback: Option<bool>,
     timeouts: Option<Timeouts>,
+    silence_limit: Option<Duration>,
     saved: SavedState,
 }
 
@@ -106,7 +104,7 @@ impl Builder {
         self
     }
 
-    /// Sets the limits of HTTP/3 and QUIC, the silence limit among them.
+    /// Sets the limits of HTTP/3 and QUIC.
     pub fn config(mut self, config: impl Into<Arc<Config>>) -> Self {
         self.protocol = Some(config.into());
         self
@@ -129,6 +127,14 @@ impl Builder {
     /// By default both are 75 s, and an hour for gRPC calls and for requests that accept `text/event-stream`.
     pub fn timeouts(mut self, timeouts: Timeouts) -> Self {
         self.timeouts = Some(timeouts);
+        self
+    }
+
+    /// Fails a request once nothing has answered for `limit`, or for up to three times that on a link that stalls.
+    ///
+    /// By default a request waits through a tunnel until its own deadline, or the idle timeout of five minutes.
+    pub fn silence_limit(mut self, limit: Duration) -> Self {
+        self.silence_limit = Some(limit);
         self
     }
 
@@ -163,9 +169,10 @@ impl Builder {
         let mut quic = ConnectOptions::new(tls);
         quic.network = self.network.unwrap_or(quic.network);
         quic.protocol = self.protocol.unwrap_or(quic.protocol);
-
-        quic.handshake_timeout =
-            if edges.is_empty() { DIRECT_DIAL_LIFETIME } else { quic.protocol.handshake_limit };
+        quic.handshake_timeout = quic.protocol.handshake_limit;
+        if let Some(limit) = self.silence_limit {
+            Arc::make_mut(&mut quic.protocol).silence_limit = limit;
+        }
         if self.standard {
             quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
         }
@@ -181,7 +188,7 @@ impl Builder {
             proxy,
             timeouts: self.timeouts,
             minter,
-            network_changes: Default::default(),
+            connectivity: Default::default(),
             prepared: Default::default(),
             deliveries: Default::default(),
             stats: Default::default(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use larkwire_h3::qpack::Minter;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::sync::watch;
 
+use super::connectivity::Connectivity;
 use super::metrics::Stats;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
@@ -24,7 +24,7 @@ pub(super) struct Context {
     pub(super) proxy: Option<Proxy>,
     pub(super) timeouts: Option<Timeouts>,
     pub(super) minter: Minter,
-    pub(super) network_changes: watch::Sender<()>,
+    pub(super) connectivity: Connectivity,
     pub(super) prepared: PreparedRequests,
     pub(super) deliveries: Deliveries,
     pub(super) stats: Mutex<Stats>,

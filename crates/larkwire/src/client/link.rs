@@ -1,38 +1,28 @@
 //! One connection to one edge, over QUIC or TCP.
 
 use std::collections::VecDeque;
+use std::future::pending;
 use std::ops::Deref;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use http::request::Parts;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::announcement::Announcement;
 use super::context::Context;
-use super::edges::Target;
+use super::moment::Moment;
+use super::navigator::{Candidate, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
-
-/// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
-const ANSWER_SLACK: Duration = Duration::from_millis(45);
-/// Stalls up to the first of these are taken for runs of loss. A quarter of the rest adds to the slack, up to the
-/// second, as a radio that stalls is late at other times too.
-const STALL_SLACK: [Duration; 2] = [Duration::from_millis(700), Duration::from_millis(250)];
-/// Over TCP a ping also waits behind lost and queued bytes, and at an overloaded edge behind others' packets.
-const QUEUED_ANSWER_SLACK: Duration = Duration::from_secs(1);
-/// How long after that, at the least, the pings must also go unanswered before it counts as silence.
-pub(super) const PING_TIME: Duration = Duration::from_millis(150);
-/// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
-pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
 const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
@@ -40,11 +30,10 @@ const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
 /// How many open reads are remembered.
 const MAX_READS: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Transport {
-    Quic,
-    Tcp,
-}
+/// An edge may have restarted in a rest this long. A write that comes at the app's usual pace follows no rest.
+const SHORTEST_REST: Duration = Duration::from_secs(2);
+/// This long is a rest whatever that pace, and also while open requests have the edge pinged now and then.
+const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// A shared handle to a connection. The connection closes after the last handle and the last request.
 #[derive(Clone)]
@@ -61,13 +50,27 @@ pub(super) struct Inner {
     retired: CancellationToken,
     abandoned: CancellationToken,
     is_dead: watch::Sender<bool>,
-    used: Notify,
-    /// When the last request left, by both clocks.
-    used_at: Mutex<(Instant, SystemTime)>,
+    /// Tells the navigator of each request.
+    activity: Arc<Notify>,
+    usage: Mutex<Usage>,
+    /// How many requests have yet to get their response's head.
+    unanswered_requests: AtomicUsize,
     /// The heads of the latest reads, each for as long as it could be sent again.
     reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
 }
+
+#[derive(Clone, Copy)]
+struct Usage {
+    requests: u64,
+    last_request: Moment,
+    last_write: Option<Instant>,
+    /// The time between the last two writes.
+    write_gap: Duration,
+}
+
+/// Counts a request until it is dropped.
+struct Counted<'a>(&'a AtomicUsize);
 
 enum Wire {
     Quic(Connection),
@@ -75,18 +78,28 @@ enum Wire {
 }
 
 impl Link {
+    /// `on_reach` is told when TCP has connected.
     pub(super) async fn dial(
         context: &Context,
-        target: Target,
-        transport: Transport,
+        Candidate { target, transport, .. }: Candidate,
         is_urgent: bool,
+        on_reach: oneshot::Sender<()>,
+        activity: Arc<Notify>,
     ) -> Result<Self, Error> {
         context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => (
                 Wire::Tcp(
-                    Tcp::connect(target.address, name, tls.clone(), &context.quic, context.has_edges).await?,
+                    Tcp::connect(
+                        target.address,
+                        name,
+                        tls.clone(),
+                        &context.quic,
+                        context.has_edges,
+                        on_reach,
+                    )
+                    .await?,
                 ),
                 None,
             ),
@@ -109,8 +122,14 @@ impl Link {
             retired: CancellationToken::new(),
             abandoned: CancellationToken::new(),
             is_dead: watch::Sender::new(false),
-            used: Notify::new(),
-            used_at: Mutex::new((Instant::now(), SystemTime::now())),
+            activity,
+            usage: Mutex::new(Usage {
+                requests: 0,
+                last_request: Moment::now(),
+                last_write: None,
+                write_gap: Duration::ZERO,
+            }),
+            unanswered_requests: AtomicUsize::new(0),
             reads: Mutex::default(),
             has_served: AtomicBool::new(false),
         })))
@@ -131,8 +150,9 @@ impl Link {
     }
 
     async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
-        self.used.notify_waiters();
-        *self.used_at.lock() = (Instant::now(), SystemTime::now());
+        let _counted = Counted::new(&self.unanswered_requests);
+        self.usage.lock().on_request(head);
+        self.activity.notify_one();
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 connection.pause_repair(self.overload.is_busy());
@@ -166,11 +186,6 @@ impl Link {
         self.reads.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Whether any response has come over it.
-    pub(super) fn has_served(&self) -> bool {
-        self.has_served.load(Relaxed)
-    }
-
     /// The chain that the server presented.
     pub(super) fn certificates(&self) -> Vec<CertificateDer<'static>> {
         match &self.wire {
@@ -196,15 +211,25 @@ impl Link {
         self.quic().is_some_and(|connection| {
             let (rest, limit) =
                 (connection.last_answer().0.max(self.connected_at).elapsed(), connection.idle_timeout());
-            rest + self.time_asleep() > limit - (DELIVERY.0 + connection.rtt() * DELIVERY.1).min(limit / 2)
+            let asleep = self.usage.lock().last_request.time_asleep();
+            rest + asleep > limit - (DELIVERY.0 + connection.rtt() * DELIVERY.1).min(limit / 2)
         })
     }
 
-    /// Since the last request. A phone's monotonic clock stands in deep sleep. A wall clock that was put forward
-    /// looks the same, and costs a handshake.
-    fn time_asleep(&self) -> Duration {
-        let (monotonic, wall) = *self.used_at.lock();
-        wall.elapsed().unwrap_or_default().saturating_sub(monotonic.elapsed())
+    /// Whether the edge has not been heard for so long that it may have forgotten the connection. It could then answer a
+    /// write only with a reset, which proves nothing: a copy may have reached it before. TCP's end is told by the kernel.
+    pub(super) fn write_follows_a_rest(&self) -> bool {
+        let Some(connection) = self.quic() else { return false };
+        let usage = *self.usage.lock();
+        let usual = match connection.open_requests() {
+            0 => (usage.write_gap * 3 / 2).clamp(SHORTEST_REST, LONGEST_REST),
+            _ => LONGEST_REST,
+        };
+        connection.heard_at().elapsed() + usage.last_request.time_asleep() > usual
+    }
+
+    pub(super) fn time_since_request(&self) -> Duration {
+        self.usage.lock().last_request.elapsed()
     }
 
     pub(super) fn is_going_away(&self) -> bool {
@@ -214,7 +239,7 @@ impl Link {
         }
     }
 
-    pub(super) async fn stops_taking_requests(&self) {
+    async fn stops_taking_requests(&self) {
         let going_away = async {
             match &self.wire {
                 Wire::Quic(connection) => connection.going_away().await,
@@ -245,38 +270,54 @@ impl Link {
         _ = self.is_dead.subscribe().wait_for(|is_dead| *is_dead).await;
     }
 
-    pub(super) fn is_watched_for_death(&self) -> bool {
-        self.is_dead.receiver_count() > 0
-    }
-
     pub(super) fn set_dead(&self, is_dead: bool) {
         self.is_dead.send_if_modified(|was_dead| std::mem::replace(was_dead, is_dead) != is_dead);
     }
 
-    /// Waits until [`is_unanswered`](Self::is_unanswered).
-    pub(super) async fn goes_unanswered(&self) {
-        self.becomes_overdue_by(|_| Duration::ZERO).await;
-    }
-
-    /// Waits until [`is_silent`](Self::is_silent).
+    /// Waits until [`is_silent`](Self::is_silent). It sets no timer while a QUIC connection is owed no answer.
     pub(super) async fn falls_silent(&self) {
-        self.becomes_overdue_by(Self::ping_time).await;
-    }
-
-    /// Sets no timer while a QUIC connection is owed no answer.
-    async fn becomes_overdue_by(&self, margin: fn(&Self) -> Duration) {
-        while !self.is_overdue_by(margin) {
-            if let Some(connection) = self.quic() {
-                connection.owes_an_answer().await;
-            }
-            sleep((self.answer_time() + margin(self)).saturating_sub(self.silent_for())).await;
+        while !self.is_silent() {
+            self.owes_an_answer().await;
+            let silent_at = self.hearing().silent_at().map(Instant::from_std);
+            sleep_until(silent_at.unwrap_or_else(|| Instant::now() + Hearing::PING_TIME)).await;
         }
     }
 
     /// Waits until the edge is heard from, or the connection has ended.
     pub(super) async fn silence_ends(&self) {
         while self.is_silent() && !self.is_closed() {
-            sleep(ANSWER_SLACK).await;
+            sleep_until(Instant::now() + Hearing::PING_TIME / 3).await;
+        }
+    }
+
+    /// Waits for a change to what the navigator has `seen`, other than one that comes with a request or with time.
+    pub(super) async fn changes_from(self, seen: Vitals, awaits_answer: bool) {
+        let is_owed_nothing = seen.hearing.owed_since.is_none() && self.quic().is_some();
+        let answer = async {
+            match &self.wire {
+                Wire::Quic(connection) => connection.answers_after(seen.hearing.answered_at).await,
+                Wire::Tcp(tcp) => tcp.liveness().is_heard_after(seen.hearing.answered_at.into()).await,
+            }
+        };
+        tokio::select! {
+            () = self.stops_taking_requests(), if seen.takes_requests => {}
+            () = self.owes_an_answer(), if is_owed_nothing => {}
+            () = answer, if awaits_answer => {}
+            else => pending().await,
+        }
+    }
+
+    async fn owes_an_answer(&self) {
+        if let Some(connection) = self.quic() {
+            connection.owes_an_answer().await;
+        }
+    }
+
+    /// Ends the connection for its silence.
+    pub(super) fn give_up(&self) {
+        match &self.wire {
+            Wire::Quic(connection) => connection.give_up(),
+            Wire::Tcp(tcp) => tcp.liveness().give_up(),
         }
     }
 
@@ -295,36 +336,15 @@ impl Link {
         self.quic().is_some_and(Connection::is_closed)
     }
 
-    /// The longest recent silence that the edge ended.
-    pub(super) fn longest_stall(&self) -> Duration {
-        self.quic().map_or(Duration::ZERO, Connection::longest_stall)
-    }
-
-    pub(super) fn is_prone_to_stalls(&self) -> bool {
-        self.longest_stall() > STALL_SLACK[0] || self.quic().is_some_and(Connection::is_erratic)
-    }
-
     /// How long a request may wait in silence, on `link` or for one.
     pub(super) fn silence_limit(link: Option<&Self>, context: &Context) -> Duration {
-        link.and_then(Self::quic).map_or(context.quic.protocol.silence_limit, Connection::silence_limit)
+        let configured = context.quic.protocol.effective_silence_limit();
+        link.and_then(Self::quic).map_or(configured, Connection::silence_limit)
     }
 
     /// Whether it has been silent for as long as a request may wait.
     pub(super) fn is_past_silence_limit(&self) -> bool {
         self.quic().is_some_and(|connection| connection.silent_for() >= connection.silence_limit())
-    }
-
-    /// Waits for the next request.
-    pub(super) async fn is_used(&self) {
-        self.used.notified().await;
-    }
-
-    /// Takes a QUIC connection along to the new network. A TCP connection cannot follow.
-    pub(super) fn change_network(&self) {
-        match &self.wire {
-            Wire::Quic(_) => self.rebind(),
-            Wire::Tcp(_) => self.abandon(),
-        }
     }
 
     /// Moves a QUIC connection to a new socket. If none can be had, the old one is the best there is.
@@ -334,37 +354,72 @@ impl Link {
 
     /// Whether an answer is overdue by more than loss usually explains.
     pub(super) fn is_silent(&self) -> bool {
-        self.is_overdue_by(Self::ping_time)
+        self.hearing().is_silent(Instant::now().into_std())
     }
 
-    /// Whether an answer is overdue, which on a lossy link is an everyday event.
-    pub(super) fn is_unanswered(&self) -> bool {
-        self.is_overdue_by(|_| Duration::ZERO)
-    }
-
-    /// The pings that follow an overdue answer need a round trip too. Until then, one lost packet explains it all.
-    fn ping_time(&self) -> Duration {
-        self.quic().map_or(PING_TIME, |connection| PING_TIME.max(connection.rtt() * 9 / 8))
-    }
-
-    fn is_overdue_by(&self, margin: fn(&Self) -> Duration) -> bool {
-        // The first test settles nearly every call, and spares gathering the connection's statistics.
-        let silence = self.silent_for();
-        silence >= ANSWER_SLACK && silence >= self.answer_time() + margin(self)
-    }
-
-    pub(super) fn answer_time(&self) -> Duration {
-        if self.quic().is_none() || self.overload.is_busy() {
-            return self.rtt() + QUEUED_ANSWER_SLACK;
+    pub(super) fn vitals(&self) -> Vitals {
+        let (open_requests, traffic) = match &self.wire {
+            Wire::Quic(connection) => {
+                let stats = connection.stats().quic;
+                let traffic = Traffic {
+                    received_bytes: stats.received_bytes,
+                    missed_packets: stats.missed_packets,
+                    acknowledged_bytes: stats.acknowledged_bytes,
+                    lost_bytes: stats.lost_bytes,
+                };
+                (connection.open_requests(), traffic)
+            }
+            Wire::Tcp(tcp) => (tcp.open_requests(), Traffic::default()),
+        };
+        let unanswered_requests = self.unanswered_requests.load(Relaxed);
+        let mut hearing = self.hearing();
+        if open_requests == 0 && unanswered_requests > 0 {
+            // A request is about to open.
+            hearing.listening_since = Instant::now().into_std();
         }
-        let [lossy, most] = STALL_SLACK;
-        self.rtt() + ANSWER_SLACK + most.min(self.longest_stall().saturating_sub(lossy) / 4)
+        let requests = self.usage.lock().requests;
+        Vitals {
+            hearing,
+            traffic,
+            takes_requests: self.takes_requests(),
+            is_closed: self.is_closed(),
+            can_move: self.quic().is_some_and(|connection| connection.inspect(|h3| h3.quic().can_move())),
+            has_idled_out: !self.takes_requests()
+                && (self.may_have_idled_out() || self.quic().is_some_and(Connection::has_idled_out)),
+            requests,
+            open_requests: open_requests.max(unanswered_requests),
+            is_delivering: self.quic().is_some_and(Connection::has_streams),
+            has_open_reads: self.reads.lock().iter().any(|read| read.strong_count() > 0),
+            is_watched_for_death: self.is_dead.receiver_count() > 0,
+            has_served: self.has_served.load(Relaxed),
+        }
     }
 
-    pub(super) fn silent_for(&self) -> Duration {
+    fn hearing(&self) -> Hearing {
+        let is_busy = self.overload.is_busy();
         match &self.wire {
-            Wire::Quic(connection) => connection.silent_for(),
-            Wire::Tcp(tcp) => tcp.silent_for(),
+            Wire::Quic(connection) => connection.inspect(|h3| Hearing {
+                transport: Transport::Quic,
+                rtt: h3.quic().rtt(),
+                owed_since: h3.quic().awaiting_since(),
+                listening_since: h3.listening_since(),
+                answered_at: h3.quic().answered_at(),
+                answered_sent_at: h3.quic().acked_sent_at(),
+                longest_stall: h3.longest_stall(),
+                is_erratic: h3.quic().is_erratic(),
+                is_busy,
+            }),
+            Wire::Tcp(tcp) => Hearing {
+                transport: Transport::Tcp,
+                rtt: tcp.rtt(),
+                owed_since: tcp.owed_since().map(Instant::into_std),
+                listening_since: self.connected_at.into_std(),
+                answered_at: self.heard_at().into_std(),
+                answered_sent_at: self.connected_at.into_std(),
+                longest_stall: Duration::ZERO,
+                is_erratic: false,
+                is_busy,
+            },
         }
     }
 
@@ -384,20 +439,6 @@ impl Link {
         }
     }
 
-    pub(super) fn rtt(&self) -> Duration {
-        match &self.wire {
-            Wire::Quic(connection) => connection.rtt(),
-            Wire::Tcp(tcp) => tcp.rtt(),
-        }
-    }
-
-    pub(super) fn open_requests(&self) -> usize {
-        match &self.wire {
-            Wire::Quic(connection) => connection.open_requests(),
-            Wire::Tcp(tcp) => tcp.open_requests(),
-        }
-    }
-
     /// Asks for a sign of life. Over TCP, a ping would only queue behind what is already unanswered.
     pub(super) fn ping(&self) {
         self.quic().inspect(|connection| connection.ping());
@@ -409,5 +450,38 @@ impl Deref for Link {
 
     fn deref(&self) -> &Inner {
         &self.0
+    }
+}
+
+impl PartialEq for Link {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Usage {
+    fn on_request(&mut self, head: &Parts) {
+        self.requests += 1;
+        self.last_request = Moment::now();
+        if !head.method.is_safe() {
+            let now = Instant::now();
+            let gap = self.last_write.replace(now).map_or(Duration::ZERO, |last| now - last);
+            // A long rest sets no pace, and nor do the writes of one burst.
+            self.write_gap =
+                if gap > LONGEST_REST { Duration::ZERO } else { gap.max(self.write_gap * 3 / 4) };
+        }
+    }
+}
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }

@@ -15,35 +15,29 @@
 //! - it is a read, or a PUT or DELETE that is marked [`SafeToRunLate`], or
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
 
-// From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
-// `supervisor` keeps one `link` alive. It replaces it with the winner of `happy_eyeballs` among the known `edges`
-// when the `failure_detector` or the `balancer` says so.
+// From the request down: a `call` makes attempts, each on a `link` that its `route` gives it. The route's `navigator`
+// decides which that is.
 mod after_upload;
 mod announcement;
 mod authority;
 mod backoff;
-mod balancer;
 mod builder;
 mod call;
-mod channel;
+mod connectivity;
 mod context;
 mod download;
-mod draining;
-mod edges;
-mod failure_detector;
-mod happy_eyeballs;
 mod hedge;
 mod host;
 mod link;
 mod metrics;
+mod moment;
+mod navigator;
 #[cfg(feature = "opentelemetry")]
 mod otel;
 mod overload;
 mod oversight;
 mod payments;
-mod policing;
 mod prepared;
-mod prober;
 mod proxy;
 mod read_ahead;
 mod repeat;
@@ -51,11 +45,9 @@ mod retry;
 mod route;
 mod saved_state;
 mod sources;
-mod supervisor;
 mod tcp;
 mod timeouts;
 mod upload;
-mod wait_queue;
 
 use std::fmt;
 use std::sync::Arc;
@@ -163,7 +155,7 @@ impl Client {
         })?;
         let limit = self.routes.context().timeouts.map_or(timeouts::ORDINARY, |it| it.head);
         let deadline = crate::deadline::after(Instant::now(), limit);
-        route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
+        route.link(route::Need::answering_by(deadline)).await.map(drop)
     }
 
     /// The server that `request` would go to now. This connects if need be, and sends nothing.
@@ -196,6 +188,18 @@ impl Client {
     /// but only after noticing the silence.
     pub fn network_changed(&self) {
         self.routes.network_changed();
+    }
+
+    /// Whether requests are waiting, and nothing at all has answered for about two seconds.
+    ///
+    /// They go on waiting until their own deadlines. An idle client sends nothing, and so is never offline.
+    pub fn is_offline(&self) -> bool {
+        *self.offline().borrow()
+    }
+
+    /// Follows [`is_offline`](Self::is_offline), as for a banner.
+    pub fn offline(&self) -> tokio::sync::watch::Receiver<bool> {
+        self.routes.context().connectivity.subscribe()
     }
 
     /// Replaces the list of edges, each written as for [`Builder::edge`].

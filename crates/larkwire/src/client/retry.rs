@@ -1,5 +1,6 @@
 //! Attempts that bring no response, and how soon and how often they are followed by another.
 
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use crate::deadline::Deadline;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.
-const MAX_LOST_LINKS: u32 = 8;
+const MAX_LOST_LINKS: usize = 8;
 /// How many times a request may be turned away before the app is told.
 const MAX_REFUSALS: u32 = 4;
 /// The mean pause after a refusal doubles from the first of these to the second.
@@ -60,18 +61,31 @@ impl Failure {
 /// One request's failures so far.
 #[derive(Default)]
 pub(super) struct RetryPolicy {
-    lost_links: u32,
+    lost_links: usize,
+    /// A bad network can silence any number of connections to these, through no fault of the request.
+    silent_edges: Vec<SocketAddr>,
     pub(super) refusals: u32,
 }
 
 impl RetryPolicy {
     /// Counts a failure, and returns how long to pause, or `None` to give up.
-    pub(super) fn pause_for(&mut self, remedy: Remedy, is_patient: bool) -> Option<Duration> {
+    pub(super) fn pause_for(
+        &mut self,
+        edge: SocketAddr,
+        kind: ErrorKind,
+        remedy: Remedy,
+        is_patient: bool,
+    ) -> Option<Duration> {
         let at_least = match remedy {
             Remedy::None => return None,
             Remedy::Resend => {
-                self.lost_links += 1;
-                return (self.lost_links <= MAX_LOST_LINKS).then_some(Duration::ZERO);
+                if kind != ErrorKind::Silent {
+                    self.lost_links += 1;
+                } else if !self.silent_edges.contains(&edge) {
+                    self.silent_edges.push(edge);
+                }
+                return (self.lost_links + self.silent_edges.len() <= MAX_LOST_LINKS)
+                    .then_some(Duration::ZERO);
             }
             Remedy::AskAgain(at_least) => return Some(at_least + jittered(REFUSAL_PAUSES[0])),
             Remedy::BackOff(at_least) => at_least,

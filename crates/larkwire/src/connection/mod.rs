@@ -136,14 +136,34 @@ impl Connection {
         self.0.session.lock().h3.listening_since().into()
     }
 
-    /// The longest recent silence that the server ended.
-    pub(crate) fn longest_stall(&self) -> Duration {
-        self.0.session.lock().h3.longest_stall()
+    /// When a packet last came.
+    pub(crate) fn heard_at(&self) -> tokio::time::Instant {
+        self.0.session.lock().h3.quic().heard_at().into()
     }
 
-    /// Whether the path has of late kept packets for long, and then delivered them.
-    pub(crate) fn is_erratic(&self) -> bool {
-        self.0.session.lock().h3.quic().is_erratic()
+    /// Waits for an acknowledgement that comes after `time`.
+    pub(crate) async fn answers_after(&self, time: std::time::Instant) {
+        loop {
+            let answered = self.0.control.answered.notified();
+            if self.0.session.lock().h3.quic().answered_at() > time {
+                return;
+            }
+            answered.await;
+        }
+    }
+
+    /// Whether the app holds any part of a request, or waits for its delivery.
+    pub(crate) fn has_streams(&self) -> bool {
+        self.0.session.lock().has_streams()
+    }
+
+    pub(crate) fn inspect<T>(&self, look: impl FnOnce(&larkwire_h3::Connection) -> T) -> T {
+        look(&self.0.session.lock().h3)
+    }
+
+    /// Ends it as silent.
+    pub(crate) fn give_up(&self) {
+        self.0.session.update(|state, now| state.h3.give_up(now));
     }
 
     /// How long a request may wait in silence on this link.

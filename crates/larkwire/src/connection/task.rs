@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use larkwire_h3::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalId};
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ pub(super) struct Control {
     pub(super) status: Notify,
     /// Notified while the server owes an answer.
     pub(super) unanswered: Notify,
+    /// Notified at each of its acknowledgements.
+    pub(super) answered: Notify,
     pub(super) waiting: Waiting,
     next_socket: Mutex<Option<Box<dyn Socket>>>,
     abandoned: AtomicBool,
@@ -52,7 +55,7 @@ impl Shared {
         let control = Arc::<Control>::default();
         let runtime = tokio::runtime::Handle::current();
         let announcer = Announcer { session: session.clone(), control: control.clone() };
-        runtime.spawn(Task { driver, announcer });
+        runtime.spawn(Task { driver, announcer, answered_at: driver::now() });
         Ok(Self { session, control, remote, runtime, network: options.network.clone() })
     }
 
@@ -98,6 +101,7 @@ struct Task {
     driver: Driver,
     /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
     announcer: Announcer,
+    answered_at: Instant,
 }
 
 struct Announcer {
@@ -110,9 +114,11 @@ impl Future for Task {
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         larkwire_h3::prefetch(&*self);
-        let Self { driver, announcer } = self.get_mut();
+        let Self { driver, announcer, answered_at } = self.get_mut();
         let Announcer { session, control } = &*announcer;
-        if let Some(socket) = control.next_socket.lock().take() {
+        // RFC 9000 section 9: the server follows no move until the handshake is confirmed.
+        let next_socket = control.next_socket.lock().take_if(|_| session.lock().h3.quic().is_confirmed());
+        if let Some(socket) = next_socket {
             driver.replace_socket(socket);
             session.update(|state, now| state.h3.network_changed(now));
         }
@@ -137,6 +143,9 @@ impl Future for Task {
             Notice::Advanced => {
                 if state.h3.quic().awaiting_since().is_some() {
                     control.unanswered.notify_waiters();
+                }
+                if std::mem::replace(answered_at, state.h3.quic().answered_at()) != *answered_at {
+                    control.answered.notify_waiters();
                 }
                 let open = !matches!(state.phase, Phase::Closed(_)) && !state.h3.is_going_away();
                 unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);

@@ -98,7 +98,9 @@ fn a_request_fails_when_its_connections_runtime_is_gone() {
 #[tokio::test(start_paused = true)]
 async fn requests_fail_ten_seconds_into_a_silence() {
     let site = Site::new(echo());
-    let connection = site.connect().await;
+    let mut options = site.options();
+    std::sync::Arc::make_mut(&mut options.protocol).silence_limit = 10 * SECOND;
+    let connection = Connection::connect(EDGE, NAME, &options).await.unwrap();
     sleep(SECOND).await;
     site.wire.set_cut(true);
     let sent = Instant::now();

@@ -28,6 +28,7 @@ impl Quic {
             newest =
                 Some((packet.number, packet.sent)).filter(|_| packet.status == Status::InFlight).or(newest);
             self.path.controller.on_acked(&packet.sent);
+            self.stats.acknowledged_bytes += u64::from(packet.sent.size);
             if packet.is_mtu_probe {
                 self.path.mtu.on_probe_acked(now, packet.sent.size);
             }
@@ -105,6 +106,7 @@ impl Quic {
                 return Status::Settled;
             }
             self.stats.lost_packets += 1;
+            self.stats.lost_bytes += u64::from(packet.sent.size);
             long_lost += u32::from(self.path.mtu.may_be_too_long(packet.number, packet.sent.size));
             for frame in frames.filter(|frame| frame.role != Role::Copy) {
                 resend(frame.content, &mut self.streams, &mut self.control, &mut self.crypto);

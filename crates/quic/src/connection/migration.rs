@@ -64,13 +64,18 @@ impl Quic {
         if !self.is_confirmed() || self.is_closed() {
             return;
         }
-        // RFC 9000 sections 9 and 9.5. An ID that left from both addresses would link them.
-        if !self.peer.allows_migration || self.path.peer_ids.next().is_none() {
+        if !self.can_move() {
             return self.abort(ConnectionError::CannotMove);
         }
         self.rotate_peer_id();
         self.path.mtu.on_new_path();
         self.path.forget_link(self.now);
+    }
+
+    /// Whether a client may send from a new address now (RFC 9000 sections 9 and 9.5). It needs a spare ID, since one
+    /// that left from both addresses would link them.
+    pub fn can_move(&self) -> bool {
+        self.is_confirmed() && self.peer.allows_migration && self.path.peer_ids.next().is_some()
     }
 
     /// Takes in the peer's newest packet that does more than probe.

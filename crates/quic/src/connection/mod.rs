@@ -245,7 +245,8 @@ impl Quic {
         Some((self.remote_address(), self.path.peer_ids.reset_token?))
     }
 
-    pub(crate) fn is_confirmed(&self) -> bool {
+    /// Whether the handshake is confirmed (RFC 9001 section 4.1.2). Until then a client must keep its address.
+    pub fn is_confirmed(&self) -> bool {
         self.handshake.is_none()
     }
 

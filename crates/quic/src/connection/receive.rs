@@ -189,7 +189,11 @@ impl Quic {
             if contents.non_probing && arrival.skipped.is_some() {
                 self.follow_peer(datagram, addressed_as);
             }
+            if self.side.is_server() && arrival.skipped.is_some() {
+                self.path.ecn.follow_client(datagram.ecn.is_some());
+            }
             self.path.radio.on_heard(arrival);
+            self.stats.missed_packets += arrival.skipped.unwrap_or(0);
             self.help_third_party(arrival, opened.payload.len(), contents.eliciting);
             self.path.on_peer_heard(self.now);
         }

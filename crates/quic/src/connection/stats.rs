@@ -18,10 +18,16 @@ pub struct Stats {
     pub sent_packets: u64,
     /// Packets declared lost.
     pub lost_packets: u64,
+    /// Their UDP payload.
+    pub lost_bytes: u64,
     /// UDP payload sent.
     pub sent_bytes: u64,
     /// UDP payload received.
     pub received_bytes: u64,
+    /// The part of `sent_bytes` that the peer has acknowledged, less packets that asked for no acknowledgement.
+    pub acknowledged_bytes: u64,
+    /// The peer's packets that had not come when a later one did.
+    pub missed_packets: u64,
     /// The part of `sent_bytes` that repair added.
     pub repair_bytes: u64,
     /// Frames sent.

@@ -87,6 +87,10 @@ impl Quic {
 
     /// Asks the peer for an acknowledgement at once, even if the window is full.
     pub fn ping(&mut self) {
+        if !self.is_confirmed() {
+            // The peer may be unable to read it until the handshake's last flight has been sent again.
+            self.path.contact.on_progress();
+        }
         self.path.contact.pings = true;
     }
 

@@ -86,6 +86,15 @@ impl Quic {
         }
         let mut room = self.room();
         let (start, mtu) = (out.len(), usize::from(self.path.mtu.current()));
+        // By the clock, since pings put the probe timeout off.
+        if self
+            .path
+            .contact
+            .unanswered_since
+            .is_some_and(|since| self.now > since + 2 * self.path.probe_timeout())
+        {
+            self.path.ecn.on_silence();
+        }
         let ecn = self.path.ecn.codepoint().filter(|_| self.is_confirmed());
         let mut count = 0;
         while count < max_datagrams {

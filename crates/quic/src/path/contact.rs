@@ -173,7 +173,6 @@ impl Path {
         self.contact.pings = true;
         self.sent.timed_from = Some(now);
         if self.contact.timeouts > TIMEOUTS_WITH_DATA {
-            self.ecn.on_silence();
             return Probe::Ping;
         }
         if self.controller.is_prone_to_stalls(now) || self.controller.is_at_ceiling(now) {

@@ -11,12 +11,15 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures_util::future::BoxFuture;
-use larkwire::net::{Datagram, Network, Socket, Stream, Transmit};
+use http::Version;
+use larkwire::net::{Datagram, EcnCodepoint, Network, Socket, Stream, Transmit};
 use larkwire_lab::link::{Direction, Link, LinkSpec};
 use parking_lot::Mutex;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
+
+use crate::WIRE;
 
 type Inbox = UnboundedSender<Datagram>;
 type Delivery = Arc<dyn Fn() + Send + Sync>;
@@ -33,7 +36,7 @@ struct Hosts {
 
 struct Port {
     inbox: Inbox,
-    /// Where TCP connections go. With none, UDP passes, and otherwise it does not.
+    /// Where TCP connections go.
     listener: Option<UnboundedSender<DuplexStream>>,
     /// While the edge is paused, what its kernel has queued for it.
     backlog: Option<Vec<Datagram>>,
@@ -58,14 +61,17 @@ impl Internet {
             },
         );
         let hosts = self.0.clone();
-        let send = move |to, payload: BytesMut| {
+        let send = move |to, payload: BytesMut, ecn| {
             let hosts = hosts.lock();
             let port = hosts.edges.get(&address);
             let is_up = port.is_some_and(|port| port.inbox.same_channel(&inbox) && port.backlog.is_none());
-            if let Some((radio, inbox)) = hosts.mappings.get(&to).filter(|_| is_up).cloned() {
+            if let Some((radio, inbox)) = hosts.mappings.get(&to).filter(|_| is_up).cloned()
+                && radio.lets_through(to, Direction::Down, &payload, ecn)
+            {
                 let (bytes, phone) = (payload.len(), radio.clone());
-                let read: Delivery =
-                    Arc::new(move || _ = inbox.send(Datagram::new(address, payload.clone())));
+                let read: Delivery = Arc::new(move || {
+                    _ = inbox.send(Datagram { ecn, ..Datagram::new(address, payload.clone()) })
+                });
                 radio.carry(Direction::Down, bytes, move || match &mut phone.0.state.lock().unread {
                     Some(unread) => unread.push(read.clone()),
                     None => read(),
@@ -113,7 +119,7 @@ impl Internet {
     fn arrive(&self, to: SocketAddr, datagram: Datagram) {
         match self.0.lock().edges.get_mut(&to) {
             Some(Port { backlog: Some(backlog), .. }) => backlog.push(datagram),
-            Some(port) if !port.deaf && port.listener.is_none() => _ = port.inbox.send(datagram),
+            Some(port) if !port.deaf && WIRE == Version::HTTP_3 => _ = port.inbox.send(datagram),
             _ => {}
         }
     }
@@ -143,6 +149,19 @@ struct RadioState {
     hellos_sent: u64,
     /// While the app is suspended, what its kernel has queued for it.
     unread: Option<Vec<Delivery>>,
+    firewall: Option<fn(&Packet) -> bool>,
+    /// The packets and bytes of each public address, in both directions.
+    flows: HashMap<SocketAddr, (usize, usize)>,
+}
+
+/// What a firewall sees of a datagram.
+pub(crate) struct Packet {
+    pub(crate) is_upward: bool,
+    pub(crate) is_handshake: bool,
+    pub(crate) is_marked: bool,
+    pub(crate) bytes: usize,
+    pub(crate) flow_packets: usize,
+    pub(crate) flow_bytes: usize,
 }
 
 impl RadioState {
@@ -174,6 +193,33 @@ impl Radio {
 
     pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
         self.0.state.lock().in_tunnel = in_tunnel;
+    }
+
+    /// Lets only the datagrams through that `passes`.
+    pub(crate) fn set_firewall(&self, passes: Option<fn(&Packet) -> bool>) {
+        self.0.state.lock().firewall = passes;
+    }
+
+    fn lets_through(
+        &self,
+        flow: SocketAddr,
+        direction: Direction,
+        datagram: &[u8],
+        ecn: Option<EcnCodepoint>,
+    ) -> bool {
+        let mut state = self.0.state.lock();
+        let Some(passes) = state.firewall else { return true };
+        let (packets, bytes) = state.flows.entry(flow).or_default();
+        *packets += 1;
+        *bytes += datagram.len();
+        passes(&Packet {
+            is_upward: direction == Direction::Up,
+            is_handshake: datagram[0] & 0x80 != 0,
+            is_marked: ecn.is_some(),
+            bytes: datagram.len(),
+            flow_packets: *packets,
+            flow_bytes: *bytes,
+        })
     }
 
     pub(crate) fn suspend_sockets(&self) {
@@ -231,7 +277,7 @@ impl Network for Radio {
     fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
         let (inbox, received) = unbounded_channel();
         let (radio, network, mut public) = (self.clone(), self.0.state.lock().network, None);
-        let send = move |to, payload: BytesMut| {
+        let send = move |to, payload: BytesMut, ecn| {
             if radio.0.state.lock().network != network {
                 return Err(io::ErrorKind::NetworkUnreachable.into());
             }
@@ -247,8 +293,11 @@ impl Network for Radio {
                 address
             });
             drop(hosts);
+            if !radio.lets_through(from, Direction::Up, &payload, ecn) {
+                return Ok(());
+            }
             radio.carry(Direction::Up, payload.len(), move || {
-                internet.deliver(to, Datagram::new(from, payload.clone()))
+                internet.deliver(to, Datagram { ecn, ..Datagram::new(from, payload.clone()) })
             });
             Ok(())
         };
@@ -282,12 +331,14 @@ struct MemorySocket<F> {
     send: F,
 }
 
-impl<F: FnMut(SocketAddr, BytesMut) -> io::Result<()> + Send + 'static> Socket for MemorySocket<F> {
+impl<F: FnMut(SocketAddr, BytesMut, Option<EcnCodepoint>) -> io::Result<()> + Send + 'static> Socket
+    for MemorySocket<F>
+{
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
         self.received.poll_recv_many(cx, out, 64).map(|_| Ok(()))
     }
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready((self.send)(transmit.destination, transmit.contents.into()))
+        Poll::Ready((self.send)(transmit.destination, transmit.contents.into(), transmit.ecn))
     }
 }

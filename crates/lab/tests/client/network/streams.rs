@@ -26,7 +26,7 @@ struct Path {
 }
 
 impl Internet {
-    /// Opens TCP to the edge that listens at `address`, and blocks UDP to it.
+    /// Opens TCP to the edge that listens at `address`.
     pub(crate) fn accept(&self, address: SocketAddr) -> UnboundedReceiver<DuplexStream> {
         let (listener, accepted) = unbounded_channel();
         self.0.lock().edges.get_mut(&address).unwrap().listener = Some(listener);

@@ -15,20 +15,18 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::after_upload;
 use super::authority;
-use super::channel::{Channel, Need};
 use super::hedge::{Answer, Hedges};
-use super::link::{Link, PING_TIME};
+use super::link::Link;
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
-use super::overload;
+use super::navigator::Hearing;
 use super::oversight::{self, SentHandle};
 use super::payments;
 use super::prepared::Prepared;
 use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
-use super::route::{Route, Routes};
+use super::route::{Caution, Class, Detour, Need, Rank, Route, Routes};
 use super::upload::Upload;
-use super::wait_queue::Rank;
 use crate::deadline::{SUSPENSION, after};
 use crate::delivery::Delivery;
 use crate::payment::{self, Drawn, Handle};
@@ -53,7 +51,7 @@ pub(super) struct Call {
     /// A refusal with no verdict has been asked about once.
     has_doubted_a_refusal: bool,
     pub(super) timeouts: Timeouts,
-    is_bulk: bool,
+    class: Class,
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
@@ -63,8 +61,8 @@ pub(super) struct Call {
     first_link: Option<(Instant, bool)>,
     meter: Option<Meter>,
     policy: RetryPolicy,
-    /// The channel to another edge, after a refusal.
-    detour: Option<Arc<Channel>>,
+    /// The way to another edge, after a refusal.
+    detour: Option<Arc<Detour>>,
 }
 
 impl Call {
@@ -117,7 +115,7 @@ impl Call {
         let accepted = Instant::now();
         Ok(Self {
             route,
-            is_bulk: overload::is_bulk(&head),
+            class: Class::of(&head),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
@@ -279,11 +277,15 @@ impl Call {
     }
 
     async fn any_link(&mut self) -> Result<Link, Error> {
-        let need = Need {
-            rank: Rank { is_bulk: self.is_bulk, since: self.accepted },
-            deadline: self.deadline,
-            answering: !Safeguard::of(&self.head, None).allows_attempt_after(Past::MayHaveRun),
+        let caution = if Safeguard::of(&self.head, None).allows_attempt_after(Past::MayHaveRun) {
+            Caution::Repeatable
+        } else if self.handle.is_some() {
+            Caution::Write
+        } else {
+            Caution::OnlyOnce
         };
+        let need =
+            Need { rank: Rank { class: self.class, since: self.accepted }, deadline: self.deadline, caution };
         if let Some(detour) = &self.detour {
             let deadline = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
             match detour.link(Need { deadline, ..need }).await {
@@ -291,16 +293,12 @@ impl Call {
                 Err(_) => self.detour = None,
             }
         }
-        self.route
-            .main()
-            .link(need)
-            .await
-            .map_err(|error| self.fail(error.with_outcome(Outcome::NotProcessed)))
+        self.route.link(need).await.map_err(|error| self.fail(error.with_outcome(Outcome::NotProcessed)))
     }
 
     fn keep_detour(&mut self) {
         if let Some(detour) = self.detour.take() {
-            self.route.promote(&detour);
+            detour.promote();
         }
     }
 
@@ -403,7 +401,7 @@ impl Call {
             if !self.may_repeat() {
                 return std::future::pending().await;
             }
-            sleep(PING_TIME).await;
+            sleep(Hearing::PING_TIME).await;
         }
     }
 
@@ -415,7 +413,7 @@ impl Call {
         let is_safe = self.may_send_after(self.past());
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
         let is_patient = self.handle.is_some() && (self.may_have_run() || self.awaits_shard);
-        let pause = self.policy.pause_for(remedy, is_patient);
+        let pause = self.policy.pause_for(link.target.address, error.kind(), remedy, is_patient);
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));
         };

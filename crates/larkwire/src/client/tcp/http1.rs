@@ -1,6 +1,7 @@
 //! The HTTP/1.1 connections that stand in for one that carries many requests.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::HOST;
@@ -16,6 +17,7 @@ use super::errors::{from_hyper, from_unsent, unsent};
 use super::flushes::{Flushes, Waiter};
 use super::liveness::OpenRequest;
 use super::{Answer, Dialer, Stream, framing};
+use crate::client::moment::Moment;
 use crate::rewritten::Rewritten;
 use crate::{Body, Error, ErrorKind};
 
@@ -23,16 +25,20 @@ use crate::{Body, Error, ErrorKind};
 const MAX_IDLE: usize = 8;
 /// hyper sets room aside for the most fields that it is to take, for each response.
 const MAX_FIELDS: usize = 8192;
+/// A write takes no connection that has rested for longer. Its server may have closed it, unseen by a process that was
+/// suspended or with the news still on its way, and the write would end in doubt.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 type Connection = (SendRequest<Body>, Weak<Waiter>);
 
 pub(super) struct Http1 {
-    idle: Arc<Mutex<Vec<Connection>>>,
+    /// Each with the start of its rest, and the latest last.
+    idle: Arc<Mutex<Vec<(Connection, Moment)>>>,
 }
 
 impl Http1 {
     pub(super) async fn start(stream: Stream, dialer: &Dialer) -> Result<Self, Error> {
-        Ok(Self { idle: Arc::new(Mutex::new(vec![handshake(stream, dialer).await?])) })
+        Ok(Self { idle: Arc::new(Mutex::new(vec![(handshake(stream, dialer).await?, Moment::now())])) })
     }
 
     pub(super) async fn exchange(
@@ -45,13 +51,14 @@ impl Http1 {
         let request = framing::frame(request).await?;
         let reused = {
             let mut idle = self.idle.lock();
-            idle.retain(|(sender, _)| !sender.is_closed());
-            idle.pop()
+            idle.retain(|((sender, _), _)| !sender.is_closed());
+            idle.pop_if(|(_, rested)| request.method().is_safe() || rested.elapsed() <= LONGEST_REST)
         };
         let (mut sender, waiter) = match reused {
-            Some(reused) => reused,
+            Some((reused, _)) => reused,
             None => {
-                handshake(dialer.dial().await.inspect_err(|_| dialer.going_away.cancel())?, dialer).await?
+                handshake(dialer.dial(|| {}).await.inspect_err(|_| dialer.going_away.cancel())?, dialer)
+                    .await?
             }
         };
         sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
@@ -71,8 +78,10 @@ impl Http1 {
             // It is ready again once the request has been written, and the response read, to their ends.
             if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
                 let mut idle = idle.lock();
-                idle.truncate(MAX_IDLE - 1);
-                idle.push((sender, waiter));
+                if idle.len() == MAX_IDLE {
+                    idle.remove(0);
+                }
+                idle.push(((sender, waiter), Moment::now()));
             }
             drop(open);
         });

@@ -87,7 +87,8 @@ impl Http2 {
 
         let (sender, liveness, closing) =
             (Arc::downgrade(&this.sender), dialer.liveness.clone(), dialer.closing.clone());
-        let (gone, silence_limit) = (shared.going_away.clone().drop_guard(), config.silence_limit);
+        let (gone, silence_limit) =
+            (shared.going_away.clone().drop_guard(), config.effective_silence_limit());
         tokio::spawn(async move {
             let (kind, cause) = tokio::select! {
                 biased;

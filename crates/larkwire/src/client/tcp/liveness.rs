@@ -27,6 +27,8 @@ const PING_AFTER: Duration = Duration::from_secs(1);
 pub(in crate::client) struct Liveness {
     state: Mutex<State>,
     is_used: Notify,
+    is_heard: Notify,
+    is_given_up: Notify,
 }
 
 #[derive(Default)]
@@ -35,6 +37,8 @@ struct State {
     /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
     heard_at: Option<Instant>,
+    /// When a ping left that nothing has followed. It is owed an answer even after the last request has ended.
+    pinged_at: Option<Instant>,
     /// The server may not be pinged, so its quiet means nothing.
     is_left_alone: bool,
 }
@@ -58,14 +62,34 @@ impl Liveness {
         self.state.lock().open_requests
     }
 
-    /// How long the ping that follows [`PING_AFTER`] of quiet has gone unanswered.
-    pub(super) fn silent_for(&self) -> Duration {
-        self.quiet_for().unwrap_or_default().saturating_sub(PING_AFTER)
+    /// When the ping that follows [`PING_AFTER`] of quiet leaves.
+    pub(super) fn owed_since(&self) -> Option<Instant> {
+        let pinged_at = self.state.lock().pinged_at;
+        pinged_at.or_else(|| Some(self.quiet_since()? + PING_AFTER))
+    }
+
+    pub(in crate::client) async fn is_heard_after(&self, time: Instant) {
+        let heard = self.is_heard.notified();
+        if self.heard_at() <= Some(time) {
+            heard.await;
+        }
+    }
+
+    /// Has the connection ended as silent.
+    pub(in crate::client) fn give_up(&self) {
+        self.is_given_up.notify_one();
     }
 
     /// Returns once nothing at all has come for `limit`, with requests open. The answer to a ping may wait behind
     /// data for any time, so it is not timed itself. An idle connection sets no timer.
     pub(super) async fn ping_until_silent(&self, pings: &Pings, limit: Duration) {
+        tokio::select! {
+            () = self.ping(pings, limit) => {}
+            () = self.is_given_up.notified() => {}
+        }
+    }
+
+    async fn ping(&self, pings: &Pings, limit: Duration) {
         let mut pinged_at = None;
         loop {
             let Some(quiet) = self.quiet_for() else {
@@ -82,6 +106,7 @@ impl Liveness {
                 Some((spell, asked)) if spell == since => asked,
                 _ => {
                     pings.send();
+                    self.state.lock().pinged_at.get_or_insert_with(Instant::now);
                     pinged_at.insert((since, Instant::now())).1
                 }
             };
@@ -103,11 +128,12 @@ impl Liveness {
 
     /// `None` while nothing is to be asked.
     pub(in crate::client) fn quiet_for(&self) -> Option<Duration> {
+        self.quiet_since().map(|since| since.elapsed())
+    }
+
+    fn quiet_since(&self) -> Option<Instant> {
         let state = self.state.lock();
-        state
-            .quiet_since
-            .filter(|_| state.open_requests > 0 && !state.is_left_alone)
-            .map(|since| since.elapsed())
+        if state.open_requests > 0 && !state.is_left_alone { state.quiet_since } else { None }
     }
 }
 
@@ -174,6 +200,8 @@ impl WatchedStream {
     fn on_life(&self) {
         let (mut state, now) = (self.liveness.state.lock(), Some(Instant::now()));
         (state.quiet_since, state.heard_at) = (now, now);
+        state.pinged_at = None;
+        self.liveness.is_heard.notify_waiters();
     }
 }
 

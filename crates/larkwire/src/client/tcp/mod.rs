@@ -19,6 +19,7 @@ use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
 use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -77,6 +78,7 @@ impl Tcp {
         tls: Arc<rustls::ClientConfig>,
         options: &ConnectOptions,
         is_edge: bool,
+        on_reach: oneshot::Sender<()>,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
         let (certificates, liveness, going_away, closing) = Default::default();
@@ -96,7 +98,7 @@ impl Tcp {
             closing,
         };
         let started = Instant::now();
-        let stream = dialer.dial().await?;
+        let stream = dialer.dial(|| _ = on_reach.send(())).await?;
         // TCP and TLS took a round trip each.
         let rtt = started.elapsed() / 2;
         let version = match stream.get_ref().1.alpn_protocol() {
@@ -166,11 +168,11 @@ impl Tcp {
         &self.dialer.liveness
     }
 
-    pub(super) fn silent_for(&self) -> Duration {
+    pub(super) fn owed_since(&self) -> Option<Instant> {
         match self.version {
-            Version::Http2(_) => self.dialer.liveness.silent_for(),
+            Version::Http2(_) => self.dialer.liveness.owed_since(),
             // HTTP/1.1 has no ping, so a dead server cannot be told from a slow one.
-            Version::Http1(_) => Duration::ZERO,
+            Version::Http1(_) => None,
         }
     }
 
@@ -188,9 +190,10 @@ impl Tcp {
 }
 
 impl Dialer {
-    async fn dial(&self) -> Result<Stream, Error> {
+    async fn dial(&self, on_reach: impl FnOnce()) -> Result<Stream, Error> {
         let dial = async {
             let stream = self.network.connect(self.address).await?;
+            on_reach();
             self.tls.connect(self.name.clone(), WatchedStream::new(stream, self.liveness.clone())).await
         };
         let dialled = Deadline::after(self.limit).bound(dial).await;

@@ -3,18 +3,47 @@
 //! After an outage a client can have seconds of downloads waiting, and an edge serves them in the order of their
 //! streams. A turn is only the order of waking, so a request that nobody polls holds up no other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use http::request::Parts;
+use larkwire_h3::Priority;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// Interactive requests come before bulk ones, and then the oldest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    pub(super) is_bulk: bool,
+pub(in crate::client) struct Rank {
+    pub(in crate::client) class: Class,
     /// When the request was accepted.
-    pub(super) since: Instant,
+    pub(in crate::client) since: Instant,
+}
+
+/// In the order in which they leave.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::client) enum Class {
+    /// A write, or a read that the app calls interactive.
+    Urgent,
+    Read,
+    Bulk,
+}
+
+/// The order within a class.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Order {
+    AsAsked,
+    /// After a tunnel, the map has moved on from the oldest tiles.
+    NewestReadsFirst,
+}
+
+impl Class {
+    pub(in crate::client) fn of(head: &Parts) -> Self {
+        match Priority::from_lines(head.headers.get_all("priority")).interactive() {
+            Some(false) if head.method.is_safe() => Self::Bulk,
+            None if head.method.is_safe() => Self::Read,
+            _ => Self::Urgent,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -45,9 +74,13 @@ impl WaitQueue {
         Place { queue: self, key, called }
     }
 
-    pub(super) fn call_all(&self) {
-        let places = std::mem::take(&mut self.0.lock().places);
-        places.into_values().for_each(|call| _ = call.send(()));
+    pub(super) fn call_all(&self, order: Order) {
+        let mut places = Vec::from_iter(std::mem::take(&mut self.0.lock().places));
+        if order == Order::NewestReadsFirst {
+            let age = |rank: &Rank| (rank.class != Class::Urgent).then_some(Reverse(rank.since));
+            places.sort_by_key(|((rank, _), _)| (rank.class, age(rank)));
+        }
+        places.into_iter().for_each(|(_, call)| _ = call.send(()));
     }
 }
 

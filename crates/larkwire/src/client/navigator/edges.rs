@@ -3,16 +3,15 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use tokio::sync::watch;
-use tokio::time::Instant;
 
-use super::backoff::{doubled, jittered};
-use super::host::Host;
-use super::prober::Echo;
-use super::saved_state::{SavedEdges, SavedState};
+use super::echo::Echo;
+use crate::client::backoff::{doubled, jittered_by};
+use crate::client::host::Host;
 use crate::probe::Load;
 
 /// Edges whose round trips differ by no more are equally near.
@@ -20,7 +19,7 @@ pub(super) const NEAR_MS: i32 = 20;
 /// An edge that is nearer by more is worth a handshake and cold header tables.
 pub(super) const WORTH_A_MOVE_MS: i32 = 30;
 /// How long a name is not looked up again.
-pub(super) const LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
+const LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
 /// How long an edge that has failed is avoided, with its zone. It doubles from the first of these to the second.
 const QUARANTINES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(480)];
 /// The mean pause between surveys doubles from the first of these to the second.
@@ -28,14 +27,14 @@ const SURVEY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_sec
 
 /// One address of one host.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Target {
-    pub(super) host: Host,
-    pub(super) address: SocketAddr,
+pub(in crate::client) struct Target {
+    pub(in crate::client) host: Host,
+    pub(in crate::client) address: SocketAddr,
 }
 
 /// One entry of an app's list.
-pub(super) struct Edge {
-    pub(super) host: Host,
+pub(in crate::client) struct Edge {
+    pub(in crate::client) host: Host,
     zone: Option<Arc<str>>,
     /// Those last known, best first.
     addresses: Vec<SocketAddr>,
@@ -43,7 +42,7 @@ pub(super) struct Edge {
 }
 
 impl Edge {
-    pub(super) fn parse(text: &str) -> Option<Self> {
+    pub(in crate::client) fn parse(text: &str) -> Option<Self> {
         let (zone, host) =
             text.split_once('=').map_or((None, text), |(zone, host)| (Some(zone.trim()), host));
         Some(Self::new(Host::parse(host).filter(|_| zone != Some(""))?, zone.map(Arc::from)))
@@ -58,6 +57,15 @@ impl Edge {
     }
 }
 
+/// What came of looking a name up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lookup {
+    Failed,
+    Found,
+    /// The name has gained IPv6 or IPv4, as on a network that makes addresses up (RFC 6147).
+    NewFamily,
+}
+
 /// What is known of one address.
 #[derive(Clone, Copy, Default)]
 struct Health {
@@ -69,54 +77,49 @@ struct Health {
 }
 
 impl Health {
-    fn is_avoided(&self) -> bool {
-        self.avoided_until.is_some_and(|until| Instant::now() < until)
+    fn is_avoided(&self, now: Instant) -> bool {
+        self.avoided_until.is_some_and(|until| now < until)
     }
 }
 
 /// A route's edges, and what is known of them.
 ///
 /// Their order starts random, which spreads clients over equal edges with no coordination.
-pub(super) struct Edges {
+pub(in crate::client) struct Edges {
     list: Vec<Edge>,
     health: HashMap<SocketAddr, Health>,
-    /// TCP won the last race, so the next one does not give QUIC a head start.
-    pub(super) udp_blocked: bool,
-    /// Until when UDP is taken to be policed.
-    pub(super) udp_slow_until: Option<Instant>,
     /// They are Larkwire's, or one has answered a probe.
     pub(super) answers_probes: bool,
-    /// Tells the searches that are under way of a new list.
-    pub(super) changes: watch::Sender<()>,
-    next_survey: Instant,
+    last_echo_rtt: Duration,
+    /// `None` if one is due.
+    next_survey: Option<Instant>,
     survey_pause: Duration,
+    random: SmallRng,
 }
 
 impl Edges {
-    pub(super) fn new(mut list: Vec<Edge>, saved: &SavedState) -> Self {
-        list.shuffle(&mut rand::rng());
-        let mut edges = Self {
+    pub(in crate::client) fn new(mut list: Vec<Edge>, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        list.shuffle(&mut random);
+        Self {
             list,
             health: HashMap::new(),
-            udp_blocked: false,
-            udp_slow_until: None,
             answers_probes: true,
-            changes: watch::Sender::default(),
-            next_survey: Instant::now(),
+            last_echo_rtt: Duration::ZERO,
+            next_survey: None,
             survey_pause: SURVEY_PAUSES[0],
-        };
-        saved.routes().iter().for_each(|route| edges.restore(route));
-        edges
+            random,
+        }
     }
 
     /// The host in a request's URI, which can be any server.
-    pub(super) fn direct(host: Host, saved: &SavedState) -> Self {
-        Self { answers_probes: false, ..Self::new(vec![Edge::new(host, None)], saved) }
+    pub(in crate::client) fn direct(host: Host, seed: u64) -> Self {
+        Self { answers_probes: false, ..Self::new(vec![Edge::new(host, None)], seed) }
     }
 
-    /// Takes a new list, and keeps what is known of the edges that stay on it.
-    pub(super) fn replace(&mut self, mut list: Vec<Edge>) {
-        list.shuffle(&mut rand::rng());
+    /// Takes a new list, and keeps what is known of the edges that stay on it. Returns whether any is new.
+    pub(super) fn replace(&mut self, now: Instant, mut list: Vec<Edge>) -> bool {
+        list.shuffle(&mut self.random);
         let first = self.list.first().map(|edge| edge.host.clone());
         list.sort_by_key(|edge| Some(&edge.host) != first.as_ref());
         let mut old: HashMap<_, _> = self.list.drain(..).map(|edge| (edge.host.clone(), edge)).collect();
@@ -130,26 +133,28 @@ impl Edges {
         self.list = list;
         self.forget_unlisted();
         if has_new {
-            self.survey_anew(Duration::ZERO);
-            self.changes.send_replace(());
+            self.survey_anew(now);
         }
+        has_new
     }
 
     /// Forgets what held only on the last network.
-    pub(super) fn change_network(&mut self) {
-        (self.udp_blocked, self.udp_slow_until) = (false, None);
+    pub(super) fn on_new_network(&mut self, now: Instant) {
         self.health.clear();
-        self.survey_anew(Duration::ZERO);
+        self.list.iter_mut().for_each(|edge| edge.looked_up = None);
+        self.survey_anew(now);
     }
 
-    fn restore(&mut self, saved: &SavedEdges) {
+    /// Takes the order and the addresses that [`addresses`](Self::addresses) gave. Returns whether any is of these edges.
+    pub(super) fn restore(&mut self, saved: &[(String, SocketAddr)]) -> bool {
         let mut ranks: HashMap<&str, (usize, Vec<SocketAddr>)> = HashMap::new();
-        for (rank, (name, address)) in saved.addresses.iter().enumerate() {
+        for (rank, (name, address)) in saved.iter().enumerate() {
             ranks.entry(name).or_insert((rank, Vec::new())).1.push(*address);
         }
+        let mut has_any = false;
         for edge in &mut self.list {
             let Some((_, addresses)) = ranks.get(&*edge.host.to_string()) else { continue };
-            self.udp_blocked = saved.udp_blocked;
+            has_any = true;
             if edge.host.literal().is_none() {
                 edge.addresses.clone_from(addresses);
             }
@@ -157,18 +162,27 @@ impl Edges {
         self.list.sort_by_cached_key(|edge| {
             ranks.get(&*edge.host.to_string()).map_or(usize::MAX, |(rank, _)| *rank)
         });
+        has_any
     }
 
-    pub(super) fn save(&self) -> SavedEdges {
-        let addresses = self.all().map(|target| (target.host.to_string(), target.address)).collect();
-        SavedEdges { addresses, udp_blocked: self.udp_blocked }
+    pub(super) fn addresses(&self) -> Vec<(String, SocketAddr)> {
+        self.all().map(|target| (target.host.to_string(), target.address)).collect()
     }
 
-    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
-        self.list.iter().map(|edge| &*edge.host.name)
+    pub(in crate::client) fn hosts(&self) -> impl Iterator<Item = &Host> {
+        self.list.iter().map(|edge| &edge.host)
     }
 
-    pub(super) fn lists(&self, target: &Target) -> bool {
+    pub(super) fn has_other_than(&self, target: &Target) -> bool {
+        self.all().any(|other| other.address != target.address)
+    }
+
+    /// How long the last probe that was answered took.
+    pub(super) fn last_echo_rtt(&self) -> Duration {
+        self.last_echo_rtt
+    }
+
+    pub(in crate::client) fn lists(&self, target: &Target) -> bool {
         self.list.iter().any(|edge| edge.host == target.host)
     }
 
@@ -177,33 +191,48 @@ impl Edges {
         self.all().next().is_none()
     }
 
-    /// The names that have not just been looked up, best first.
-    pub(super) fn stale_names(&self) -> impl Iterator<Item = Host> {
-        let is_stale = |edge: &&Edge| edge.looked_up.is_none_or(|time| time.elapsed() >= LOOKUP_LIFETIME);
-        self.list
-            .iter()
-            .filter(|edge| edge.host.literal().is_none())
-            .filter(is_stale)
-            .map(|edge| edge.host.clone())
+    /// The hosts that need a lookup, best first.
+    pub(super) fn names(&self) -> impl Iterator<Item = Host> {
+        self.hosts().filter(|host| host.literal().is_none()).cloned()
     }
 
-    /// Some names of which no address is known.
-    pub(super) fn unresolved_names(&self, most: usize) -> Vec<Host> {
-        let unresolved = self.list.iter().filter(|edge| edge.addresses.is_empty());
-        pick(unresolved.map(|edge| edge.host.clone()).collect(), most)
+    /// Those that have not just had one.
+    pub(super) fn stale_names(&self, now: Instant) -> impl Iterator<Item = Host> {
+        let is_stale = move |edge: &&Edge| edge.looked_up.is_none_or(|time| now >= time + LOOKUP_LIFETIME);
+        self.list
+            .iter()
+            .filter(is_stale)
+            .map(|edge| &edge.host)
+            .filter(|host| host.literal().is_none())
+            .cloned()
+    }
+
+    /// The names of which no address is known.
+    pub(super) fn unresolved_names(&self) -> impl Iterator<Item = &Host> {
+        self.list.iter().filter(|edge| edge.addresses.is_empty()).map(|edge| &edge.host)
+    }
+
+    pub(super) fn draw_unresolved_names(&mut self, most: usize) -> Vec<Host> {
+        let names = self.unresolved_names().cloned().collect();
+        self.draw(names, most)
     }
 
     /// Takes a lookup's answer. Addresses that were known keep their rank.
-    pub(super) fn update(&mut self, host: &Host, mut found: Vec<SocketAddr>) {
+    pub(super) fn update(&mut self, now: Instant, host: &Host, mut found: Vec<SocketAddr>) -> Lookup {
         found.sort();
         found.dedup();
-        found.shuffle(&mut rand::rng());
+        found.shuffle(&mut self.random);
+        let mut has_new_family = false;
         for edge in self.list.iter_mut().filter(|edge| edge.host == *host) {
+            let is_new = |new: &SocketAddr| edge.addresses.iter().all(|old| old.is_ipv4() != new.is_ipv4());
+            has_new_family |= !edge.addresses.is_empty() && found.iter().any(is_new);
             let rank = |address: &SocketAddr| edge.addresses.iter().position(|known| known == address);
             found.sort_by_key(|address| (rank(address).unwrap_or(usize::MAX), address.is_ipv4()));
-            (edge.addresses, edge.looked_up) = (found.clone(), Some(Instant::now()));
+            edge.addresses.clone_from(&found);
+            edge.looked_up = Some(now);
         }
         self.forget_unlisted();
+        if has_new_family { Lookup::NewFamily } else { Lookup::Found }
     }
 
     fn forget_unlisted(&mut self) {
@@ -219,15 +248,15 @@ impl Edges {
     }
 
     /// Puts an address that failed last, and avoids it and its zone for a while.
-    pub(super) fn demote(&mut self, target: &Target) {
+    pub(super) fn demote(&mut self, now: Instant, target: &Target) {
         self.reorder(target, |is_target| is_target);
         let health = self.health.entry(target.address).or_default();
-        if !health.is_avoided() {
+        if !health.is_avoided(now) {
             let quarantine = doubled(QUARANTINES, health.failures);
-            (health.failures, health.avoided_until) =
-                (health.failures + 1, Some(Instant::now() + quarantine));
+            health.failures += 1;
+            health.avoided_until = Some(now + quarantine);
             // It may be the nearest, and well again by then.
-            self.survey_anew(quarantine);
+            self.survey_anew(now + quarantine);
         }
     }
 
@@ -247,8 +276,8 @@ impl Edges {
     ///
     /// Edges that have failed come last, with the one that the client is `leaving`, and before them the others of
     /// their zones. Near ones come before unknown and far ones.
-    pub(super) fn targets(&self, leaving: Option<&Target>) -> Vec<Target> {
-        let is_avoided = |target: &Target| Some(target) == leaving || self.health(target).is_avoided();
+    pub(super) fn targets(&self, now: Instant, leaving: Option<&Target>) -> Vec<Target> {
+        let is_avoided = |target: &Target| Some(target) == leaving || self.health(target).is_avoided(now);
         let avoided: Vec<_> = self.zoned().filter(|(target, _)| is_avoided(target)).collect();
         let nearest = self
             .all()
@@ -260,7 +289,7 @@ impl Edges {
             let beyond =
                 health.distance.zip(nearest).map(|(own, nearest)| (own - nearest - 1).max(0) / NEAR_MS);
             (
-                is_avoided(target) || health.load == Some(Load::DRAINING),
+                is_avoided(target) || health.load.is_some_and(Load::is_shut),
                 zone.is_some() && avoided.iter().any(|(_, failed)| failed == zone),
                 beyond.map_or(1, |steps| 2 * steps),
                 avoided.iter().any(|(failed, _)| are_neighbours(failed.address.ip(), target.address.ip())),
@@ -291,45 +320,58 @@ impl Edges {
     }
 
     /// Whether neither it nor an edge of its zone has failed of late.
-    pub(super) fn is_trusted(&self, target: &Target) -> bool {
+    pub(super) fn is_trusted(&self, now: Instant, target: &Target) -> bool {
         let zone = self.zoned().find(|(known, _)| known == target).and_then(|(_, zone)| zone);
-        let mut failed = self.zoned().filter(|(known, _)| self.health(known).is_avoided());
+        let mut failed = self.zoned().filter(|(known, _)| self.health(known).is_avoided(now));
         !failed.any(|(known, its_zone)| known == *target || (zone.is_some() && its_zone == zone))
     }
 
     pub(super) fn on_echo(&mut self, echo: &Echo) {
         self.answers_probes = true;
+        self.last_echo_rtt = echo.rtt;
         self.health.entry(echo.edge).or_default().load = echo.load;
     }
 
     /// Whether a survey is due. If so, the next one is put off.
-    pub(super) fn begin_survey(&mut self) -> bool {
-        let now = Instant::now();
-        if now < self.next_survey {
+    pub(super) fn begin_survey(&mut self, now: Instant) -> bool {
+        if Some(now) < self.next_survey {
             return false;
         }
-        self.next_survey = now + jittered(self.survey_pause);
+        self.next_survey = Some(now + jittered_by(&mut self.random, self.survey_pause));
         self.survey_pause = SURVEY_PAUSES[1].min(self.survey_pause * 2);
         self.answers_probes
     }
 
-    fn survey_anew(&mut self, after: Duration) {
-        (self.next_survey, self.survey_pause) = (Instant::now() + after, SURVEY_PAUSES[0]);
+    fn survey_anew(&mut self, from: Instant) {
+        self.next_survey = Some(from);
+        self.survey_pause = SURVEY_PAUSES[0];
     }
 
     /// Edges to compare with `own`, in random order: a few of the best, and then those not yet measured.
-    pub(super) fn sample(&self, own: &Target, most: usize) -> Vec<Target> {
-        let mut sample = self.targets(None);
+    pub(super) fn sample(&mut self, now: Instant, own: &Target, most: usize) -> Vec<Target> {
+        let mut sample = self.targets(now, None);
         sample.retain(|target| target.address != own.address);
-        let mut rest = pick(sample.split_off(sample.len().min(most / 4)), usize::MAX);
+        let mut rest = self.draw(sample.split_off(sample.len().min(most / 4)), usize::MAX);
         rest.sort_by_key(|target| self.health(target).distance.is_some());
         sample.extend(rest);
         sample.truncate(most);
-        pick(sample, most)
+        self.draw(sample, most)
+    }
+
+    /// Up to `most` of `items`, in random order.
+    fn draw<T>(&mut self, mut items: Vec<T>, most: usize) -> Vec<T> {
+        items.shuffle(&mut self.random);
+        items.truncate(most);
+        items
     }
 
     /// Takes the others' echoes, each with the milliseconds by which it beat the current edge's.
-    pub(super) fn on_survey<'a>(&mut self, own: &Echo, others: impl Iterator<Item = (&'a Echo, i32)>) {
+    pub(super) fn on_survey<'a>(
+        &mut self,
+        now: Instant,
+        own: &Echo,
+        others: impl Iterator<Item = (&'a Echo, i32)>,
+    ) {
         self.on_echo(own);
         let base = *self.health.entry(own.edge).or_default().distance.get_or_insert(0);
         for (echo, lead) in others {
@@ -340,7 +382,7 @@ impl Edges {
             |target: Target| self.health(&target).distance.is_some_and(|its| base - its <= WORTH_A_MOVE_MS);
         if self.list.iter().all(|edge| edge.targets().any(is_no_nearer)) {
             self.survey_pause = SURVEY_PAUSES[1];
-            self.next_survey = Instant::now() + jittered(self.survey_pause);
+            self.next_survey = Some(now + jittered_by(&mut self.random, self.survey_pause));
         }
     }
 
@@ -355,13 +397,6 @@ impl Edges {
     fn zoned(&self) -> impl Iterator<Item = (Target, Option<&str>)> {
         self.list.iter().flat_map(|edge| edge.targets().map(|target| (target, edge.zone.as_deref())))
     }
-}
-
-/// Up to `most` of `items`, in random order.
-fn pick<T>(mut items: Vec<T>, most: usize) -> Vec<T> {
-    items.shuffle(&mut rand::rng());
-    items.truncate(most);
-    items
 }
 
 /// Whether two addresses share the smallest prefix that is routed by itself, and so most likely a site.
@@ -386,29 +421,37 @@ mod tests {
     }
 
     fn resolved(name: &str, addresses: &[&str]) -> Edges {
-        let mut edges = Edges::direct(host(name), &SavedState::default());
-        edges.update(&host(name), addresses.iter().map(|address| address.parse().unwrap()).collect());
+        let mut edges = Edges::direct(host(name), 1);
+        edges.update(
+            Instant::now(),
+            &host(name),
+            addresses.iter().map(|address| address.parse().unwrap()).collect(),
+        );
         edges
     }
 
     #[test]
     fn ipv6_goes_first_and_then_the_families_take_turns() {
         let edges = resolved("edge.test", &["127.0.0.1:1", "127.0.0.2:1", "[::1]:1", "[::1]:2", "[::1]:3"]);
-        let families: Vec<_> = edges.targets(None).iter().map(|target| target.address.is_ipv6()).collect();
+        let families: Vec<_> =
+            edges.targets(Instant::now(), None).iter().map(|target| target.address.is_ipv6()).collect();
         assert_eq!(families, [true, false, true, false, true]);
     }
 
     #[test]
     fn the_address_that_answered_stays_first_across_lookups_and_restarts() {
         let mut edges = resolved("edge.test", &["127.0.0.1:1", "[::1]:1"]);
-        let ipv4 = edges.targets(None).remove(1);
+        let ipv4 = edges.targets(Instant::now(), None).remove(1);
         edges.prefer(&ipv4);
-        edges.update(&ipv4.host, vec!["[::1]:2".parse().unwrap(), ipv4.address]);
-        assert_eq!(edges.targets(None)[0], ipv4);
+        edges.update(Instant::now(), &ipv4.host, vec!["[::1]:2".parse().unwrap(), ipv4.address]);
+        assert_eq!(edges.targets(Instant::now(), None)[0], ipv4);
 
-        let stored = serde_json::to_string(&SavedState::new(vec![edges.save()])).unwrap();
-        let saved = serde_json::from_str(&stored).unwrap();
-        assert_eq!(Edges::new(list(&["other.test", "edge.test"]), &saved).targets(None), edges.targets(None));
-        assert_eq!(Edges::new(list(&["other.test"]), &saved).targets(None), []);
+        let restored = |names| {
+            let mut restored = Edges::new(list(names), 1);
+            restored.restore(&edges.addresses());
+            restored.targets(Instant::now(), None)
+        };
+        assert_eq!(restored(&["other.test", "edge.test"]), edges.targets(Instant::now(), None));
+        assert_eq!(restored(&["other.test"]), []);
     }
 }

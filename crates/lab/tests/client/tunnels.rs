@@ -1,0 +1,320 @@
+//! No request fails for a tunnel, a restarted edge or a network that drops some of UDP. All settings are the defaults.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::{Request, Response, Version};
+use larkwire::payment::Stamp;
+use larkwire::proto::Config;
+use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
+use larkwire_lab::link::LinkSpec;
+use tokio::time::Instant;
+
+use crate::network::Packet;
+use crate::suspicion::enter_tunnel;
+use crate::world::{Phone, World, get, ok, pass, post, stamp, trickle, unkeyed_post};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LARGE: usize = 100_000;
+
+async fn serve(request: Request<Body>) -> Response<Body> {
+    match request.uri().path() {
+        "/events" => {
+            let events = Response::builder().header("content-type", "text/event-stream");
+            events.body(trickle(["e"; 90], 1000)).unwrap()
+        }
+        "/large" => Response::new(vec![7; LARGE].into()),
+        "/upload" => {
+            let body = request.into_body().bytes(usize::MAX).await.unwrap_or_default();
+            Response::new(body.len().to_string().into())
+        }
+        _ => {
+            pass(1000).await;
+            ok()
+        }
+    }
+}
+
+fn world(edges: usize) -> World {
+    let mut world = World::new(edges, async |_, request| serve(request).await).on_both_wires();
+    // As an edge does.
+    let mut protocol = Config::server();
+    protocol.extra_settings = Stamp::to_settings(Some(stamp(1)));
+    protocol.timeouts.body_stall = 60 * SECOND;
+    (0..edges).for_each(|edge| world.start_with(edge, |builder| builder.protocol(protocol.clone())));
+    world
+}
+
+fn read(path: &str) -> Request<Body> {
+    Request::get(format!("https://api.test{path}")).body(Body::empty()).unwrap()
+}
+
+fn upload(body: impl Into<Body>) -> Request<Body> {
+    Request::post("https://api.test/upload").body(body.into()).unwrap()
+}
+
+async fn version(phone: &Phone) -> Version {
+    phone.client.send(get()).await.unwrap().version()
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_request_outlasts_a_tunnel_and_runs_once() {
+    for (edges, tunnel_ms) in [(1, 12_000), (3, 12_000), (1, 40_000), (3, 40_000), (3, 55_000)] {
+        let mut world = world(edges);
+        world.link = LinkSpec::city();
+        let phone = world.connected_phone().await;
+        let requests = || [get(), post(), unkeyed_post(), read("/events"), upload(trickle(["a"; 60], 1000))];
+        let before = requests().map(|request| phone.fetch(request));
+        let meanwhile = async {
+            pass(5000).await;
+            requests().map(|request| phone.fetch(request))
+        };
+        let ((), meanwhile) = tokio::join!(enter_tunnel(&phone, 700, tunnel_ms), meanwhile);
+        for fetches in [before, meanwhile] {
+            let bodies = join_all(fetches).await.into_iter().map(|fetched| fetched.unwrap().unwrap());
+            assert_eq!(Vec::from_iter(bodies), ["ok", "ok", "ok", &"e".repeat(90), "60"], "{tunnel_ms} ms");
+        }
+        assert_eq!(world.seen().len(), 10, "{edges} edges, {tunnel_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_app_sees_a_tunnel_as_offline_and_a_dead_edge_as_nothing() {
+    for is_connected in [true, false] {
+        let mut world = world(2);
+        let phone = if is_connected { world.connected_phone().await } else { world.phone() };
+        let mut offline = phone.client.offline();
+        phone.radio.set_in_tunnel(true);
+        let (entered, waiting) = (Instant::now(), phone.fetch(get()));
+        offline.wait_for(|is_offline| *is_offline).await.unwrap();
+        assert!((SECOND..3 * SECOND).contains(&entered.elapsed()), "{:?}", entered.elapsed());
+        pass(20_000).await;
+        assert!(!offline.has_changed().unwrap());
+
+        phone.radio.set_in_tunnel(false);
+        let left = Instant::now();
+        offline.wait_for(|is_offline| !is_offline).await.unwrap();
+        assert!(left.elapsed() < SECOND / 2, "{:?}", left.elapsed());
+        waiting.await.unwrap().unwrap();
+
+        world.kill(phone.edge());
+        phone.fetch(get()).await.unwrap().unwrap();
+        assert!(!offline.has_changed().unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn little_is_sent_while_offline_and_nothing_once_no_request_waits() {
+    let world = world(3);
+    let phone = world.connected_phone().await;
+    phone.radio.set_in_tunnel(true);
+    let mut fetches = Vec::new();
+    let mut ask_for = async |seconds| {
+        for _ in 0..seconds * 10 {
+            fetches.push(phone.fetch(get()));
+            pass(100).await;
+        }
+    };
+    ask_for(15).await;
+    let (before, packets) = (phone.radio.bytes_sent(), phone.radio.packets_sent());
+    ask_for(40).await;
+    let rate = (phone.radio.bytes_sent() - before) / 40;
+    let packets = (phone.radio.packets_sent() - packets) / 40;
+    println!(
+        "{packets} packets and {rate} bytes a second go into a tunnel, with {} hellos",
+        phone.radio.hellos_sent()
+    );
+    assert!(rate < 1200);
+
+    fetches.iter().for_each(|fetch| fetch.abort());
+    pass(3000).await;
+    let sent = phone.radio.packets_sent();
+    pass(600_000).await;
+    assert_eq!((phone.radio.packets_sent(), phone.client.is_offline()), (sent, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_tunnel_writes_leave_first_and_then_the_newest_tiles() {
+    let world = world(1);
+    let phone = world.connected_phone().await;
+    let ask = async {
+        let mut fetches = vec![phone.fetch(get())];
+        pass(5000).await;
+        for number in 0..50 {
+            let request = Request::builder().uri(format!("https://api.test/{number}"));
+            let request =
+                if number % 10 == 9 { request.method("PUT") } else { request.header("priority", "u=5") };
+            fetches.push(phone.fetch(request.body(Body::empty()).unwrap()));
+            pass(100).await;
+        }
+        join_all(fetches).await
+    };
+    let ((), fetched) = tokio::join!(enter_tunnel(&phone, 0, 12_000), ask);
+    assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_ok()));
+    let order =
+        Vec::from_iter(world.seen().iter().filter_map(|(_, head)| head.uri.path()[1..].parse::<u32>().ok()));
+    let rank = |number: &u32| if number % 10 == 9 { *number } else { 100 - number };
+    assert!(order.len() == 50 && order.is_sorted_by_key(rank), "{order:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_with_no_deadline_ends_at_the_idle_timeout() {
+    for is_connected in [true, false] {
+        let world = world(2);
+        let phone = if is_connected { world.connected_phone().await } else { world.phone() };
+        phone.radio.set_in_tunnel(true);
+        let entered = Instant::now();
+        let fetches = [get(), post(), unkeyed_post()].map(|mut request| {
+            request.extensions_mut().insert(Timeouts { head: Duration::MAX, body_stall: Duration::MAX });
+            phone.fetch(request)
+        });
+        assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_err()));
+        assert!((299..=301).contains(&entered.elapsed().as_secs()), "{:?}", entered.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_at_a_dead_edge_ends_after_ten_seconds_in_reach_of_another() {
+    for tunnel_ms in [0, 30_000] {
+        let mut world = world(2);
+        let phone = world.connected_phone().await;
+        let caught = phone.fetch(unkeyed_post());
+        pass(500).await;
+        world.kill(phone.edge());
+        enter_tunnel(&phone, 0, tunnel_ms).await;
+        let in_reach = Instant::now();
+        let error = caught.await.unwrap().unwrap_err();
+        assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::Silent));
+        assert!((9..12).contains(&in_reach.elapsed().as_secs()), "{:?}", in_reach.elapsed());
+    }
+}
+
+async fn timed_write(phone: &Phone) -> Result<Duration, Error> {
+    let began = Instant::now();
+    phone.fetch(upload("1")).await.unwrap().map(|_| began.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_after_a_rest_is_not_sent_to_an_edge_that_has_restarted() {
+    for rest_ms in [2500, 9000, 60_000, 290_000] {
+        let mut world = world(1);
+        world.link = LinkSpec::city();
+        let phones = join_all((0..30).map(|_| world.connected_phone())).await;
+        assert!(join_all(phones.iter().map(timed_write)).await.iter().all(Result::is_ok));
+        pass(rest_ms).await;
+        world.kill(0);
+        world.start(0);
+        pass(1000).await;
+        let written = join_all(phones.iter().map(timed_write)).await;
+        assert!(written.iter().all(Result::is_ok), "after {rest_ms} ms: {written:?}");
+        assert_eq!(world.seen().len(), 60);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_at_the_apps_usual_pace_are_not_held() {
+    for gap_ms in [500, 1000, 4000, 8000] {
+        let world = world(1);
+        let phone = world.connected_phone().await;
+        for number in 0..10 {
+            let took = timed_write(&phone).await.unwrap();
+            assert!(
+                number == 1 || took < world.link.rtt * 3 / 2,
+                "{took:?} for write {number}, {gap_ms} ms apart"
+            );
+            pass(gap_ms).await;
+        }
+    }
+}
+
+type Firewall = fn(&Packet) -> bool;
+
+/// Each passes a handshake, and then drops some kind of packet.
+const PATHS: [(&str, Firewall); 6] = [
+    ("a flow's first 16 kB", |packet| packet.flow_bytes < 16_000),
+    ("a flow's first 25 packets", |packet| packet.flow_packets < 25),
+    ("only short packets down", |packet| packet.is_handshake || packet.is_upward || packet.bytes < 600),
+    ("only short packets up", |packet| packet.is_handshake || !packet.is_upward || packet.bytes < 600),
+    ("no marked packets", |packet| !packet.is_marked),
+    ("no marked packets after 20", |packet| !packet.is_marked || packet.flow_packets < 20),
+];
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_drops_some_kind_of_packet_is_appeased_or_left_for_tcp() {
+    for (name, passes) in PATHS {
+        for edges in [1, 3] {
+            for is_upload in [false, true] {
+                let world = world(edges);
+                let phone = world.phone();
+                phone.radio.set_firewall(Some(passes));
+                let began = Instant::now();
+                if is_upload {
+                    let mut request = upload(vec![7; LARGE]);
+                    request.extensions_mut().insert(larkwire::client::Keyed);
+                    assert_eq!(phone.fetch(request).await.unwrap().unwrap(), LARGE.to_string(), "{name}");
+                } else {
+                    assert_eq!(phone.fetch(read("/large")).await.unwrap().unwrap().len(), LARGE, "{name}");
+                }
+                let (took, stats) = (began.elapsed(), phone.client.stats());
+                println!("{name}, {edges} edges, upload: {is_upload}: {took:?}, {stats:?}");
+                assert!(took < 10 * SECOND, "{name}: {took:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_that_starts_to_drop_marked_packets_loses_no_write() {
+    let world = world(1);
+    let phone = world.connected_phone().await;
+    timed_write(&phone).await.unwrap();
+    phone.radio.set_firewall(Some(|packet| !packet.is_marked));
+    assert!(timed_write(&phone).await.unwrap() < 5 * SECOND);
+    assert_eq!(version(&phone).await, Version::HTTP_3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_returns_to_quic_once_its_flows_are_no_longer_cut() {
+    let world = world(1);
+    let phone = world.phone();
+    phone.radio.set_firewall(Some(PATHS[0].1));
+    phone.fetch(read("/large")).await.unwrap().unwrap();
+    assert_eq!(version(&phone).await, Version::HTTP_2);
+    phone.radio.set_firewall(None);
+    let mended = Instant::now();
+    while version(&phone).await == Version::HTTP_2 {
+        assert!(mended.elapsed() < 40 * SECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_and_fades_send_no_phone_to_tcp() {
+    for link in [LinkSpec::city(), LinkSpec::rural()] {
+        let mut world = world(2);
+        world.link = link;
+        let moved = join_all((0..40).map(async |_| {
+            let phone = world.connected_phone().await;
+            let events = phone.fetch(read("/events"));
+            while !events.is_finished() {
+                timed_write(&phone).await.unwrap();
+                pass(700).await;
+            }
+            version(&phone).await != Version::HTTP_3
+        }));
+        assert!(!moved.await.contains(&true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fade_at_any_moment_of_the_handshake_loses_no_write() {
+    for edges in [1, 2] {
+        for (after_ms, for_ms) in (0..300).step_by(15).flat_map(|ms| [(ms, 2500), (ms, 8000)]) {
+            let world = world(edges);
+            let phone = world.phone();
+            let (written, ()) = tokio::join!(timed_write(&phone), enter_tunnel(&phone, after_ms, for_ms));
+            let took = written.unwrap_or_else(|error| panic!("{for_ms} ms from {after_ms}: {error}"));
+            assert!(took < Duration::from_millis(for_ms + 1500), "{for_ms} ms from {after_ms}: {took:?}");
+            assert_eq!(world.seen().len(), 1);
+        }
+    }
+}

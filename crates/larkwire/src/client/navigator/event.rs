@@ -1,0 +1,39 @@
+//! What the navigator is told.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::action::LinkId;
+use super::echo::Echo;
+use super::edges::Edge;
+use super::vitals::Vitals;
+use crate::client::host::Host;
+
+pub(in crate::client) enum Event {
+    /// A TCP dial has its connection, and has yet to finish TLS.
+    Reached(LinkId),
+    Dialled(LinkId, Result<Vitals, DialFailure>),
+    /// `None` if the lookup failed.
+    LookedUp(Host, Option<Vec<SocketAddr>>),
+    Echo(Echo),
+    /// How many bytes a link carried when it was measured, and in what time.
+    Measured(LinkId, (u64, Duration)),
+    /// The app has replaced its edges.
+    NewList(Vec<Edge>),
+    /// The app says that the device is on another network.
+    NetworkChanged,
+    /// The detour's edge has served a request that the main one turned away.
+    DetourServed,
+    DetourUnused,
+    /// No more requests will come. The open ones are seen out.
+    Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::client) enum DialFailure {
+    /// Silence, or a socket's error. That is most likely the client's own network, and may end at any moment.
+    Unanswered,
+    /// The edge is overloaded or draining, and more dials would add to its load.
+    Refused,
+    Untrusted,
+}

@@ -1,0 +1,198 @@
+//! Watches a link that takes no new requests, until its last one ends.
+//!
+//! There is no reason to be patient with it: at its first silence, the requests that can be repeated try elsewhere too.
+//! The rest wait through any tunnel, and fail only once the device has been in reach of an edge for a while.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use super::action::{Action, LinkId, Transport};
+use super::board::Board;
+use super::suspicion::PING_INTERVAL;
+
+/// How long such a link is silent before it tries a new socket, which costs it its window.
+const REBIND_AFTER: Duration = Duration::from_secs(1);
+/// How often a link that owes no answer is checked for its last request's end.
+const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// In how many rounds of probes other edges must answer, and this one not, before it is taken for dead.
+const ROUNDS_TO_DEATH: u32 = 7;
+/// The length of a round while nothing answers.
+const SLOW_ROUND: Duration = Duration::from_millis(500);
+/// How long its requests wait, while other packets are answered and its own are not. An edge may be paused so long.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Rounds that go unanswered for this long mean a tunnel, which starts that wait again.
+const TUNNEL: Duration = Duration::from_secs(2);
+
+/// Why a link was left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// It took no more requests.
+    Ended,
+    /// Another answered while it did not.
+    Silence,
+    /// Another is better, or none is needed.
+    Choice,
+}
+
+pub(super) struct Parting {
+    pub(super) link: LinkId,
+    silence: Option<Silence>,
+    /// It was left for a silence that has not ended, and nothing is yet known of its edge.
+    may_be_cut: bool,
+}
+
+struct Silence {
+    /// Another edge has answered while this one did not.
+    has_failed: bool,
+    is_rebound: bool,
+    round: Round,
+    /// In how many rounds other edges have answered, since this one last did.
+    rounds_alone: u32,
+    /// Since when the device has been in reach of an edge, and when that was last seen.
+    in_reach: Option<(Instant, Instant)>,
+    /// A kernel's retransmissions back off for about as long as an outage has lasted. Until then TCP's silence means nothing.
+    excused_until: Instant,
+}
+
+struct Round {
+    began: Instant,
+    ends: Instant,
+    own_answers: bool,
+    others_answer: bool,
+}
+
+impl Parting {
+    pub(super) fn new(board: &Board, link: LinkId, cause: Cause) -> Self {
+        let has_failed = cause == Cause::Silence;
+        Self {
+            link,
+            silence: has_failed.then(|| Silence::new(board, link, true)),
+            may_be_cut: has_failed && board.transport(link) == Transport::Quic,
+        }
+    }
+
+    pub(super) fn awaits_echoes(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    /// The link's edge has answered another socket.
+    pub(super) fn on_edge_alive(&mut self, board: &mut Board) {
+        if std::mem::take(&mut self.may_be_cut) {
+            board.network.on_cut_flow(board.now);
+        }
+    }
+
+    /// `main` is the link that takes new requests.
+    pub(super) fn advance(&mut self, board: &mut Board, main: Option<LinkId>) -> ControlFlow<()> {
+        let link = self.link;
+        let vitals = board.vitals(link);
+        if vitals.open_requests == 0 || vitals.is_closed {
+            return ControlFlow::Break(());
+        }
+        board.wake(board.now + IDLE_CHECK);
+        if self.silence.is_some() && !vitals.hearing.is_unanswered(board.now) {
+            self.silence = None;
+            self.may_be_cut = false;
+            board.act(Action::SetDead(link, false));
+        }
+        if self.silence.is_none() && vitals.hearing.silent_at().is_some_and(|time| board.is_due(time)) {
+            board.abandon(link);
+            self.silence = Some(Silence::new(board, link, false));
+        }
+        let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
+        let own = board.target(link).address;
+        for echo in &board.news.echoes {
+            *(if echo.edge == own {
+                &mut silence.round.own_answers
+            } else {
+                &mut silence.round.others_answer
+            }) = true;
+        }
+        if !board.is_due(silence.round.ends) {
+            return ControlFlow::Continue(());
+        }
+        // An edge that has just woken answers the probes in its backlog along with the link, so this waits for a round's end.
+        let is_edge_alive = silence.round.own_answers && vitals.hearing.is_silent(board.now);
+        let flow = silence.next_round(board, link, main);
+        if is_edge_alive {
+            self.on_edge_alive(board);
+        }
+        flow
+    }
+}
+
+impl Silence {
+    fn new(board: &Board, link: LinkId, has_failed: bool) -> Self {
+        let now = board.now;
+        let hearing = board.vitals(link).hearing;
+        let silent_for = hearing.silent_for(now);
+        let follows_a_tunnel = silent_for > 2 * TUNNEL;
+        let in_reach_since = if follows_a_tunnel { now } else { now - silent_for };
+        Self {
+            has_failed,
+            is_rebound: false,
+            round: Round { began: now, ends: now, own_answers: false, others_answer: false },
+            rounds_alone: 0,
+            in_reach: has_failed.then_some((in_reach_since, now)),
+            excused_until: if hearing.transport == Transport::Tcp && follows_a_tunnel {
+                now + silent_for
+            } else {
+                now
+            },
+        }
+    }
+
+    /// Silence alone is too little. It may be a tunnel, so other edges must answer. Or the edge may be waiting to
+    /// validate the client's new address, which takes seconds if its challenges are lost, so probes must fail too.
+    fn next_round(&mut self, board: &mut Board, link: LinkId, main: Option<LinkId>) -> ControlFlow<()> {
+        let now = board.now;
+        let vitals = board.vitals(link);
+        let is_quic = vitals.hearing.transport == Transport::Quic;
+        // Where UDP is blocked no probe is answered, and a TCP link that works has to speak for the network.
+        let main_answers = main.map(|main| board.vitals(main).hearing).is_some_and(|main| {
+            main.answered_at > self.round.began
+                || (self.has_failed
+                    && (main.transport == Transport::Tcp || !is_quic)
+                    && !main.is_unanswered(now))
+        });
+        let others_answer = (self.round.others_answer || main_answers) && now >= self.excused_until;
+        // A TCP connection cannot follow a new address, so a live edge would not save it.
+        let own_answers = self.round.own_answers && is_quic;
+        self.rounds_alone = if own_answers { 0 } else { self.rounds_alone + u32::from(others_answer) };
+        board.act(Action::SetDead(link, self.rounds_alone >= ROUNDS_TO_DEATH));
+
+        self.in_reach.take_if(|(_, seen)| now > *seen + TUNNEL);
+        if others_answer || own_answers {
+            self.in_reach.get_or_insert((now, now)).1 = now;
+        }
+        let give_up = self.in_reach.map(|(since, _)| since + PATIENCE);
+        if self.in_reach.is_some_and(|(_, seen)| now <= seen + SLOW_ROUND) && give_up <= Some(now) {
+            board.act(Action::GiveUp(link));
+            return ControlFlow::Break(());
+        }
+
+        if is_quic {
+            // The fault may be in the socket or its NAT mapping, and some requests have no other edge.
+            if vitals.can_move
+                && !self.is_rebound
+                && vitals.hearing.silent_for(now) >= vitals.hearing.beyond_stalls(REBIND_AFTER)
+            {
+                board.act(Action::Rebind(link));
+                self.is_rebound = true;
+            }
+            board.act(Action::Ping(link));
+            let own = board.target(link).clone();
+            let others = board.edges.targets(now, Some(&own)).into_iter().map(|target| target.address);
+            let others = others.filter(|address| *address != own.address);
+            let is_urgent = vitals.is_watched_for_death && self.in_reach.is_some();
+            for edge in [own.address].into_iter().chain(others.take(if is_urgent { 2 } else { 1 })) {
+                board.act(Action::Probe(edge));
+            }
+        }
+        let length = if self.in_reach.is_some() { PING_INTERVAL } else { SLOW_ROUND };
+        let ends = give_up.filter(|time| now < *time && *time < now + length).unwrap_or(now + length);
+        self.round = Round { began: now, ends, own_answers: false, others_answer: false };
+        board.wake(self.round.ends);
+        ControlFlow::Continue(())
+    }
+}
