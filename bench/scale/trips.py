@@ -20,7 +20,7 @@ def cache(rig: Rig, args: Namespace) -> None:
     proxies = [kind for kind in wanted if rig.can_run(kind)]
     for kind in sorted(set(wanted) - set(proxies)):
         print(f"{kind} is left out: that build has no --cache.")
-    row("link", "proxy", "µs an answer", "over the last", "ms a MB", "hits", "cancelled", "failed", "small", "tile")
+    row("link", "proxy", "µs an answer", "over the last", "kB sent", "hits", "cancelled", "failed", "small", "tile")
     for link in args.links or ["clean", "city"]:
         own, rest = rig.cpus.set_aside(len(proxies))
         with contextlib.ExitStack() as running:
@@ -33,9 +33,9 @@ def cache(rig: Rig, args: Namespace) -> None:
             reports = [group.report() for group in groups]
         micros = [cpu_s * 1e6 / answers(report, seconds) for cpu_s, report in zip(used, reports, strict=True)]
         for kind, each, report in zip(proxies, micros, reports, strict=True):
-            # A proxy that falls behind has tiles cancelled half sent, so its cost is also given by the byte.
-            megabytes_each = report["link_bytes"]["down"] / 1e6 / sum(report["answers"])
-            costs = f"{each:.0f}", f"{each / micros[-1]:.2f}", f"{each / 1e3 / megabytes_each:.1f}"
+            # A proxy that overruns its link, or has tiles cancelled half sent, does more for each answer.
+            kilobytes_each = report["link_bytes"]["down"] / 1e3 / sum(report["answers"])
+            costs = f"{each:.0f}", f"{each / micros[-1]:.2f}", f"{kilobytes_each:.0f}"
             hits = report["counters"].get("answers_from_a_cache", 0) / answered_tiles(report)
             row(link, kind, *costs, f"{hits:.0%}", *outcome(report))
 

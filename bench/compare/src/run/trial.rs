@@ -72,7 +72,7 @@ impl Trial<'_> {
         // An edge would wait for its phones to say goodbye. It is killed when it is dropped.
         let _ = tokio::time::timeout(Duration::from_secs(1), server.terminate()).await;
         let link: RelayStats = serde_json::from_str(&link.rest_of_output().await?)?;
-        report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes };
+        report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes, second: None };
         Ok(Outcome { case: case.clone(), stack: stack.name.clone(), role: stack.role, seed, report, link })
     }
 }

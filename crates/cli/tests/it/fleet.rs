@@ -145,3 +145,18 @@ async fn each_stay_of_a_whole_trip_has_a_new_connection_and_its_history_passes()
         stage.command(["check", "phones", "backend"]).current_dir(stage.file("")).output().await.unwrap();
     assert!(check.status.success(), "{}", text(&check.stdout));
 }
+
+#[tokio::test]
+async fn a_phone_whose_first_network_has_faded_gets_its_answer_over_the_second() {
+    let (_folder, stage) = stage();
+    let backend =
+        stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
+    let mut command = stage.edge(ANY_PORT, backend.address(), stage.file("ledger"));
+    let edge = stage.serve("edge", command.args(["--workers", "1"])).await.unwrap();
+    write_workload(&stage, [(0, "GET", "/a")]);
+
+    let (code, report) =
+        replay(&stage, edge.address(), "--outage 0:900000 --second-link='--rtt-ms 20'").await;
+    assert_eq!((code, report.failed, report.counters["handovers"]), (Some(0), 0, 1), "{report}");
+    assert!(report.other_ms.max >= 3_000.0 && report.link_bytes.second > Some(0), "{report}");
+}

@@ -21,7 +21,8 @@ use larkwire::net::{self, Datagram, Network, Socket, Transmit, UdpSocket};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
-use crate::link::{Direction, Link, LinkSpec};
+use crate::link::{Access, Direction, Link, LinkSpec, SECOND_SOURCE};
+use crate::report::LinkBytes;
 
 /// Asked of the kernel for each socket, so that a busy thread adds no loss of its own.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
@@ -51,14 +52,14 @@ struct State {
     /// Packets that have crossed their link and wait for the real socket.
     outbox: VecDeque<Outgoing>,
     pump: Option<Waker>,
-    bytes_up: u64,
-    bytes_down: u64,
+    bytes: LinkBytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct SocketId {
     slot: u32,
     ipv6: bool,
+    access: Access,
 }
 
 /// A real socket and the edge that it talks to.
@@ -69,6 +70,8 @@ type Outgoing = (Route, Bytes);
 #[derive(Default)]
 struct Phone {
     links: Option<Links>,
+    /// The network that its next socket is on.
+    access: Access,
     due: Option<Instant>,
     inboxes: Vec<Inbox>,
 }
@@ -102,7 +105,7 @@ struct Port {
 }
 
 impl Tower {
-    /// Starts a tower in the current runtime, with up to `sockets` real sockets of each IP version.
+    /// Starts a tower in the current runtime, with up to `sockets` real sockets of each IP version and network.
     pub fn start(sockets: u32, cuts: Arc<Cuts>) -> Self {
         let tower = Self(Arc::new(Mutex::new(State {
             cuts,
@@ -114,8 +117,7 @@ impl Tower {
             schedule: BinaryHeap::new(),
             outbox: VecDeque::new(),
             pump: None,
-            bytes_up: 0,
-            bytes_down: 0,
+            bytes: LinkBytes::default(),
         })));
         tokio::spawn(tower.clone().pump());
         tower
@@ -130,15 +132,24 @@ impl Tower {
         });
         let mut state = self.0.lock();
         let index = state.phones.len() as u32;
+        if link.is_some_and(|link| link.second.is_some()) {
+            state.bytes.second.get_or_insert(0);
+        }
         state.phones.push(Phone { links, ..Phone::default() });
         state.indexes.insert(number, index);
         Arc::new(Radio { tower: self.clone(), index, number })
     }
 
     /// All UDP payload sent so far by the phones, and to them, whether or not it arrived.
-    pub fn bytes_up_and_down(&self) -> (u64, u64) {
-        let state = self.0.lock();
-        (state.bytes_up, state.bytes_down)
+    pub fn link_bytes(&self) -> LinkBytes {
+        self.0.lock().bytes
+    }
+
+    /// Has a phone open its sockets on this network from now on. Those that it has stay where they are.
+    pub(super) fn set_access(&self, number: u32, access: Access) {
+        let mut state = self.0.lock();
+        let index = state.indexes[&number];
+        state.phones[index as usize].access = access;
     }
 
     /// Moves packets off the links when they are due. One timer serves every phone.
@@ -193,11 +204,21 @@ impl Cuts {
 }
 
 impl State {
+    fn count(&mut self, direction: Direction, access: Access, bytes: usize) {
+        let bytes = bytes as u64;
+        let second = (access == Access::Second).then_some(bytes);
+        self.bytes += match direction {
+            Direction::Up => LinkBytes { up: bytes, down: 0, second },
+            Direction::Down => LinkBytes { up: 0, down: bytes, second },
+        };
+    }
+
     fn send(&mut self, index: u32, packet: Outgoing) {
-        self.bytes_up += packet.1.len() as u64;
+        let ((SocketId { access, .. }, _), _) = packet;
+        self.count(Direction::Up, access, packet.1.len());
         match &mut self.phones[index as usize].links {
             Some(links) => {
-                links.up.push(Instant::now(), packet.1.len(), packet);
+                links.up.push_over(access, Instant::now(), packet.1.len(), packet);
                 self.reschedule(index);
             }
             None => {
@@ -209,7 +230,7 @@ impl State {
 
     fn receive(&mut self, now: Instant, socket: SocketId, datagram: Datagram) {
         let route = (socket, datagram.remote);
-        self.bytes_down += datagram.payload.len() as u64;
+        self.count(Direction::Down, socket.access, datagram.payload.len());
         if self.cuts.drops(datagram.remote, Direction::Down) {
             return;
         }
@@ -230,7 +251,7 @@ impl State {
         let phone = &mut self.phones[index as usize];
         match &mut phone.links {
             Some(links) => {
-                links.down.push(now, datagram.payload.len(), (route, datagram));
+                links.down.push_over(route.0.access, now, datagram.payload.len(), (route, datagram));
                 self.reschedule(index);
             }
             None => deliver(&mut phone.inboxes, route, datagram),
@@ -299,11 +320,16 @@ impl Network for Radio {
     fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
         let mut state = self.tower.0.lock();
         let number = state.ports_opened;
-        let id = SocketId { slot: number % state.pool_size, ipv6: remote.is_ipv6() };
+        let access = state.phones[self.index as usize].access;
+        let id = SocketId { slot: number % state.pool_size, ipv6: remote.is_ipv6(), access };
         if let Entry::Vacant(slot) = state.sockets.entry(id) {
-            let any: IpAddr =
-                if id.ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-            let socket = std::net::UdpSocket::bind((any, 0))?;
+            let source: IpAddr = match remote.ip() {
+                // An edge elsewhere sees only a new port.
+                IpAddr::V4(edge) if edge.is_loopback() && access == Access::Second => SECOND_SOURCE.into(),
+                IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+                IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+            };
+            let socket = std::net::UdpSocket::bind((source, 0))?;
             socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
             slot.insert(UdpSocket::new(socket)?);
             tokio::spawn(self.tower.clone().read(id));

@@ -1,7 +1,7 @@
 //! One thread's share of a fleet: its phones follow their timetables, and it keeps their score.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::rider::Rider;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::{Outcome, Purpose};
+use crate::link::{Access, handovers};
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
 use crate::workload::{IdSwapper, Request, Start};
 
@@ -73,15 +74,22 @@ impl Worker {
 
     async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         let link = &self.options.link;
+        let networks = if link.as_ref().is_some_and(|link| link.second.is_some()) { 2 } else { 1 };
         let tower = Tower::start(
-            (self.options.sockets / self.options.threads).try_into()?,
+            (self.options.sockets / self.options.threads / networks).try_into()?,
             self.options.cuts.clone(),
         );
         let (timetables, requests) = (TaskTracker::new(), TaskTracker::new());
+        let end = self.options.workload.duration();
         let mut riders = Vec::with_capacity(self.phones.len());
         for (index, &number) in self.phones.iter().enumerate() {
             let network = tower.add_phone(link.as_ref(), number, self.epoch);
             let rider = Arc::new(Rider::new(number, self.options.clone(), network));
+            let moves =
+                link.as_ref().map(|link| handovers(link, number.into(), self.epoch, end)).unwrap_or_default();
+            if !moves.is_empty() {
+                tokio::spawn(self.clone().hand_over(tower.clone(), Arc::downgrade(&rider), moves));
+            }
             if !self.options.warm_up.is_zero() {
                 tokio::spawn(self.clone().warm_up(rider.clone(), self.place(index)));
             }
@@ -121,6 +129,19 @@ impl Worker {
         sleep_until((self.epoch - self.options.warm_up.mul_f64(1.0 - DIALLING_SHARE * place)).into()).await;
         if let Err(error) = rider.phone().client.connect().await {
             tracing::debug!(%error, phone = rider.number, "cannot connect ahead of the workload");
+        }
+    }
+
+    /// Plays the phone's system, and an app that passes its news on. It does not keep the phone alive.
+    async fn hand_over(self: Arc<Self>, tower: Tower, rider: Weak<Rider>, moves: Vec<(Instant, Access)>) {
+        for (at, access) in moves {
+            sleep_until(at.into()).await;
+            let Some(rider) = rider.upgrade() else { return };
+            tower.set_access(rider.number, access);
+            self.tally.lock().count("handovers", 1);
+            if let Some(phone) = rider.running() {
+                phone.client.network_changed();
+            }
         }
     }
 
@@ -205,8 +226,7 @@ impl Tally {
         for (key, answered) in &other.keys {
             *self.keys.entry(key.clone()).or_default() |= answered;
         }
-        self.link_bytes.up += other.link_bytes.up;
-        self.link_bytes.down += other.link_bytes.down;
+        self.link_bytes += other.link_bytes;
         self.raise_peaks(other.blocked_streams_peak, other.decoder_bytes_peak);
         other.counters.iter().for_each(|(name, count)| self.count(name, *count));
     }
@@ -253,7 +273,7 @@ impl Tally {
     }
 
     fn read_meters(&mut self, tower: &Tower, riders: &[Arc<Rider>]) {
-        (self.link_bytes.up, self.link_bytes.down) = tower.bytes_up_and_down();
+        self.link_bytes = tower.link_bytes();
         for phone in riders.iter().filter_map(|rider| rider.running()) {
             self.read_client(&phone);
             self.read_connection(&phone);

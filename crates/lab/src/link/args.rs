@@ -4,13 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clap::value_parser;
+use clap::{Args, FromArgMatches, value_parser};
 
 use super::spec::RADIO_QUEUE_BYTES;
 use super::{Direction, LinkSpec, LossRuns, Outage, Policer, Radio, RateChange, Rates, Trace, Tunnels};
 
 /// The flags that describe a link. Without `--link`, they change `clean`.
-#[derive(Debug, Clone, Default, PartialEq, clap::Args)]
+#[derive(Debug, Clone, Default, PartialEq, Args)]
 #[command(next_help_heading = "Link", about = None, long_about = None)]
 pub struct LinkArgs {
     /// A named link, which the other flags change
@@ -82,6 +82,9 @@ pub struct LinkArgs {
     /// Drop what exceeds these rates, without queueing it
     #[arg(long, value_name = "UP_KBIT:DOWN_KBIT:BURST_BYTES", value_parser = policer)]
     pub policer: Option<Policer>,
+    /// Give each phone a second, metered network, with these flags. It moves there 3 s into a fade of the first
+    #[arg(long, value_name = "'FLAGS'", value_parser = second_link, allow_hyphen_values = true)]
+    pub second_link: Option<Arc<LinkArgs>>,
     /// Decides every random event [default: 1]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -113,6 +116,11 @@ impl LinkArgs {
         let up_trace = self.up_trace.clone().or_else(|| drawn(Direction::Up));
         let down_trace = self.down_trace.clone().or_else(|| drawn(Direction::Down));
         let deep = (up_trace.is_some() || down_trace.is_some()) && self.queue_ms.is_none();
+        // With the first one's seed, two radios of one kind would be the same radio.
+        let second = self
+            .second_link
+            .as_deref()
+            .map(|second| Self { seed: second.seed.or(Some(!seed)), ..second.clone() });
         LinkSpec {
             rtt: self.rtt_ms.unwrap_or(base.rtt),
             jitter: self.jitter_ms.unwrap_or(base.jitter),
@@ -136,6 +144,7 @@ impl LinkArgs {
             policer: self.policer,
             outages: self.outage.clone(),
             tunnels: self.tunnels,
+            second: second.map(|second| Arc::new(second.spec())),
             seed,
         }
     }
@@ -198,6 +207,20 @@ fn rates(up_kbit: u32, down_kbit: u32) -> Result<Rates, String> {
 fn outage(text: &str) -> Result<Outage, String> {
     let [at, length] = whole_numbers(text)?.map(|ms| Duration::from_millis(ms.into()));
     Ok(Outage { at, length })
+}
+
+fn second_link(text: &str) -> Result<Arc<LinkArgs>, String> {
+    let words = shlex::split(text).ok_or("a quote is not closed")?;
+    let command = LinkArgs::augment_args(clap::Command::new("").no_binary_name(true).disable_help_flag(true));
+    let parsed = command.try_get_matches_from(words).and_then(|matches| LinkArgs::from_arg_matches(&matches));
+    let link = parsed.map_err(|error| {
+        let message = error.to_string();
+        message.lines().next().unwrap_or_default().trim_start_matches("error: ").to_owned()
+    })?;
+    if link.second_link.is_some() {
+        return Err("a phone has at most two networks".into());
+    }
+    Ok(Arc::new(link))
 }
 
 fn tunnels(text: &str) -> Result<Tunnels, String> {

@@ -57,6 +57,16 @@ impl Bottleneck {
         Some(self.busy_until)
     }
 
+    /// The link's capacity between two times.
+    pub(super) fn bytes_between(&self, spec: &LinkSpec, start: f64, end: f64) -> f64 {
+        self.bytes_before(spec, end) - self.bytes_before(spec, start)
+    }
+
+    /// An empty one that is at the same place in its own trace.
+    pub(super) fn beside(&self) -> Self {
+        Self::new(self.direction, self.offset)
+    }
+
     fn room(&self, spec: &LinkSpec, now: f64) -> f64 {
         let rate = || match spec.trace(self.direction) {
             Some(trace) => trace.bytes_per_second(),

@@ -1,5 +1,6 @@
 //! Decides what becomes of each packet in one direction of a link.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,6 +44,24 @@ impl Channel {
         }
     }
 
+    /// The same direction of the phone's second network. Its traces are at this one's offset, since two that were
+    /// recorded together must fade together. Its losses and tunnels are its own.
+    pub(crate) fn second(&self) -> Option<Self> {
+        let other = Self::new(self.spec.second.clone()?, self.direction, self.id | 1 << 32, self.epoch);
+        Some(Self { bottleneck: self.bottleneck.beside(), ..other })
+    }
+
+    /// Its mean capacity in bytes a second, between two times in seconds from the epoch.
+    pub(super) fn rate_during(&self, times: Range<f64>) -> f64 {
+        self.bottleneck.bytes_between(&self.spec, times.start, times.end) / (times.end - times.start)
+    }
+
+    /// The moment that is this many seconds from the epoch, which may be before it.
+    pub(super) fn instant_at(&self, seconds: f64) -> Instant {
+        let distance = Duration::from_secs_f64(seconds.abs());
+        if seconds < 0.0 { self.epoch - distance } else { self.epoch + distance }
+    }
+
     /// The fate of a packet of `bytes` bytes, and how many of it arrive.
     pub(crate) fn send(&mut self, now: Instant, bytes: usize) -> (Fate, usize) {
         let (spec, rng) = (&*self.spec, &mut self.rng);
@@ -66,9 +85,8 @@ impl Channel {
         }
         self.last_arrival = self.last_arrival.max(due);
         // From the epoch, so that equal times stay equal and in order.
-        let since_epoch = Duration::from_secs_f64(self.last_arrival.abs());
-        let mut arrival =
-            if self.last_arrival < 0.0 { self.epoch - since_epoch } else { self.epoch + since_epoch };
+        let mut arrival = self.instant_at(self.last_arrival);
+        let (spec, rng) = (&*self.spec, &mut self.rng);
         if rng.random_bool(spec.reorder) {
             arrival += REORDER_DELAY;
         }

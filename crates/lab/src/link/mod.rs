@@ -5,10 +5,12 @@
 //! loss, and then half the round trip plus jitter and the radio's delays, in order.
 //! Rates and sizes count UDP payload.
 
+mod access;
 mod args;
 mod bottleneck;
 mod channel;
 mod direction;
+mod handover;
 mod loss;
 mod radio;
 mod relay;
@@ -21,9 +23,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use self::access::{Access, SECOND_SOURCE};
 pub use self::args::{LinkArgs, Preset};
 pub(crate) use self::channel::Channel;
 pub use self::direction::Direction;
+pub use self::handover::handovers;
 pub use self::radio::Radio;
 pub use self::relay::{Relay, RelayStats};
 pub use self::spec::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates, Tunnels};
@@ -38,8 +42,9 @@ pub const REORDER_DELAY: Duration = Duration::from_millis(15);
 #[derive(Debug)]
 pub struct Link<P> {
     channel: Channel,
+    second: Option<Box<Channel>>,
     /// Sorted by arrival time.
-    in_flight: VecDeque<(Instant, P)>,
+    in_flight: VecDeque<(Instant, Access, P)>,
     stats: LinkStats,
 }
 
@@ -65,6 +70,9 @@ pub struct LinkStats {
     pub dropped: u64,
     /// Packets whose fate was [`Fate::Lost`].
     pub lost: u64,
+    /// The part of `bytes` that went over the second network.
+    #[serde(default)]
+    pub second_bytes: u64,
 }
 
 impl<P: Clone> Link<P> {
@@ -74,32 +82,51 @@ impl<P: Clone> Link<P> {
     /// Outages and rate changes count from `epoch`. The link works before `epoch` too.
     pub fn new(spec: Arc<LinkSpec>, direction: Direction, id: u64, epoch: Instant) -> Self {
         let channel = Channel::new(spec, direction, id, epoch);
-        Self { channel, in_flight: VecDeque::new(), stats: LinkStats::default() }
+        Self {
+            second: channel.second().map(Box::new),
+            channel,
+            in_flight: VecDeque::new(),
+            stats: LinkStats::default(),
+        }
     }
 
     /// Sends a packet of `bytes` bytes. `now` must not go backwards.
     pub fn push(&mut self, now: Instant, bytes: usize, packet: P) -> Fate {
-        let (fate, copies) = self.channel.send(now, bytes);
-        self.stats.count(bytes, fate);
+        self.push_over(Access::First, now, bytes, packet)
+    }
+
+    /// The same over either network. It panics if the phone lacks that one.
+    pub fn push_over(&mut self, access: Access, now: Instant, bytes: usize, packet: P) -> Fate {
+        let channel = match access {
+            Access::First => &mut self.channel,
+            Access::Second => self.second.as_mut().expect("the link has a second network"),
+        };
+        let (fate, copies) = channel.send(now, bytes);
+        self.stats.count(access, bytes, fate);
         if let Fate::Arrives(at) = fate {
-            std::iter::repeat_n(packet, copies).for_each(|packet| self.schedule(at, packet));
+            std::iter::repeat_n(packet, copies).for_each(|packet| self.schedule(at, access, packet));
         }
         fate
     }
 
     /// When the next packet arrives, if any is on its way.
     pub fn next_at(&self) -> Option<Instant> {
-        self.in_flight.front().map(|(at, _)| *at)
+        self.in_flight.front().map(|(at, ..)| *at)
     }
 
     /// Takes the next packet that has arrived by `now`.
     pub fn pop(&mut self, now: Instant) -> Option<P> {
-        let (_, packet) = self.in_flight.pop_front_if(|(at, _)| *at <= now)?;
+        self.pop_with_access(now).map(|(_, packet)| packet)
+    }
+
+    /// The same, with the network that it crossed.
+    pub fn pop_with_access(&mut self, now: Instant) -> Option<(Access, P)> {
+        let (_, access, packet) = self.in_flight.pop_front_if(|(at, ..)| *at <= now)?;
         if self.in_flight.is_empty() {
             // Most of 30,000 links are idle, and should not keep the room that their last burst took.
             self.in_flight.shrink_to(4);
         }
-        Some(packet)
+        Some((access, packet))
     }
 
     /// What has been pushed so far.
@@ -107,18 +134,21 @@ impl<P: Clone> Link<P> {
         self.stats
     }
 
-    fn schedule(&mut self, arrival: Instant, packet: P) {
-        let later = self.in_flight.iter().rev().take_while(|(at, _)| *at > arrival).count();
-        self.in_flight.insert(self.in_flight.len() - later, (arrival, packet));
+    fn schedule(&mut self, arrival: Instant, access: Access, packet: P) {
+        let later = self.in_flight.iter().rev().take_while(|(at, ..)| *at > arrival).count();
+        self.in_flight.insert(self.in_flight.len() - later, (arrival, access, packet));
     }
 }
 
 impl LinkStats {
-    fn count(&mut self, bytes: usize, fate: Fate) {
+    fn count(&mut self, access: Access, bytes: usize, fate: Fate) {
         self.packets += 1;
         self.bytes += bytes as u64;
         self.dropped += u64::from(fate == Fate::Dropped);
         self.lost += u64::from(fate == Fate::Lost);
+        if access == Access::Second {
+            self.second_bytes += bytes as u64;
+        }
     }
 }
 
@@ -128,5 +158,6 @@ impl std::ops::AddAssign for LinkStats {
         self.bytes += other.bytes;
         self.dropped += other.dropped;
         self.lost += other.lost;
+        self.second_bytes += other.second_bytes;
     }
 }

@@ -52,6 +52,8 @@ pub struct LinkSpec {
     pub outages: Vec<Outage>,
     /// Further outages, which each phone meets at times of its own.
     pub tunnels: Option<Tunnels>,
+    /// The phone's second, metered network, which has no second of its own.
+    pub second: Option<Arc<LinkSpec>>,
     /// Decides every random event.
     pub seed: u64,
 }
@@ -133,6 +135,7 @@ impl LinkSpec {
             policer: None,
             outages: Vec::new(),
             tunnels: None,
+            second: None,
             seed: 1,
         }
     }

@@ -269,3 +269,49 @@ fn each_phone_meets_tunnels_of_its_own_which_cut_both_directions() {
     }
     assert!(parse("--tunnels 1000:501").is_err() && parse("--tunnels 0:0").is_err());
 }
+
+#[test]
+fn a_second_network_is_at_the_same_place_in_its_trace_and_loses_other_packets() {
+    let trace = Some(Arc::new(Radio::Subway.trace(Direction::Down, 1)));
+    let one = LinkSpec { down_trace: trace, jitter: Duration::ZERO, reorder: 0.0, ..LinkSpec::city() };
+    let spec = Arc::new(LinkSpec { second: Some(Arc::new(LinkSpec { seed: 9, ..one.clone() })), ..one });
+    let epoch = Instant::now();
+    let mut link = Link::new(spec, Direction::Down, 5, epoch);
+    let both = |n| {
+        [Access::First, Access::Second].map(|access| link.push_over(access, epoch + MS * 50 * n, 1000, ()))
+    };
+    let fates = Vec::from_iter((0..1000).map(both));
+    let arrived = fates.iter().filter(|pair| pair.iter().all(|fate| matches!(fate, Fate::Arrives(_))));
+    assert!(arrived.clone().count() > 700 && arrived.clone().all(|[first, second]| first == second));
+    assert!(fates.iter().filter(|[first, second]| first != second).count() > 80);
+    assert_eq!((link.stats().bytes, link.stats().second_bytes), (2_000_000, 1_000_000));
+}
+
+#[test]
+fn a_phone_moves_three_seconds_into_a_fade_and_back_three_seconds_after_it() {
+    let epoch = Instant::now();
+    let moves = |flags: &str| {
+        let moves = handovers(&Arc::new(parse(flags).unwrap().spec()), 0, epoch, MS * 60_000);
+        Vec::from_iter(moves.into_iter().map(|(at, access)| ((at - epoch).as_millis(), access)))
+    };
+    let fades = "--outage 1000:2500 --outage 10000:6000 --rate-change 30000:100:400";
+    let expected = [(13_000, Access::Second), (19_000, Access::First), (33_000, Access::Second)];
+    assert_eq!(moves(&format!("{fades} --second-link=--link=city")), expected);
+    assert_eq!(moves(fades), []);
+}
+
+#[test]
+fn a_second_link_is_one_word_of_flags() {
+    let parse = |word: &str| Command::try_parse_from(["link", word]).map(|command| command.link.spec());
+    let spec = parse("--second-link=--link rural --rtt-ms '40'").unwrap();
+    assert_eq!((spec.rtt, spec.second.as_ref().unwrap().rtt), (MS * 120, MS * 40));
+    for (bad, cause) in [
+        ("city", "'city'"),
+        ("--rtt-ms x", "expected a number"),
+        ("--second-link=", "at most two"),
+        ("'", "quote"),
+    ] {
+        let error = parse(&format!("--second-link={bad}")).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -18,7 +18,7 @@ const PACKET_OVERHEAD: u64 = 32;
 const HEAD_BYTES: u64 = 20;
 
 /// The waits of a transport that is always connected, never sends a byte too many, and loses nothing, with each
-/// class of requests alone on the link and a backend that answers at once.
+/// class of requests alone on the link and a backend that answers at once. It has only the first network.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Floor {
     /// Of rides and payments.
@@ -44,6 +44,7 @@ impl Floor {
             policer: None,
             outages: Vec::new(),
             tunnels: None,
+            second: None,
             ..link.clone()
         });
         let (mut recorder, epoch) = (Recorder::default(), Instant::now());

@@ -136,6 +136,17 @@ pub struct LinkBytes {
     pub up: u64,
     /// Sent to phones.
     pub down: u64,
+    /// The part of both that crossed the second network, if phones have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second: Option<u64>,
+}
+
+impl std::ops::AddAssign for LinkBytes {
+    fn add_assign(&mut self, other: Self) {
+        self.up += other.up;
+        self.down += other.down;
+        self.second = self.second.into_iter().chain(other.second).reduce(|ours, theirs| ours + theirs);
+    }
 }
 
 /// Payments, counted by idempotency key.

@@ -99,6 +99,10 @@ impl Report {
         let [up, down] = [self.link_bytes.up, self.link_bytes.down].map(|bytes| bytes as f64 / 1e6);
         let line =
             format!("{up:.2} MB up and {down:.2} MB down, with acknowledgements and every resent byte");
-        Vec::from_iter((up + down > 0.0).then_some(line))
+        let second = self
+            .link_bytes
+            .second
+            .map(|bytes| format!("{:.2} MB of that on the second network", bytes as f64 / 1e6));
+        (up + down > 0.0).then_some(line).into_iter().chain(second).collect()
     }
 }

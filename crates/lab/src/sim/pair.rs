@@ -10,7 +10,7 @@ use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Qu
 use larkwire_h3::{Config, Connection};
 
 use super::site::{self, Site, TLS};
-use crate::link::{Direction, Link, LinkSpec};
+use crate::link::{Access, Direction, Link, LinkSpec};
 use crate::workload::SERVER_NAME;
 
 /// Only ever a label: no packet of a simulation leaves the process.
@@ -49,7 +49,9 @@ pub struct Pair<C = Connection, S = Connection> {
     pub saboteur: Option<Saboteur>,
     client: End<C>,
     server: End<S>,
-    address: SocketAddr,
+    phone: u32,
+    /// The network that the client's socket is on.
+    access: Access,
     client_tls: Arc<rustls::ClientConfig>,
 }
 
@@ -79,7 +81,8 @@ impl<C: Node, S: Node> Pair<C, S> {
             saboteur: None,
             client: End { site: phone_site, config: client.into(), node: None, touched: false },
             server: End { site: site.clone(), config: server.into(), node: None, touched: false },
-            address: SocketAddr::new(Ipv4Addr::from(0x7f00_0002u32.wrapping_add(phone)).into(), 50_000),
+            phone,
+            access: Access::First,
             client_tls: TLS.client.clone(),
         }
     }
@@ -89,6 +92,14 @@ impl<C: Node, S: Node> Pair<C, S> {
         self.client.node = None;
         self.client.site = Site::of_phone(seed, Some(TokenCache::default()));
         self.client_tls = site::new_process_tls();
+    }
+
+    /// Moves the client to a socket on another network, as the real one does when its app says that it has changed.
+    pub(super) fn move_to(&mut self, access: Access) {
+        self.access = access;
+        if let Some(client) = self.client.node() {
+            client.transport().network_changed(self.now);
+        }
     }
 
     /// Starts a connection, in place of any earlier one.
@@ -124,22 +135,36 @@ impl<C: Node, S: Node> Pair<C, S> {
     ///
     /// If nothing happens by `until`, the clock stops there and this returns false.
     pub fn step(&mut self, until: Instant) -> bool {
-        self.client.flush(self.now, Direction::Up, &mut self.up, &mut self.saboteur);
-        self.server.flush(self.now, Direction::Down, &mut self.down, &mut self.saboteur);
+        let second_address = address(self.phone, Access::Second);
+        let access_to = |to| if to == second_address { Access::Second } else { Access::First };
+        self.client.flush(self.now, Direction::Up, &mut self.up, |_| self.access, &mut self.saboteur);
+        self.server.flush(self.now, Direction::Down, &mut self.down, access_to, &mut self.saboteur);
 
         let times = [self.up.next_at(), self.down.next_at(), self.server.timeout(), self.client.timeout()];
         let next = times.into_iter().flatten().min().filter(|&next| next <= until);
         self.now = self.now.max(next.unwrap_or(until));
-        if let Some(datagram) = self.up.pop(self.now) {
-            self.server.receive(self.now, self.address, datagram, &mut self.down);
-        } else if let Some(datagram) = self.down.pop(self.now) {
-            self.client.receive(self.now, EDGE_ADDRESS, datagram, &mut self.up);
+        if let Some((access, datagram)) = self.up.pop_with_access(self.now) {
+            self.server.receive(self.now, address(self.phone, access), datagram, &mut self.down, access);
+        } else if let Some((access, datagram)) = self.down.pop_with_access(self.now) {
+            // The socket on the other network is closed.
+            if access == self.access {
+                self.client.receive(self.now, EDGE_ADDRESS, datagram, &mut self.up, access);
+            }
         } else {
             self.server.run_timers(self.now);
             self.client.run_timers(self.now);
         }
         next.is_some()
     }
+}
+
+/// Where the server sees a phone.
+fn address(phone: u32, access: Access) -> SocketAddr {
+    let first = match access {
+        Access::First => 0x7f00_0002u32,
+        Access::Second => 0x7f80_0002,
+    };
+    SocketAddr::new(Ipv4Addr::from(first.wrapping_add(phone)).into(), 50_000)
 }
 
 impl<N: Node> End<N> {
@@ -165,6 +190,7 @@ impl<N: Node> End<N> {
         now: Instant,
         direction: Direction,
         link: &mut Link<Option<BytesMut>>,
+        access_to: impl Fn(SocketAddr) -> Access,
         saboteur: &mut Option<Saboteur>,
     ) {
         let Some((handle, node)) = self.node.as_mut().filter(|_| std::mem::take(&mut self.touched)) else {
@@ -177,7 +203,12 @@ impl<N: Node> End<N> {
         while let Some(transmit) = node.transmit(now, batch, &mut buf) {
             let lose = saboteur.as_mut().is_some_and(|lose| lose(direction, node.transport()));
             for datagram in buf[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
-                link.push(now, datagram.len(), (!lose).then(|| datagram.into()));
+                link.push_over(
+                    access_to(transmit.destination),
+                    now,
+                    datagram.len(),
+                    (!lose).then(|| datagram.into()),
+                );
             }
             buf.clear();
         }
@@ -194,6 +225,7 @@ impl<N: Node> End<N> {
         from: SocketAddr,
         datagram: Option<BytesMut>,
         back: &mut Link<Option<BytesMut>>,
+        access: Access,
     ) {
         let Some(mut datagram) = datagram else { return };
         let endpoint: &mut Endpoint = &mut self.site.0.borrow_mut();
@@ -220,7 +252,7 @@ impl<N: Node> End<N> {
             None => None,
         };
         if let Some(transmit) = response {
-            back.push(now, transmit.size, Some(buf[..transmit.size].into()));
+            back.push_over(access, now, transmit.size, Some(buf[..transmit.size].into()));
         }
     }
 }

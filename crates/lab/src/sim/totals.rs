@@ -19,8 +19,7 @@ pub struct Totals {
 
 impl Totals {
     pub(super) fn add(&mut self, other: &Self) {
-        self.link_bytes.up += other.link_bytes.up;
-        self.link_bytes.down += other.link_bytes.down;
+        self.link_bytes += other.link_bytes;
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);
         self.decoder_bytes_peak = self.decoder_bytes_peak.max(other.decoder_bytes_peak);
         other.counters.iter().for_each(|(name, count)| self.count(name, *count));

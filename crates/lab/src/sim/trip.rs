@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::edge::{Arrived, Edge};
 use super::{Pair, Simulation, Site, Totals};
+use crate::link::{Access, handovers};
 use crate::report::{Ending, LinkBytes, Recorder};
 use crate::workload::{BodyCheck, Request, Requests, Start, WARM_UP};
 
@@ -32,6 +33,8 @@ pub struct Trip {
     line: Line,
     /// When the app cancels each request that it may. One that has ended keeps its entry.
     cancellations: BinaryHeap<Reverse<Duration>>,
+    /// The moves between networks that are still to come. It is `None` for a phone with one.
+    handovers: Option<VecDeque<(Instant, Access)>>,
     /// Decides the random choices of the app's next process.
     process_seed: u64,
     news: Vec<News>,
@@ -93,6 +96,10 @@ impl Trip {
         if has_stays {
             pair.start_process(seed);
         }
+        let handovers = link
+            .second
+            .is_some()
+            .then(|| handovers(&link, phone.into(), start + WARM_UP, workload.duration()).into());
         let mut requests = workload.requests(phone);
         let minter = id_swapper
             .is_some()
@@ -111,6 +118,7 @@ impl Trip {
             open: FxHashMap::default(),
             line: Line::Down,
             cancellations: BinaryHeap::new(),
+            handovers,
             process_seed: seed,
             news: Vec::new(),
             totals: Totals::default(),
@@ -134,6 +142,7 @@ impl Trip {
     }
 
     fn follow(mut self, mut on_news: impl FnMut(News)) -> Totals {
+        self.hand_over();
         if !self.cold {
             self.dial();
         }
@@ -143,9 +152,12 @@ impl Trip {
             let next_cancellation = self.cancellations.peek().map(|at| at.0);
             let next_action =
                 next_request.into_iter().chain(next_cancellation).min().map(|at| self.epoch + at);
+            let next_handover = self.handovers.iter().flatten().map(|(at, _)| *at).next();
+            let next_action = next_action.into_iter().chain(next_handover).min();
             if !self.pair.step(next_action.unwrap_or(give_up)) && next_action.is_none() {
                 break;
             }
+            self.hand_over();
             self.serve();
             self.listen();
             self.cancel();
@@ -162,7 +174,8 @@ impl Trip {
 
         self.count_connection();
         let (up, down) = (self.pair.up.stats(), self.pair.down.stats());
-        self.totals.link_bytes = LinkBytes { up: up.bytes, down: down.bytes };
+        let second = self.handovers.is_some().then_some(up.second_bytes + down.second_bytes);
+        self.totals.link_bytes = LinkBytes { up: up.bytes, down: down.bytes, second };
         self.totals.count("packets_up", up.packets);
         self.totals.count("packets_down", down.packets);
         self.totals.count("packets_dropped_by_queues", up.dropped + down.dropped);
@@ -238,6 +251,20 @@ impl Trip {
             self.queued.push_back(open.request);
         } else {
             self.end(open.end(id, Ending::Failed(failure.to_string())));
+        }
+    }
+
+    fn hand_over(&mut self) {
+        let now = self.pair.now;
+        while let Some((_, access)) =
+            self.handovers.as_mut().and_then(|moves| moves.pop_front_if(|(at, _)| *at <= now))
+        {
+            self.pair.move_to(access);
+            self.totals.count("handovers", 1);
+            // A handshake cannot move.
+            if self.line == Line::Dialling {
+                self.dial();
+            }
         }
     }
 

@@ -78,3 +78,13 @@ fn a_stay_is_no_return_while_a_request_of_the_last_is_open() {
     assert_eq!((trips.return_.first_answer_ms.count, trips.stays_on_an_old_connection), (0, 1));
     assert_eq!((report.requests, report.failed, report.counters["connections"]), (3, 0, 1));
 }
+
+#[test]
+fn a_phone_with_a_second_network_takes_its_connection_there_in_a_fade() {
+    let outages = vec![Outage { at: Duration::from_secs(2), length: Duration::from_secs(60) }];
+    let link = LinkSpec { outages, second: Some(LinkSpec::clean().into()), ..LinkSpec::clean() };
+    let report = run(link, &[(0, 100, LAUNCH), (4_000, 50_000, r#""class": "tile""#)]);
+    assert_eq!((report.failed, report.counters["connections"], report.counters["handovers"]), (0, 1, 1));
+    assert!((1_000.0..3_000.0).contains(&report.tile_ms.max), "{report}");
+    assert!((50_000..70_000).contains(&report.link_bytes.second.unwrap()), "{report}");
+}

@@ -25,7 +25,8 @@ use super::LinkSpec;
 
 /// A running relay. Dropping it stops it.
 ///
-/// Each client address has its own link, but those of one of a fleet's phones share one.
+/// Each client address has its own link, but those of one of a fleet's phones share one. If the link has a second
+/// network, that carries what clients send from [`SECOND_SOURCE`](super::SECOND_SOURCE).
 ///
 /// The server sees each client at an address of its own. If the server is on Linux's IPv4 loopback, those are
 /// 127.x.y.z addresses on a few sockets, up to 8 million clients fit, and a fleet's phone keeps its IP address from one

@@ -19,7 +19,7 @@ use super::nat::{self, Alias, Nat};
 use super::phones::{self, Channels};
 use super::port::{self, Batch, Facing, Port};
 use super::shared::{RelayStats, Shared};
-use crate::link::{Channel, Direction, Fate};
+use crate::link::{Access, Channel, Direction, Fate, SECOND_SOURCE};
 
 /// What an MTU of 1,500 bytes leaves for UDP over IPv4. Loopback alone would carry 64 KiB.
 const MAX_PAYLOAD: usize = 1472;
@@ -49,6 +49,7 @@ struct Client {
     /// The number of the fleet's phone that it has shown itself to be.
     phone: Option<u32>,
     answered: bool,
+    access: Access,
     link: Arc<Channels>,
     last_packet: Instant,
 }
@@ -127,11 +128,13 @@ impl Worker {
         };
         if let Some(phone) = named.filter(|_| named != client.phone) {
             client.phone = named;
-            client.link =
-                self.shared.phones.link(client.address.ip(), phone, || new_link(&self.shared, phone, now));
+            client.link = self
+                .shared
+                .phones
+                .link(client.address.ip(), phone, || new_link(&self.shared, phone, client.access, now));
         }
         let (fate, copies) = client.link.lock()[direction as usize].send(now, payload.len());
-        stats.count(payload.len(), fate);
+        stats.count(client.access, payload.len(), fate);
         if let Fate::Arrives(at) = fate {
             for payload in std::iter::repeat_n(payload, copies) {
                 self.packets += 1;
@@ -153,6 +156,9 @@ impl Worker {
         }
         let Shared { server, clients_seen, .. } = &*self.shared;
         let number = clients_seen.fetch_add(1, Ordering::Relaxed) % (1 << 23);
+        let has_second = self.shared.spec.second.is_some();
+        let access =
+            if has_second && datagram.remote.ip() == SECOND_SOURCE { Access::Second } else { Access::First };
         let back = if self.back.is_empty() {
             let port = open_back(*server, Facing::ServerFor(number), &self.inbox.0).inspect_err(|error| {
                 tracing::warn!(client = %datagram.remote, %error, "cannot open a socket for a new client");
@@ -160,7 +166,9 @@ impl Worker {
             Back::Own(port.ok()?)
         } else {
             let last_packet = |other| self.clients.get(&other).map(|client| client.last_packet);
-            Back::Shared(self.nat.assign(now, number, phones::sender_of(&datagram.payload), last_packet))
+            // Another network gives a phone another address.
+            let phone = if access == Access::First { phones::sender_of(&datagram.payload) } else { None };
+            Back::Shared(self.nat.assign(now, number, phone, last_packet))
         };
         let client = Client {
             address: datagram.remote,
@@ -168,7 +176,8 @@ impl Worker {
             back,
             phone: None,
             answered: false,
-            link: new_link(&self.shared, number, now),
+            link: new_link(&self.shared, number, access, now),
+            access,
             last_packet: now,
         };
         self.stats.clients += 1;
@@ -206,10 +215,15 @@ impl Worker {
     }
 }
 
-fn new_link(shared: &Shared, id: u32, now: Instant) -> Arc<Channels> {
+fn new_link(shared: &Shared, id: u32, access: Access, now: Instant) -> Arc<Channels> {
     let epoch = *shared.epoch.get_or_init(|| now);
-    let channels =
-        [Direction::Up, Direction::Down].map(|way| Channel::new(shared.spec.clone(), way, id.into(), epoch));
+    let channels = [Direction::Up, Direction::Down].map(|way| {
+        let first = Channel::new(shared.spec.clone(), way, id.into(), epoch);
+        match access {
+            Access::First => first,
+            Access::Second => first.second().expect("only a link with a second network has clients on it"),
+        }
+    });
     Arc::new(channels.into())
 }
 
