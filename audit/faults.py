@@ -179,7 +179,7 @@ class Faults:
         await run("pg_dump", "--schema=larkwire", f"--file={dump}", url)
         await asyncio.sleep(12)
         with system.fault("restore a shard"):
-            drop = "--command=DROP TABLE IF EXISTS larkwire.sessions; DROP SCHEMA IF EXISTS larkwire CASCADE"
+            drop = "--command=DROP TABLE IF EXISTS larkwire.runs; DROP SCHEMA IF EXISTS larkwire CASCADE"
             await run("psql", url, "--single-transaction", "--set=ON_ERROR_STOP=1", drop, f"--file={dump}")
             await system.operate("identity", "--change")
 

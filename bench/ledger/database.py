@@ -27,17 +27,17 @@ class Database:
         """Copies one real record under random keys, until there are `keys` and `due` of them will expire at `rate`."""
         # Earlier copies are far older than any real payment.
         now, horizon = map(int, self.sql("SELECT now, horizon FROM larkwire.ledger").split("|"))
-        copies = f"larkwire.settled WHERE settled_at < {now - RETENTION_MS // 2}"
+        copies = f"larkwire.results WHERE settled_at < {now - RETENTION_MS // 2}"
         missing = max(keys - self.count_keys(), due - self.number(f"SELECT count(*) FROM {copies}"))
         start = self.number(f"SELECT coalesce(max(settled_at), {horizon}) FROM {copies}")
         statement = f"""
-            WITH sample AS MATERIALIZED (SELECT record FROM larkwire.settled LIMIT 1)
-            INSERT INTO larkwire.settled
-            SELECT md5('{uuid.uuid4()}' || n)::uuid, {start} + n::bigint * 1000 / {rate}, record
+            WITH sample AS MATERIALIZED (SELECT record FROM larkwire.results LIMIT 1)
+            INSERT INTO larkwire.results
+            SELECT md5('{uuid.uuid4()}' || n)::uuid, {start} + n::bigint * 1000 / {rate}, false, record
             FROM sample, generate_series({{}}, {{}}, {PRELOAD_SESSIONS}) AS n"""
         # Random insertions leave an index about 70% full, so building it afterwards gives the same in far less time.
         if is_new := missing > keys // 2:
-            self.sql("ALTER TABLE larkwire.settled DROP CONSTRAINT settled_pkey")
+            self.sql("ALTER TABLE larkwire.results DROP CONSTRAINT results_pkey")
         for done in range(0, missing, KEYS_PER_CHECKPOINT):
             last = min(done + KEYS_PER_CHECKPOINT, missing)
             shares = [statement.format(done + 1 + session, last) for session in range(PRELOAD_SESSIONS)]
@@ -45,27 +45,27 @@ class Database:
                 list(pool.map(self.sql, shares))
             self.checkpoint()
         if is_new:
-            self.sql("ALTER TABLE larkwire.settled ADD PRIMARY KEY (id) WITH (fillfactor = 70)")
-            self.sql("ALTER INDEX larkwire.settled_pkey RESET (fillfactor)")
+            self.sql("ALTER TABLE larkwire.results ADD PRIMARY KEY (id) WITH (fillfactor = 70)")
+            self.sql("ALTER INDEX larkwire.results_pkey RESET (fillfactor)")
             # Otherwise autovacuum would read all of a new table during the run.
-            self.sql("VACUUM larkwire.settled")
+            self.sql("VACUUM larkwire.results")
 
     def is_in_use(self) -> bool:
         """Whether it has a record to copy, and has begun to expire keys."""
-        return self.sql("SELECT horizon > 0 AND EXISTS (SELECT FROM larkwire.settled) FROM larkwire.ledger") == "t"
+        return self.sql("SELECT horizon > 0 AND EXISTS (SELECT FROM larkwire.results) FROM larkwire.ledger") == "t"
 
     def count_keys(self) -> int:
-        return self.number("SELECT count(*) FROM larkwire.settled")
+        return self.number("SELECT count(*) FROM larkwire.results")
 
     def bytes_per_key(self) -> dict[str, float]:
         sizes = {
-            "table": "pg_table_size('larkwire.settled')",
-            "key_index": "pg_relation_size('larkwire.settled_pkey')",
-            "time_index": "pg_relation_size('larkwire.settled_settled_at_idx')",
+            "table": "pg_table_size('larkwire.results')",
+            "key_index": "pg_relation_size('larkwire.results_pkey')",
+            "time_index": "pg_relation_size('larkwire.results_settled_at_idx')",
         }
         keys = self.count_keys()
         per_key = {name: round(self.number(f"SELECT {size}") / keys, 1) for name, size in sizes.items()}
-        return per_key | {"record": self.number("SELECT length(record) FROM larkwire.settled LIMIT 1")}
+        return per_key | {"record": self.number("SELECT length(record) FROM larkwire.results LIMIT 1")}
 
     def standbys(self) -> list[str]:
         """The state of each standby. It ends the benchmark if the URL has several hosts and none is synchronous."""
@@ -116,7 +116,7 @@ class Database:
         if gatherer:
             cpu["gatherer"] = cpu_seconds([gatherer.pid])
         query = """SELECT (pg_current_wal_lsn() - '0/0') / 1e6, pg_snapshot_xmax(pg_current_snapshot()),
-            n_tup_ins, n_tup_del, autovacuum_count FROM pg_stat_user_tables WHERE relname = 'settled'"""
+            n_tup_ins, n_tup_del, autovacuum_count FROM pg_stat_user_tables WHERE relname = 'results'"""
         names = ["wal_mb", "commits", "settled", "expired", "vacuums"]
         counts = dict(zip(names, map(float, self.sql(query).split("|")), strict=True))
         return {f"{name}_cpu_s": value for name, value in cpu.items()} | counts

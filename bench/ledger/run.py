@@ -207,7 +207,7 @@ def watch(args: argparse.Namespace, shard: Database, gatherer: Process | None, s
 
 def await_the_end(args: argparse.Namespace, shard: Database) -> dict[str, Any]:
     """Keeps the gatherer up until the edges on the other machines have checked their replays and exited."""
-    total = "SELECT sum(sequence) FROM larkwire.sessions"
+    total = "SELECT sum(sequence) FROM larkwire.runs"
     before = None
     while before != (before := shard.number(total)):
         time.sleep(2)

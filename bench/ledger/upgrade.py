@@ -68,6 +68,14 @@ class Fleet:
         address(edge)
         return edge
 
+    def restart(self, index: int) -> float:
+        """Returns the seconds that it took."""
+        start = time.monotonic()
+        self.edges[index].terminate()
+        self.edges[index].wait()
+        self.edges[index] = self.start_edge(index, self.args.new)
+        return round(time.monotonic() - start, 1)
+
     def start_phones(self, index: int, seconds: int) -> Process:
         half = self.args.edges // 2
         others = {"one": [], "within": [index ^ 1], "across": [(index + half) % self.args.edges]}[self.args.lists]
@@ -89,20 +97,20 @@ class Fleet:
         seconds = round(2 * MARGIN + (args.edges - 1) * args.pace)
         phones = [self.start_phones(index, seconds) for index in range(args.edges)]
         start = time.monotonic() + MARGIN
+        restarts = []
         time.sleep(MARGIN)
         for index in range(args.edges + 1):
             if index == args.migrate_after:
                 migrated = json.loads(output(args.new, "ledger", "migrate", "--json", "--ledger", self.ledger))
             if index < args.edges:
                 time.sleep(max(0, start + index * args.pace - time.monotonic()))
-                self.edges[index].terminate()
-                self.edges[index].wait()
-                self.edges[index] = self.start_edge(index, args.new)
+                restarts.append(self.restart(index))
         for process in phones:
             process.communicate()
         rows = [line.split(",") for path in self.folder.glob("waits*") for line in path.read_text().splitlines()]
         costs = {kind: cost([row for row in rows if row[2] == kind]) for kind in ("payment", "ride")}
-        return {"migrate_after": args.migrate_after, "lists": args.lists, **costs, "migration": migrated}
+        steps = {"migration": migrated, "restarts_s": restarts}
+        return {"migrate_after": args.migrate_after, "lists": args.lists, **costs, **steps}
 
 
 def cost(rows: list[list[str]]) -> dict[str, int]:

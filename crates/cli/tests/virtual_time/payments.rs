@@ -145,6 +145,6 @@ async fn a_payment_is_replayed_for_all_of_the_retention_and_never_runs_after_it(
     sleep(seconds(120)).await;
     assert_eq!(phone.resume(&handle, payment()).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
     let late = world.connection().await.send(keyed_by_the_app()).await.unwrap();
-    assert_eq!(gist(&late), (410, Some(Verdict::Completed)));
+    assert_eq!(gist(&late), (410, Some(Verdict::Unknown)));
     assert_eq!(world.executions(), 2);
 }

@@ -24,7 +24,7 @@ use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
 use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
@@ -46,7 +46,7 @@ const TASK_BYTES: usize = 4096;
 /// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
 const LEDGER_WAIT: Duration = Duration::from_secs(60);
 /// The shortest and the longest pause between a retry's looks at a running payment.
-const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
 
 type Buffered = Result<Response<Buffer>, Refusal>;
 
@@ -170,7 +170,7 @@ impl Payments {
             && Instant::now() < deadline
             && !client.is_closed()
         {
-            sleep(pause).await;
+            sleep_until(deadline.min(Instant::now() + pause)).await;
             pause = (pause * 2).min(longest);
             let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
             decision = ask().await;

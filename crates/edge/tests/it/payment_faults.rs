@@ -244,5 +244,5 @@ async fn a_drain_sits_out_a_failover_of_the_ledger_for_a_response_that_it_holds(
     drop(lock);
     drain.await;
     let ledger = site.lock_ledger();
-    assert_eq!(ledger.query_row("SELECT count(*) FROM settled", [], |row| row.get(0)), Ok(1));
+    assert_eq!(ledger.query_row("SELECT count(*) FROM results", [], |row| row.get(0)), Ok(1));
 }

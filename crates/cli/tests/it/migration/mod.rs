@@ -48,7 +48,7 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     assert_eq!(rig.pay(Program::Old, LATE, "confirmed").await, Ended::Paid);
 
     rig.restart(EARLY, Program::New).await;
-    assert_eq!(rig.pay(Program::New, EARLY, "too-early").await, Ended::Failed);
+    assert_eq!(rig.try_briefly(Program::New, EARLY, "too-early").await, Ended::Failed);
 
     // The backend has this one for longer than the migration waits.
     rig.held.hold("caught");
@@ -61,10 +61,10 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     rig.held.release();
 
     // An edge of the earlier release runs nothing, whether it has stayed up or starts now.
-    assert_eq!(rig.pay(Program::Old, LATE, "too-late").await, Ended::Failed);
-    assert_ne!(rig.pay(Program::Old, LATE, "caught").await, Ended::Paid);
+    assert_eq!(rig.try_briefly(Program::Old, LATE, "too-late").await, Ended::Failed);
+    assert_ne!(rig.try_briefly(Program::Old, LATE, "caught").await, Ended::Paid);
     if rig.kill_and_start_old(LATE).await {
-        assert_eq!(rig.pay(Program::Old, LATE, "too-late").await, Ended::Failed);
+        assert_eq!(rig.try_briefly(Program::Old, LATE, "too-late").await, Ended::Failed);
     }
     assert_eq!(["too-early", "too-late"].map(|name| rig.held.runs(name)), [0, 0]);
     rig.restart(LATE, Program::New).await;

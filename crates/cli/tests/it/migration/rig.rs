@@ -190,14 +190,30 @@ impl Rig {
         command
     }
 
-    /// The same, and gives up soon if it is refused.
+    /// The same, to its end.
     pub(super) async fn pay(&self, program: Program, edge: usize, name: &str) -> Ended {
-        let output = self.payment(program, edge, name).args(["--timeout", "3"]).output().await.unwrap();
+        Self::end(&mut self.payment(program, edge, name)).await
+    }
+
+    /// For one that no edge should take. Its client would go on trying until its deadline.
+    pub(super) async fn try_briefly(&self, program: Program, edge: usize, name: &str) -> Ended {
+        Self::end(self.payment(program, edge, name).args(["--timeout", "3"])).await
+    }
+
+    async fn end(payment: &mut Command) -> Ended {
+        let start = Instant::now();
+        let output = payment.output().await.unwrap();
+        eprintln!(
+            "{:?} after {:?}: {}",
+            payment.as_std().get_args().nth(1),
+            start.elapsed(),
+            text(&output.stderr)
+        );
         match output.status.code() {
             Some(0) if text(&output.stdout).contains("larkwire-verdict: replayed") => Ended::Replayed,
             Some(0) if text(&output.stdout).ends_with("paid") => Ended::Paid,
             Some(3 | 4) => Ended::Failed,
-            _ => panic!("{name}: {output:?}"),
+            _ => panic!("{output:?}"),
         }
     }
 
