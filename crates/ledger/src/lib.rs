@@ -45,6 +45,7 @@ mod hash;
 mod key;
 mod ledger;
 mod lookup;
+mod memo;
 #[cfg(test)]
 mod model;
 pub mod operator;

@@ -191,7 +191,13 @@ impl<'a> Lookup<'a> {
         if let Some(old) = self.layout.charter().migration
             && format1::may_hold(old, self.attempt, origin)
         {
-            let asker = Asker { attempt: self.attempt, payment, scope: self.scope, old };
+            let asker = Asker {
+                attempt: self.attempt,
+                payment,
+                scope: self.scope,
+                old,
+                crowded: &self.shards.crowded,
+            };
             if let Some(status) = asker.judge(|pages| self.read_pages(pages)).await? {
                 return Ok(Some(status));
             }

@@ -19,6 +19,7 @@ pub use self::steps::Migration;
 use crate::charter::{OldRows, Scope};
 use crate::hash::hash;
 use crate::key::KeyId;
+use crate::memo::Memo;
 use crate::record::{self, SettledRecord};
 use crate::shards::Halt;
 use crate::store::{Page, Row, Table};
@@ -60,6 +61,9 @@ pub(crate) struct Asker<'a> {
     pub(crate) payment: Option<&'a Payment>,
     pub(crate) scope: Scope,
     pub(crate) old: OldRows,
+    /// The texts, each on one host, that have many old rows, all of other hosts or of users that this host's claim names.
+    /// A user's own row is then at its own address, and the rest need not be read again.
+    pub(crate) crowded: &'a Memo<KeyId>,
 }
 
 impl Asker<'_> {
@@ -73,21 +77,24 @@ impl Asker<'_> {
         let key = &self.attempt.key;
         let spellings =
             Vec::from_iter(spellings(Some(self.old), key.text()).iter().map(|text| key.spelt(text)));
-        // Among many users' rows, the attempt's own may come late.
-        let own =
-            Vec::from_iter(spellings.iter().filter(|_| key.user().is_some()).map(|key| key.id()..=key.id()));
-        let texts = Vec::from_iter(spellings.iter().map(|key| with_notes(key.text())));
+        let text = key.without_user().bare().id();
+        let mut own = Vec::new();
+        if key.user().is_some() {
+            // Among many users' rows, the attempt's own may come late.
+            own.extend(spellings.iter().map(Key::id).chain([note_of(key.bare().id())]).map(|id| id..=id));
+        }
+        let all =
+            Vec::from_iter(own.iter().cloned().chain(spellings.iter().map(|key| with_notes(key.text()))));
+        let is_per_user = self.scope == Scope::PerUser;
+        let ranges = if is_per_user && self.crowded.contains(&text) { own } else { all.clone() };
         let pages_of = |table, ranges: &[RangeInclusive<KeyId>]| {
             Vec::from_iter(
                 ranges.iter().map(|range| Page { rows: FIRST_ROWS, ..Page::new(table, range.clone()) }),
             )
         };
-        let ranges = [own, texts].concat();
         let mut pages = [Table::Unsettled, Table::Old].map(|table| pages_of(table, &ranges)).concat();
-        let mut kept = pages_of(Table::Kept, &ranges);
-        if self.scope == Scope::PerUser {
-            kept.extend(pages_of(Table::Kept, &[note_of(key.bare().id())..=note_of(key.bare().id())]));
-        }
+        let kept = pages_of(Table::Kept, &all);
+        let mut is_crowded = false;
         loop {
             // Rows move on while they are read, so each page of claims has old rows read again after it, and each of
             // those the kept addresses.
@@ -97,8 +104,12 @@ impl Asker<'_> {
             }
             next.retain(|page| page.table != Table::Kept);
             if next.is_empty() {
+                if is_crowded && is_per_user {
+                    self.crowded.insert(text);
+                }
                 return Ok(None);
             }
+            is_crowded = true;
             if next.iter().any(|page| page.table == Table::Unsettled) {
                 next.retain(|page| page.table == Table::Unsettled);
                 next.extend(pages_of(Table::Old, &ranges));
@@ -210,4 +221,83 @@ fn note_of(mut id: KeyId) -> KeyId {
     id.0[7] ^= 1;
     id.0[8..].copy_from_slice(&scoped[..8]);
     id
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::collections::BTreeMap;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::Caller;
+    use crate::record::Stored;
+    use crate::seal::{Fingerprint, Lock};
+    use crate::store::{Day, Settled};
+
+    fn attempt(claim: &str, user: &str) -> Attempt {
+        let key = Key::new("host", Some(user.as_bytes()), b"17").unwrap().named_by(claim);
+        Attempt { key, caller: Caller::new([], Some(user.as_bytes())), stamp: None, key_may_be_older: false }
+    }
+
+    /// The result that 0.3.0 stored for such an attempt.
+    fn row(claim: &str, user: &str) -> (KeyId, Row) {
+        let Attempt { key, caller, .. } = attempt(claim, user);
+        let (lock, secret) = Lock::new(key.id(), &caller);
+        let digest = Fingerprint::new(&secret, &Payment::new("POST", "/", b"")).digest;
+        let of = |part: &str| hash("scope", [&b"17"[..], part.as_bytes()]);
+        let short = |part| *of(part).first_chunk::<8>().unwrap();
+        let user = Some((short(claim), *of(user).first_chunk::<16>().unwrap(), short("")));
+        let annex = (1_usize, None::<()>, None::<()>, [false; 4], short("host"), [0_u8; 4], user);
+        let record = record::encode(&(lock, digest, 201_u16, Stored::Nothing, digest, annex)).into();
+        (key.id(), Row::Settled(Settled { record, at: 0, is_kept: true, is_old: true }))
+    }
+
+    /// The answer, and how many rows were read for it.
+    fn ask(rows: &BTreeMap<KeyId, Row>, attempt: &Attempt, crowded: &Memo<KeyId>) -> (Option<Status>, usize) {
+        let count = Cell::new(0);
+        let read = |pages: Vec<Page>| {
+            let mut answer = (Vec::new(), Vec::new());
+            for page in pages {
+                let is_in_table =
+                    |row: &Row| page.table == if let Row::Kept(_) = row { Table::Kept } else { Table::Old };
+                let found =
+                    rows.range(page.range.clone()).filter(|(_, row)| is_in_table(row)).take(page.rows);
+                let found = Vec::from_iter(found.map(|(id, row)| (*id, row.clone())));
+                count.set(count.get() + found.len());
+                answer.1.extend(page.after(&found));
+                answer.0.extend(found);
+            }
+            std::future::ready(Ok(answer))
+        };
+        let old = OldRows { until: 0, has_spellings: false };
+        let asker = Asker { attempt, payment: None, scope: Scope::PerUser, old, crowded };
+        (asker.judge(read).now_or_never().unwrap().ok().unwrap(), count.get())
+    }
+
+    #[test]
+    fn among_many_users_rows_one_under_a_former_claim_bars_the_key() {
+        let mut rows = BTreeMap::from_iter((0..1000).map(|user| row("sub", &user.to_string())));
+        let crowded = Memo::default();
+        assert_eq!(ask(&rows, &attempt("sub", "ann"), &crowded), (None, 1000));
+        assert_eq!(ask(&rows, &attempt("sub", "bob"), &crowded), (None, 0));
+        assert_eq!(ask(&rows, &attempt("sub", "7"), &crowded).0, Some(Status::Unstored { status: 201 }));
+
+        rows.extend([row("email", "ann@example")]);
+        let crowded = Memo::default();
+        for user in ["ann", "bob"] {
+            assert_eq!(ask(&rows, &attempt("sub", user), &crowded).0, Some(Status::Taken));
+        }
+    }
+
+    #[test]
+    fn a_kept_address_with_no_user_bars_every_user_unless_it_was_a_copy() {
+        let anns = attempt("sub", "ann").key;
+        let mut rows = BTreeMap::from([(anns.without_user().id(), Row::Kept(Day(-1)))]);
+        let status = |rows: &_, user| ask(rows, &attempt("sub", user), &Memo::default()).0;
+        assert_eq!(status(&rows, "bob"), Some(Status::Forgotten));
+        rows.insert(anns.id(), Row::Kept(Day(-1)));
+        assert_eq!([status(&rows, "ann"), status(&rows, "bob")], [Some(Status::Forgotten), None]);
+    }
 }

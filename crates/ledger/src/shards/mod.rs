@@ -8,7 +8,6 @@ mod layout;
 mod moves;
 mod stores;
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use futures_util::FutureExt;
@@ -20,19 +19,20 @@ pub(crate) use self::layout::Layout;
 pub(crate) use self::stores::Stores;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
+use crate::memo::Memo;
 use crate::store::{Day, KeyOp, Op, Session, shard_locations};
 use crate::{Error, Options};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
 const TRIES: usize = 16;
-/// Phones choose the hosts. One that has been dropped from memory only costs another commit.
-const MAX_NOTED_HOSTS: usize = 4096;
 
 /// One process's lines to the shards.
 pub(crate) struct Shards {
     pub(crate) drivers: Vec<Driver>,
     /// The hosts that stores are known to have noted, by the stores' identities.
-    noted_hosts: Mutex<BTreeSet<(i64, KeyId)>>,
+    noted_hosts: Memo<(i64, KeyId)>,
+    /// For the rows of format 1.
+    pub(crate) crowded: Memo<KeyId>,
     /// No shard is ever removed, so a list that was too short stays so, even if a backup brings an older charter back.
     too_short: OnceLock<Error>,
     /// What has been logged, and still holds.
@@ -58,7 +58,8 @@ impl Shards {
         let drivers = try_join_all(shard_locations(location)?.into_iter().map(start)).await?;
         let shards = Self {
             drivers,
-            noted_hosts: Mutex::default(),
+            noted_hosts: Memo::default(),
+            crowded: Memo::default(),
             too_short: OnceLock::new(),
             troubles: Mutex::default(),
         };
@@ -159,16 +160,12 @@ impl Shards {
     /// Has the store with that `identity` note that a shared host has had a key, before it gets one.
     pub(crate) async fn note_host(&self, shard: usize, identity: i64, host: &str) -> Result<(), Error> {
         let id = KeyId::of_host(host);
-        if self.noted_hosts.lock().contains(&(identity, id)) {
+        if self.noted_hosts.contains(&(identity, id)) {
             return Ok(());
         }
         let (view, _) =
             self.drivers[shard].submit(Op::Key(id, KeyOp::Keep(Day::FOR_GOOD)), IfLate::Drop).await?;
-        let mut noted = self.noted_hosts.lock();
-        if noted.len() == MAX_NOTED_HOSTS {
-            noted.clear();
-        }
-        noted.insert((view.identity, id));
+        self.noted_hosts.insert((view.identity, id));
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkwire_ledger::Reclaim;
+use larkwire_ledger::{Attempt, Key, Reclaim};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket};
@@ -23,6 +23,8 @@ enum Fault {
     UnreadAnswer,
     /// It carries 500 kB a second to the server.
     Slow,
+    /// It carries 125 kB a second.
+    Crawling,
 }
 
 /// Returns the URL of a link to `server` with that fault, and whether it has gone silent.
@@ -66,6 +68,7 @@ async fn pump(
             }
             Some(Fault::UnreadAnswer) if count(b"\0\0\0\x04read") > 100 => silent.store(true, Relaxed),
             Some(Fault::Slow) => sleep(Duration::from_micros(2 * read as u64)).await,
+            Some(Fault::Crawling) => sleep(Duration::from_micros(8 * read as u64)).await,
             _ => {}
         }
         if to.write_all(data).await.is_err() {
@@ -123,4 +126,22 @@ async fn a_burst_that_a_slow_link_cannot_carry_in_one_batch_is_stored_in_several
         stored.unwrap();
     }
     pay(&edge, &attempt("small")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_spread_ends_over_a_link_that_cannot_carry_a_full_batch_in_time() {
+    let stores = [Store::postgres(), Store::postgres()];
+    let Store::Postgres(new) = &stores[1] else { unreachable!() };
+    larkwire_ledger::init(&stores[0].location(), &[("pay.example".into(), "sub".into())]).await.unwrap();
+    let edge = open(&stores[0].location()).await;
+    let response = receipt(&"x".repeat(60_000));
+    // All users' rows of one text are in one slot, and this one's moves.
+    for user in 0..18 {
+        let key = Key::new("pay.example", Some(&[user]), b"2").unwrap().named_by("sub");
+        claim(&edge, &Attempt { key, ..attempt("") }).await.complete(&response).await.unwrap();
+    }
+    join_shards(&listed(&stores)).await;
+    spread_shards(&format!("{}\n{}", stores[0].location(), link(new, Fault::Crawling).await.0)).await;
+    assert_eq!(stores[1].results().await, 18);
 }
