@@ -1,5 +1,7 @@
 # A ledger that grows and fails in parts
 
+Superseded by [ledger-format-2.md](ledger-format-2.md) for clocks, maps, restores and earlier releases. Steering still holds.
+
 With one primary, nobody could pay for 22 to 28 s when it failed, and Patroni's lease cannot be shorter than 20 s. With shards, a client that draws its own key can draw
 one that lands elsewhere. The hard parts were what is already released: edges that know one store, and clients and stored handles that hold one stamp.
 

@@ -1,5 +1,7 @@
 # How a retry names its ledger and its age
 
+Superseded by [ledger-format-2.md](ledger-format-2.md) for undated keys and for SQLite.
+
 A ledger that does not know a key cannot tell a new payment from one that it has expired, or that ran on another
 ledger. So a retry has to say where and when it began. Phones' clocks are hours off and are changed by their owners.
 
