@@ -78,6 +78,8 @@ async fn metrics(edge: &Running) -> String {
         );
     }
     snapshot.counter("larkwire_log_lines_dropped_total", "Lines that the log did not take", Log::dropped());
+    snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.disk.used() as f64);
+    snapshot.gauge("larkwire_spool_budget_bytes", "The most that they may take", edge.disk.budget() as f64);
     snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);
     edge.metrics.render(&snapshot)

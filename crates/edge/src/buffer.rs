@@ -9,7 +9,7 @@ use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use larkwire::{Body, Error};
 
-/// A request body up to this size is read before a backend is chosen.
+/// A request body up to this size leaves with its head.
 pub(crate) const SMALL_BODY_BYTES: usize = 4096;
 
 pub(crate) struct Buffer {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use crate::payments::{MAX_STORED_BYTES, Payments};
 use crate::proxy::{Live, Proxy};
 use crate::routes::Routes;
 use crate::running::Running;
+use crate::spool::{self, Disk, Spool};
 
 /// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
 ///
@@ -46,6 +48,9 @@ pub enum StartError {
     /// The admin address is taken or not allowed.
     #[error("cannot listen on the admin address {0}")]
     Admin(SocketAddr, #[source] io::Error),
+    /// No file can be made where long bodies are to be kept.
+    #[error("cannot keep long bodies in {}: set `spool_dir` or TMPDIR to a folder that the edge may write in", .0.display())]
+    Spool(PathBuf, #[source] io::Error),
     /// The ledger's location or settings are wrong. One that is merely down is no error.
     #[error(transparent)]
     Ledger(#[from] larkwire_ledger::Error),
@@ -62,6 +67,8 @@ impl Edge {
         let settings = &config.settings;
         let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
+        let disk = Disk::open(&config.spool_dir, settings.spool_budget.map(|size| size.as_u64()));
+        let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
         let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
         let payments = Arc::new(Payments::new(ledger, settings, metrics.clone()));
 
@@ -72,7 +79,7 @@ impl Edge {
         let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
         let backends = Backends::default();
-        install_routes(&config, &workers, &backends, &metrics);
+        install_routes(&config, &workers, &backends, &disk, &metrics);
 
         let make_proxy = {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
@@ -90,6 +97,7 @@ impl Edge {
             server,
             workers,
             backends,
+            disk,
             payments,
             metrics,
             key_rules: key_rules.into(),
@@ -110,6 +118,8 @@ impl Edge {
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
     pub fn check(config: &Config) -> Result<(), StartError> {
         ledger_options(config).check()?;
+        spool::check_folder(&config.spool_dir)
+            .map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?;
         let (admin, listen) = (config.settings.admin, config.listen);
         let overlaps = admin.ip() == listen.ip()
             || admin.is_ipv4() == listen.is_ipv4()
@@ -143,7 +153,8 @@ impl Edge {
         let mut scopes = self.scopes.lock();
         scopes.extend(config)?;
         self.running.server.set_tls(config.tls.clone());
-        install_routes(config, &self.running.workers, &self.running.backends, &self.running.metrics);
+        let Running { workers, backends, disk, metrics, .. } = &*self.running;
+        install_routes(config, workers, backends, disk, metrics);
         *self.running.key_rules.lock() = key_rules(config);
         self.running.announce();
         Ok(self.started_with.needing_restart(config))
@@ -194,7 +205,13 @@ fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Resu
 }
 
 /// Gives each worker its own routes and connections, over backends that all of them share.
-fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], backends: &Backends, metrics: &Metrics) {
+fn install_routes(
+    config: &Config,
+    workers: &[Arc<Mutex<Live>>],
+    backends: &Backends,
+    disk: &Arc<Disk>,
+    metrics: &Metrics,
+) {
     let backends = config.pools.iter().map(|(name, pool)| {
         (name.as_str(), backends.start((name, pool), |url| metrics.backend(name, url), workers.len()))
     });
@@ -204,8 +221,11 @@ fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], backends: &Back
             Arc::new(Pool::new(name, members.iter().map(|upstreams| upstreams[index].clone()).collect()))
         };
         let pools = backends.iter().map(|(&name, members)| (name, pool(name, members))).collect();
-        let live =
-            Live { routes: Routes::new(config, &pools, metrics), access_log: config.settings.access_log };
+        let spool = Arc::new(Spool(disk.clone()));
+        let live = Live {
+            routes: Routes::new(config, &pools, &spool, metrics),
+            access_log: config.settings.access_log,
+        };
         let _old = std::mem::replace(&mut *worker.lock(), live);
     }
 }

@@ -8,10 +8,10 @@ use std::net::IpAddr;
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
+use http_body::Body as _;
 use larkwire::payment::KEY;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
-use larkwire::upload_mark::{TELL, UPLOAD};
-use larkwire::{HeaderList, Sensitivity};
+use larkwire::{Body, HeaderList, Sensitivity};
 
 use crate::headers::{self, Removed};
 
@@ -30,15 +30,21 @@ pub(crate) struct Head {
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
     pub(crate) has_key: bool,
-    /// The client wants to be told when its upload is over.
-    pub(crate) asks_after_upload: bool,
-    /// Much of its body was read before a backend got any, so the client may be done long before the backend.
-    pub(crate) was_held: bool,
+    pub(crate) flow: Flow,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
     pub(crate) allowance: Option<Allowance>,
     lines: Lines,
+}
+
+/// How a request crosses the edge.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flow {
+    /// Its body is taken before a backend is called, and a success says that the backend has been sent all of it.
+    Whole,
+    /// It is declared to be one. A response's head is no success, and a close cancels.
+    Stream,
 }
 
 /// Each is `name: value` and CRLF. No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see
@@ -61,7 +67,7 @@ impl Head {
     }
 
     /// Cleans a request for `host`, and says where it came from.
-    pub(crate) fn forward(request: &Parts, host: &Authority, peer: &Peer) -> Self {
+    pub(crate) fn forward(request: &Parts, host: &Authority, peer: &Peer, flow: Flow) -> Self {
         let (removed, host) = (Removed::from_request(&request.headers), host.as_str().as_bytes());
         let added = ADDED_BYTES + 2 * host.len();
         let mut lines = match request.extensions.get() {
@@ -96,7 +102,7 @@ impl Head {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
             has_key: request.headers.contains_key(KEY),
-            asks_after_upload: request.headers.get(UPLOAD) == Some(&TELL),
+            flow,
             peer: Some(*peer),
             raw_target: request.extensions.get().cloned().map(Box::new),
             upgrade: (request.extensions.get().cloned())
@@ -119,13 +125,19 @@ impl Head {
             length: None,
             takes_trailers: false,
             has_key: false,
-            asks_after_upload: false,
-            was_held: false,
+            flow: Flow::Whole,
             peer: None,
             interim: None,
             allowance: None,
             lines,
         }
+    }
+
+    /// The `content-length` of `body`. An empty one has none, unless the method expects content (RFC 9110 section 8.6).
+    pub(crate) fn length_to_state(&self, body: &Body) -> Option<u64> {
+        let states_zero =
+            self.length.is_some() || matches!(self.method, Method::POST | Method::PUT | Method::PATCH);
+        body.size_hint().exact().or(self.length).filter(|&length| length > 0 || states_zero)
     }
 
     /// The path and query, byte for byte.

@@ -19,7 +19,6 @@ mod backend;
 mod buffer;
 mod config;
 mod edge;
-mod first_bytes;
 mod head;
 mod headers;
 mod log;
@@ -30,7 +29,9 @@ mod proxy;
 mod refusal;
 mod routes;
 mod running;
+mod spool;
 mod users;
+mod whole;
 
 pub use config::{BackendUrl, Config, ConfigError, Flags};
 pub use edge::{Edge, StartError};

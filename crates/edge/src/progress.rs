@@ -26,14 +26,21 @@ struct Gauge {
     moved: AtomicBool,
     bytes: AtomicUsize,
     failed: AtomicBool,
-    /// Whether its reader is waiting for more.
+    /// Whether its reader is waiting for the client.
     starved: AtomicBool,
     /// Whether the body has been dropped, as a connection does once it has sent all of it.
     ended: AtomicBool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Client,
+    Spool,
+}
+
 struct Gauged {
     body: Body,
+    source: Source,
     /// What is left of the latest frame.
     rest: Bytes,
     gauge: Arc<Gauge>,
@@ -41,14 +48,23 @@ struct Gauged {
 
 impl Progress {
     /// Gauges a body that comes from a client.
-    pub(crate) fn watch(body: Body) -> (Body, Self) {
-        if body.as_bytes().is_some() { (body, Self(None)) } else { Self::gauge(body) }
+    pub(crate) fn of_client(body: Body) -> (Body, Self) {
+        Self::gauge(body, Source::Client)
     }
 
-    /// Gauges any body.
-    pub(crate) fn gauge(body: Body) -> (Body, Self) {
+    /// Gauges a body that the edge has all of.
+    pub(crate) fn of_own(body: Body) -> (Body, Self) {
+        Self::gauge(body, Source::Spool)
+    }
+
+    fn gauge(body: Body, source: Source) -> (Body, Self) {
         let gauge = Arc::<Gauge>::default();
-        (Body::new(Gauged { body, rest: Bytes::new(), gauge: gauge.clone() }), Self(Some(gauge)))
+        (Body::new(Gauged { body, source, rest: Bytes::new(), gauge: gauge.clone() }), Self(Some(gauge)))
+    }
+
+    /// How much has been taken from the body.
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |it| it.bytes.load(Relaxed))
     }
 
     /// Whether it is the client that owes bytes.
@@ -56,17 +72,12 @@ impl Progress {
         self.0.as_ref().is_some_and(|it| it.starved.load(Relaxed) && !it.ended.load(Relaxed))
     }
 
-    /// Whether it did when the body was last asked for more.
-    pub(crate) fn was_starved(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.starved.load(Relaxed))
-    }
-
     pub(crate) fn ended_small(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.ended.load(Relaxed)) && !self.is_large()
     }
 
     pub(crate) fn is_large(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.bytes.load(Relaxed) > SMALL_BODY_BYTES)
+        self.bytes() > SMALL_BODY_BYTES
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -112,10 +123,10 @@ impl http_body::Body for Gauged {
     type Error = Error;
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let Self { body, rest, gauge } = self.get_mut();
+        let Self { body, source, rest, gauge } = self.get_mut();
         if rest.is_empty() {
             let frame = Pin::new(body).poll_frame(cx);
-            gauge.starved.store(frame.is_pending(), Relaxed);
+            gauge.starved.store(frame.is_pending() && *source == Source::Client, Relaxed);
             match ready!(frame) {
                 Some(Ok(frame)) if frame.is_data() => *rest = frame.into_data().unwrap_or_default(),
                 end => {

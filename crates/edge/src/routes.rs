@@ -16,10 +16,12 @@ use std::sync::Arc;
 use http::Method;
 use http::uri::Authority;
 
-use crate::backend::Pool;
+use crate::backend::{Delivery, Pool, Relayed, Upload};
 use crate::config::{Config, RouteSettings, host_name};
+use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
 use crate::refusal::Refusal;
+use crate::spool::{Share, Spool};
 use crate::users::Users;
 
 /// One worker's own copy of the routes, so that no reference count is shared between cores.
@@ -32,14 +34,26 @@ pub(crate) struct Route {
     pub(crate) pool: Arc<Pool>,
     pub(crate) users: Option<Arc<Users>>,
     pub(crate) meter: Arc<RouteMeter>,
+    spool: Arc<Spool>,
 }
 
 impl Routes {
-    pub(crate) fn new(config: &Config, pools: &BTreeMap<&str, Arc<Pool>>, metrics: &Metrics) -> Self {
+    pub(crate) fn new(
+        config: &Config,
+        pools: &BTreeMap<&str, Arc<Pool>>,
+        spool: &Arc<Spool>,
+        metrics: &Metrics,
+    ) -> Self {
         let routes = config.routes.iter().map(|route| {
             let rules = route.settings.clone();
             let meter = Arc::new(metrics.route(&rules.name()));
-            Arc::new(Route { rules, pool: pools[&*route.pool].clone(), users: route.users.clone(), meter })
+            Arc::new(Route {
+                rules,
+                pool: pools[&*route.pool].clone(),
+                users: route.users.clone(),
+                meter,
+                spool: spool.clone(),
+            })
         });
         let mut routes: Vec<_> = routes.collect();
         routes.sort_by_key(|route| (route.rules.host.is_none(), Reverse(route.rules.path.len())));
@@ -112,6 +126,22 @@ impl Routes {
 }
 
 impl Route {
+    /// Sends a request to one of its backends: see [`Pool::send`].
+    pub(crate) fn send<'a>(
+        &'a self,
+        head: &'a Head,
+        upload: Upload,
+        delivery: Delivery,
+    ) -> impl Future<Output = Result<Relayed, Refusal>> {
+        self.pool.send(head, upload, delivery, &self.rules, || self.share(head))
+    }
+
+    /// The memory and disk that a client's request may keep bodies in.
+    pub(crate) fn share(&self, head: &Head) -> Share {
+        let peer = head.peer.expect("only clients' requests are routed");
+        Share::new(self.spool.clone(), peer.addr, head.allowance.clone())
+    }
+
     /// For a path that may reach the handler of either route: what one demands, and only what both allow.
     fn restricted_by(&self, other: &Self) -> Self {
         let (mut rules, others) = (self.rules.clone(), &other.rules);
@@ -119,6 +149,8 @@ impl Route {
         rules.user.clone_from(&names_user.rules.user);
         rules.require_key |= others.require_key;
         rules.hedge &= others.hedge;
+        rules.streaming &= others.streaming;
+        rules.max_body = rules.max_body.into_iter().chain(others.max_body).min();
         rules.backend_deduplicates &= others.backend_deduplicates;
         rules.backend_reads_body_first &= others.backend_reads_body_first;
         if let Some(statuses) = &mut rules.refused_statuses {
@@ -140,7 +172,13 @@ impl Route {
             .extend(others.credential_cookies.iter().flatten().cloned());
         rules.credential_headers.take_if(|names| names.is_empty());
         rules.credential_cookies.take_if(|names| names.is_empty());
-        Self { rules, pool: self.pool.clone(), users: names_user.users.clone(), meter: self.meter.clone() }
+        Self {
+            rules,
+            pool: self.pool.clone(),
+            users: names_user.users.clone(),
+            meter: self.meter.clone(),
+            spool: self.spool.clone(),
+        }
     }
 
     /// Whether it demands something of a payment that `other` does not.

@@ -10,11 +10,13 @@ use crate::backend::Backends;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proxy::Live;
+use crate::spool::Disk;
 
 pub(crate) struct Running {
     pub(crate) server: Server,
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
     pub(crate) backends: Backends,
+    pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
     /// As HTTP/3 settings.

@@ -25,6 +25,7 @@ pub mod shedding;
 pub mod untimed;
 #[doc(hidden)]
 pub mod upload_mark;
+pub mod whole_writes;
 
 mod body;
 mod error;

@@ -12,6 +12,12 @@ pub fn is_bodiless(answers_head: bool, status: StatusCode) -> bool {
     answers_head || matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED)
 }
 
+/// Whether a client would take its request for done. A form is often answered with a redirect to its result.
+#[inline]
+pub fn is_success(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200..=299 | 302 | 303)
+}
+
 /// Removes the fields whose names `is_unwanted`. It copies, since [`HeaderMap::remove`] reorders the rest.
 pub fn remove_in_order(headers: &mut HeaderMap, is_unwanted: impl Fn(&HeaderName) -> bool) {
     if headers.keys().any(&is_unwanted) {

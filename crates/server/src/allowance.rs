@@ -44,6 +44,11 @@ impl Allowance {
         self.account.reserve(bytes, self.interactive)
     }
 
+    /// Sets `bytes` aside for something that can do without them, if that takes nothing that others may need.
+    pub fn spare(&self, bytes: usize) -> Option<Hold> {
+        self.account.spare(bytes)
+    }
+
     /// Counts `bytes` that are held already, with or without room. They count as bulk, so they keep out no
     /// interactive request.
     pub fn count(&self, bytes: usize) -> Hold {

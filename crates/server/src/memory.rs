@@ -44,6 +44,8 @@ pub(super) struct MemoryBudget {
 /// How full a [`MemoryBudget`] may get, in percent.
 #[derive(Clone, Copy)]
 pub(super) enum Level {
+    /// Past this, nothing is given that a request can do without.
+    Spare = 40,
     /// Past this, a new connection needs a silent one to make way.
     Connections = 70,
     /// Shares reach their least here, and no bulk request starts.
@@ -158,6 +160,13 @@ impl Account {
         let held = self.requests[usize::from(interactive)].load(Relaxed);
         (held.saturating_add(bytes) <= part && self.budget.excess(level, bytes) == 0)
             .then(|| self.count(bytes, interactive))
+    }
+
+    /// Charges `bytes` as bulk, if memory is plentiful and half of the connection's bulk part stays free.
+    pub(super) fn spare(self: &Arc<Self>, bytes: usize) -> Option<Hold> {
+        let held = self.requests[0].load(Relaxed);
+        (held.saturating_add(bytes) <= self.share() / 4 && self.budget.excess(Level::Spare, bytes) == 0)
+            .then(|| self.count(bytes, false))
     }
 
     /// Charges `bytes` that a request holds already, with or without room.

@@ -3,15 +3,13 @@
 //! No connection ever sends a request again by itself. That is decided here, and for a request that may run only
 //! once it takes proof that nothing ran.
 
-use std::cell::Cell;
 use std::future::pending;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use http::Response;
-use larkwire::Body;
 use larkwire::semantics;
 use tokio::time::{sleep, timeout};
 
@@ -21,16 +19,17 @@ use super::expect::{Expect, Reaction};
 use super::health::{Backend, Health};
 use super::hedge::Grade;
 use super::pool::{Pool, Tried};
-use super::relay::{self, Answer, Relayed};
+use super::relay::{Answer, Answered, Relayed};
 use super::transport::SendError;
-use super::upload::Upload;
+use super::upload::{Content, Upload};
 use super::upstream::{PoolKey, Sharing, Slot};
 use super::{descriptors, http2};
-use crate::buffer::Buffer;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::progress::{LAST_LOOK, Progress};
 use crate::refusal::Refusal;
+use crate::spool::Share;
+use crate::whole::Whole;
 
 /// How often a request is offered again after a connection turned it down unprocessed.
 const MAX_TURNED_DOWN: usize = 4;
@@ -54,7 +53,7 @@ pub(super) struct Call<'a> {
 struct Attempt {
     slot: Slot,
     /// When it began to go out. Until then nothing can have run.
-    sent: Cell<Option<Instant>>,
+    sent: OnceLock<Instant>,
 }
 
 /// What came of an attempt. The outer error is a connection that could not be opened.
@@ -73,17 +72,21 @@ enum Waited {
 }
 
 impl Call<'_> {
-    pub(super) async fn run(self, body: Body) -> Result<Response<Body>, Refusal> {
-        let mut upload = Upload::new(self.head, body);
+    pub(super) async fn run(
+        self,
+        mut upload: Upload,
+        share: impl FnOnce() -> Share,
+    ) -> Result<Relayed, Refusal> {
         let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
         let mut room = None;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let mut attempt = match self.pool.pick(self.head, self.delivery, upload.is_streamed(), &tried) {
-                Ok(slot) => Attempt { slot, sent: Cell::new(None) },
-                Err(refusal) => return give_up(refusal),
-            };
+            let mut attempt =
+                match self.pool.pick(self.head, self.delivery, upload.content() == Content::Stream, &tried) {
+                    Ok(slot) => Attempt { slot, sent: OnceLock::new() },
+                    Err(refusal) => return give_up(refusal),
+                };
             if self.head.upgrade.is_some() && attempt.slot.backend().dialer.url.http2 {
                 return Err(Refusal::BAD_UPGRADE);
             }
@@ -111,7 +114,7 @@ impl Call<'_> {
             match (waited, connection) {
                 (Waited::Ended(Ok(Ok(response))), Some(connection)) => {
                     self.pool.hedges.on_answer(slot.answered(response.status()));
-                    let answer = Answer(response, connection, attempt.slot);
+                    let answer = Answer { head: response, connection, slot: attempt.slot };
                     break match copy.filter(|_| grade(&answer) == Grade::Unserved) {
                         Some(copy) => Box::pin(self.ask_another(answer, copy)).await,
                         None => answer,
@@ -140,13 +143,16 @@ impl Call<'_> {
                 }
                 (Waited::Ended(Ok(Err(SendError::Failed(error)))), _) => {
                     // A client whose upload breaks off must not get a backend ejected.
-                    if !progress.has_failed() {
-                        slot.failed(&error);
+                    if progress.has_failed() {
+                        return Err(Refusal::UPLOAD_FAILED);
                     }
+                    slot.failed(&error);
                     tried.failed.push(slot.backend().clone());
                     let harmless = self.delivery.harmless().filter(|_| !may_have_run);
-                    upload =
-                        harmless.and_then(|harmless| upload.copy(harmless)).ok_or(Refusal::BACKEND_FAILED)?;
+                    upload = harmless
+                        .and_then(|harmless| upload.copy(harmless))
+                        .map(Upload::whole)
+                        .ok_or(Refusal::BACKEND_FAILED)?;
                     may_have_run = true;
                 }
                 (Waited::TimedOut, connection) => {
@@ -160,10 +166,12 @@ impl Call<'_> {
         };
         // The response counts what it does hold.
         drop(room);
-        match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {
-            Relayed::Now(response) => Ok(response),
-            Relayed::AfterBody(response) => Box::pin(after_body(response, upload.progress())).await,
-        }
+        let Self { head, delivery, rules, .. } = self;
+        let answered =
+            Answered { head, content: upload.content(), progress: upload.progress(), delivery, rules };
+        // Its file is freed as soon as it has been written.
+        drop(upload);
+        answered.relay(answer, share).await
     }
 
     /// Connects, sends the request once, and waits for the response's head.
@@ -176,7 +184,11 @@ impl Call<'_> {
     ) -> Exchanged {
         let (head, backend) = (self.head, attempt.slot.backend());
         let only_once = self.delivery.harmless().is_none();
-        let expect = if only_once && !upload.is_empty() { backend.expect(self.rules) } else { Expect::No };
+        let expect = if only_once && upload.content() != Content::Empty {
+            backend.expect(self.rules)
+        } else {
+            Expect::No
+        };
         // What a login or an upgrade leaves on a connection must reach no other client, whether or not it succeeds.
         let is_private = head.upgrade.is_some() || head.logs_in_connection();
         // Only a new connection shows that a backend which was out is back.
@@ -196,7 +208,7 @@ impl Call<'_> {
         };
         let key = PoolKey { keyed: self.delivery == Delivery::Keyed, upload: upload.if_large(), sharing };
         let connection = connection.insert(attempt.slot.connect(idle_limit, &key).await?);
-        attempt.sent.set(Some(Instant::now()));
+        attempt.sent.get_or_init(Instant::now);
         backend.note_host(head, false);
         let sent = connection.send(head, upload.next(), expect).await;
         let status = sent.as_ref().ok().map(Response::status);
@@ -206,14 +218,17 @@ impl Call<'_> {
             reaction.inspect(|&reaction| backend.habit.learn(reaction));
             // A request that needed a connection of its own leaves none behind, or idle ones would pile up. Nor does
             // one whose body the backend may still be reading.
-            if is_private || (only_once || !upload.is_empty()) && !matches!(reaction, Some(Reaction::Asked)) {
+            if is_private
+                || (only_once || upload.content() != Content::Empty)
+                    && !matches!(reaction, Some(Reaction::Asked))
+            {
                 connection.use_once();
             }
         }
         Ok(sent)
     }
 
-    fn copy_for_hedge(&self, upload: &Upload) -> Option<Upload> {
+    fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {
         let may_hedge = self.pool.upstreams().len() > 1 && self.rules.hedge && self.head.upgrade.is_none();
         upload.copy(self.delivery.harmless().filter(|_| may_hedge)?)
     }
@@ -228,7 +243,7 @@ impl Call<'_> {
         mut exchange: Pin<&mut impl Future<Output = Exchanged>>,
         attempt: &Attempt,
         progress: &Progress,
-        copy: Option<&Upload>,
+        copy: Option<&Whole>,
     ) -> Waited {
         let backend = attempt.slot.backend();
         let fields = self.head.header_map();
@@ -250,7 +265,11 @@ impl Call<'_> {
             let age = now - attempt.slot.started();
             let has_peer = self.pool.has_healthy_besides(backend);
             let is_out = backend.health() != Health::Up && has_peer;
-            moved = if progress.take_moved() { now } else { moved.max(attempt.sent.get().unwrap_or(now)) };
+            moved = if progress.take_moved() {
+                now
+            } else {
+                moved.max(attempt.sent.get().copied().unwrap_or(now))
+            };
             moved = (moved + paused).min(now);
             let is_starved = progress.is_starved();
             attempt.slot.set_waiting(!is_starved);
@@ -281,11 +300,13 @@ impl Call<'_> {
                 hedge = None;
             }
             let is_late = age >= self.pool.hedges.delay();
-            if let Some(copy) =
-                copy.and_then(|it| self.copy_for_hedge(it)).filter(|_| hedge.is_none() && has_peer)
+            if let Some(copy) = copy
+                && hedge.is_none()
+                && has_peer
                 && (is_out && !was_out || is_late && !was_late && self.pool.hedges.try_spend())
             {
-                (hedge, hedged_at, was_out) = (Some(Box::pin(self.hedge(backend, copy))), now, is_out);
+                (hedge, hedged_at, was_out) =
+                    (Some(Box::pin(self.hedge(backend, copy.clone()))), now, is_out);
             }
             was_late |= is_late;
 
@@ -319,8 +340,8 @@ impl Call<'_> {
     }
 
     /// Offers a safe request that got 502 or 503 to another backend, and keeps that answer if there is no better.
-    async fn ask_another(&self, first: Answer, copy: Upload) -> Answer {
-        let backend = first.2.backend();
+    async fn ask_another(&self, first: Answer, copy: Whole) -> Answer {
+        let backend = first.slot.backend();
         let is_allowed = self.pool.has_healthy_besides(backend)
             && (backend.health() != Health::Up || self.pool.hedges.try_spend());
         match is_allowed {
@@ -330,14 +351,16 @@ impl Call<'_> {
     }
 
     /// One attempt at any backend but `first`. A failure is no answer.
-    async fn hedge(&self, first: &Arc<Backend>, mut upload: Upload) -> Option<Answer> {
+    async fn hedge(&self, first: &Arc<Backend>, copy: Whole) -> Option<Answer> {
+        let mut upload = Upload::whole(copy);
         let slot = self.pool.pick_for_hedge(self.head, first)?;
-        let (mut attempt, mut connection) = (Attempt { slot, sent: Cell::new(None) }, None);
+        let (mut attempt, mut connection) = (Attempt { slot, sent: OnceLock::new() }, None);
         first.meter.hedges.inc();
         match self.exchange(&attempt, &mut upload, false, &mut connection).await.ok()? {
             Ok(response) => {
                 attempt.slot.answered(response.status());
-                Some(Answer(response, connection?, attempt.slot)).filter(|it| grade(it) < Grade::Failure)
+                Some(Answer { head: response, connection: connection?, slot: attempt.slot })
+                    .filter(|it| grade(it) < Grade::Failure)
             }
             Err(SendError::Failed(error)) => {
                 attempt.slot.failed(&error);
@@ -349,15 +372,5 @@ impl Call<'_> {
 }
 
 fn grade(answer: &Answer) -> Grade {
-    answer.0.status().into()
-}
-
-/// Waits for the end of a body that has no bytes, and keeps its trailers.
-async fn after_body(response: Response<Body>, progress: Progress) -> Result<Response<Body>, Refusal> {
-    let mut response = response.map(Buffer::new);
-    match response.body_mut().fill(0).await {
-        Ok(()) if response.body().is_whole() => Ok(response.map(Body::from)),
-        _ if progress.was_starved() => Err(Refusal::UPLOAD_STALLED),
-        _ => Err(Refusal::BACKEND_FAILED),
-    }
+    answer.head.status().into()
 }

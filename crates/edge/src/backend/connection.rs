@@ -17,7 +17,7 @@ use tokio_rustls::TlsConnector;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
-use super::transport::{Io, SendError, piece_bytes};
+use super::transport::{Ending, Io, SendError, piece_bytes};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
 use crate::progress::unless_stalled;
@@ -141,9 +141,12 @@ impl Connection {
         }
     }
 
-    /// Whether the response ends with the connection, and no TLS says that this was meant.
-    pub(super) fn ends_by_close(&self) -> bool {
-        matches!(self, Self::Http1(connection) if connection.ends_by_close() && !connection.is_tls())
+    /// With TLS, a close says whether it was meant.
+    pub(super) fn ending(&self) -> Ending {
+        match self {
+            Self::Http1(connection) if connection.ends_by_close() && !connection.is_tls() => Ending::ByClose,
+            Self::Http1(_) | Self::Http2(..) => Ending::Framed,
+        }
     }
 
     /// The next part of the response's body.

@@ -21,7 +21,7 @@ use super::connection::{Connection, Dialer};
 use super::descriptors;
 use super::expect::{Expect, Habit};
 use super::http1::Http1;
-use super::transport::{LATE_UPLOAD, SendError};
+use super::transport::SendError;
 use crate::config::{BackendUrl, PoolConfig, PoolSettings, RouteSettings};
 use crate::head::Head;
 use crate::metrics::BackendMeter;
@@ -113,10 +113,10 @@ impl Backend {
     ///
     /// Many servers have few connections to give, and a drain cannot wait for their idle timeout. So a probe
     /// follows, whose answer shows that the backend has moved on.
-    pub(super) fn linger(&self, mut connection: Box<Http1>) {
+    pub(super) fn linger(&self, mut connection: Box<Http1>, limit: Duration) {
         // Not the health path, which may be costly.
         let probe = self.probe_head(None);
-        self.closing.tasks.spawn(timeout(LATE_UPLOAD, async move {
+        self.closing.tasks.spawn(timeout(limit, async move {
             match connection.is_at_rest() {
                 true => drop(Box::pin(connection.send(&probe, Body::empty(), Expect::No)).await),
                 false => connection.closed().await,

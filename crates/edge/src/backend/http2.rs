@@ -11,7 +11,7 @@ use h2::client::{self, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::uri::{InvalidUri, PathAndQuery, Scheme};
-use http::{Method, Request, Response, Uri};
+use http::{HeaderMap, Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
 use larkwire::server::{
@@ -25,7 +25,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
-use super::transport::{Io, LATE_UPLOAD, SendError};
+use super::transport::{Io, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -126,11 +126,11 @@ impl Http2 {
         *request.method_mut() = head.method.clone();
         *request.uri_mut() = Uri::from_parts(uri).expect("only the scheme of an absolute URI changed");
         *request.headers_mut() = head.header_map();
-        let length = body.size_hint().exact();
-        let stated = head.length.or(length.filter(|&length| length > 0));
-        request.headers_mut().extend(stated.map(|length| (CONTENT_LENGTH, length.into())));
+        request
+            .headers_mut()
+            .extend(head.length_to_state(&body).map(|length| (CONTENT_LENGTH, length.into())));
 
-        let Ok((mut response, mut sending)) = self.sender.send_request(request, length == Some(0)) else {
+        let Ok((mut response, mut sending)) = self.sender.send_request(request, body.is_end_stream()) else {
             return Err(SendError::NotProcessed(Refused(Some(body))));
         };
         let upload = match body.as_bytes() {
@@ -163,10 +163,13 @@ impl Http2 {
     }
 
     /// Leaves it to the backend to close the connection, once the edge has no more use for it.
-    pub(super) fn linger(&self, drain: &TaskTracker) {
+    pub(super) fn linger(&self, drain: &TaskTracker, limit: Duration) {
         let mut linger = self.shared.linger.lock();
-        let token = linger.take().map_or_else(|| drain.token(), |(_, token)| token);
-        *linger = Some((Instant::now() + LATE_UPLOAD, token));
+        let until = Instant::now() + limit;
+        match &mut *linger {
+            Some((latest, _)) => *latest = until.max(*latest),
+            none => *none = Some((until, drain.token())),
+        }
     }
 
     pub(super) fn streams(&self) -> usize {
@@ -248,10 +251,7 @@ impl http_body::Body for SmallTrailers {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         let frame = ready!(Pin::new(&mut self.0).poll_frame(cx)).transpose()?;
-        let trailers = frame.iter().filter_map(Frame::trailers_ref).flatten();
-        let size = trailers
-            .map(|(name, value)| FIELD_BYTES + coded_size(name.as_ref()) + coded_size(value.as_ref()));
-        if size.sum::<usize>() > HARMLESS_HEAD_BYTES {
+        if frame.as_ref().and_then(Frame::trailers_ref).is_some_and(are_large) {
             return Poll::Ready(Some(Err(
                 "the request's trailers are too large for an HTTP/2 backend".into()
             )));
@@ -284,6 +284,14 @@ pub(super) fn is_large(head: &Head) -> bool {
     let host = head.uri.authority().map_or("", |host| host.as_str());
     let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.target()];
     coded_size(head.text()) + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
+}
+
+/// The same for trailers.
+pub(super) fn are_large(trailers: &HeaderMap) -> bool {
+    let sizes = trailers
+        .iter()
+        .map(|(name, value)| FIELD_BYTES + coded_size(name.as_ref()) + coded_size(value.as_ref()));
+    sizes.sum::<usize>() > HARMLESS_HEAD_BYTES
 }
 
 /// No less than `text` takes, plain or in the Huffman code that h2 always uses (RFC 7541 appendix B), and the

@@ -1,4 +1,6 @@
-//! The rest of a request whose response has begun. It runs as a task, so that neither direction waits for the other.
+//! The rest of a stream, or of a refused request, whose response has begun.
+//!
+//! It runs as a task, so that neither direction waits for the other.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -10,15 +12,14 @@ use larkwire::{BoxError, Error, ErrorKind, Outcome};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio_util::task::TaskTracker;
 
 use super::connection::Connection;
-use super::upstream::Slot;
+use super::upstream::{Afterwards, Slot};
 use crate::progress::Progress;
 
 /// A connection, shared by the two directions of its request. If either drops it unfinished, it is reset.
 #[derive(Clone)]
-pub(super) struct Link(Arc<(Mutex<Connection>, Slot, bool)>);
+pub(super) struct Link(Arc<(Mutex<Connection>, Slot, Afterwards)>);
 
 /// Dropping it ends the upload, unless it has been told to [go on](Self::go_on).
 pub(super) struct LateUpload {
@@ -27,23 +28,18 @@ pub(super) struct LateUpload {
 }
 
 impl Link {
-    pub(super) fn new(connection: Connection, slot: Slot, may_be_unread: bool) -> Self {
-        Self(Arc::new((Mutex::new(connection), slot, may_be_unread)))
+    pub(super) fn new(connection: Connection, slot: Slot, afterwards: Afterwards) -> Self {
+        Self(Arc::new((Mutex::new(connection), slot, afterwards)))
     }
 
     pub(super) fn with<T>(&self, act: impl FnOnce(&mut Connection) -> T) -> T {
         act(&mut self.0.0.lock())
     }
 
-    /// The tasks that a drain waits for.
-    pub(super) fn tasks(&self) -> TaskTracker {
-        self.0.1.backend().closing.tasks.clone()
-    }
-
     /// One direction has ended well. The second to do so gives the connection back.
     pub(super) fn finish(self) {
-        if let Some((connection, slot, may_be_unread)) = Arc::into_inner(self.0) {
-            slot.finish(connection.into_inner(), may_be_unread);
+        if let Some((connection, slot, afterwards)) = Arc::into_inner(self.0) {
+            slot.finish(connection.into_inner(), afterwards);
         }
     }
 }
@@ -52,7 +48,8 @@ impl LateUpload {
     /// Once the response has ended, the upload may stall for `limit`.
     pub(super) fn start(link: Link, progress: Progress, limit: Duration) -> Self {
         let (go_on, told) = oneshot::channel();
-        let task = link.tasks().spawn(async move {
+        let tasks = link.0.1.backend().closing.tasks.clone();
+        let task = tasks.spawn(async move {
             {
                 let mut sent = pin!(poll_fn(|cx| link.with(|connection| connection.poll_upload(cx))));
                 tokio::select! {

@@ -9,12 +9,12 @@ mod closing;
 mod connection;
 mod delivery;
 mod descriptors;
+mod early;
 mod expect;
 mod health;
 mod hedge;
 mod http1;
 mod http2;
-mod last_byte;
 mod late_upload;
 mod lingering;
 mod monitor;
@@ -22,38 +22,40 @@ mod outlier;
 mod pool;
 mod registry;
 mod relay;
-mod told_upload;
 mod transport;
 mod tunnel;
+mod unattended;
 mod upload;
 mod upstream;
-
-use http::Response;
-use larkwire::Body;
 
 use self::call::Call;
 pub(crate) use self::delivery::Delivery;
 pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
-pub(crate) use self::relay::EndsByClose;
+pub(crate) use self::relay::Relayed;
+pub(crate) use self::transport::Ending;
+pub(crate) use self::unattended::Caretaker;
+pub(crate) use self::upload::Upload;
 pub(crate) use self::upstream::Upstream;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::refusal::Refusal;
+use crate::spool::Share;
 
 impl Pool {
     /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
     ///
-    /// An error's verdict is `Unavailable` only if the request provably ran at no backend. The body of a success ends
-    /// only once the backend has all of the request, or has declined the rest.
+    /// An error's verdict is `Unavailable` only if the request provably ran at no backend. A success comes only
+    /// once the backend has been sent all of the request, or has declined the rest. With a stream, only its end waits.
     pub(crate) fn send<'a>(
         &'a self,
         head: &'a Head,
-        body: Body,
+        upload: Upload,
         delivery: Delivery,
         rules: &'a RouteSettings,
-    ) -> impl Future<Output = Result<Response<Body>, Refusal>> {
-        Call { pool: self, head, delivery, rules }.run(body)
+        share: impl FnOnce() -> Share,
+    ) -> impl Future<Output = Result<Relayed, Refusal>> {
+        Call { pool: self, head, delivery, rules }.run(upload, share)
     }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use http::HeaderMap;
 use larkwire_h3::Priority;
+use tokio_util::task::TaskTracker;
 
 use super::delivery::Delivery;
 use super::health::{Backend, Health};
@@ -40,8 +42,15 @@ impl Pool {
         &self.upstreams
     }
 
-    pub(crate) fn has_http1(&self) -> bool {
-        self.upstreams.iter().any(|upstream| !upstream.backend.dialer.url.http2)
+    /// Whether every one of its backends can be sent these after a body with a length, as HTTP/1.1 has no way to.
+    pub(crate) fn can_deliver(&self, trailers: &HeaderMap) -> bool {
+        self.upstreams.iter().all(|upstream| upstream.backend.dialer.url.http2)
+            && !super::http2::are_large(trailers)
+    }
+
+    /// The tasks that a drain waits for.
+    pub(super) fn tasks(&self) -> &TaskTracker {
+        &self.upstreams[0].backend.closing.tasks
     }
 
     /// Whether a request for `uri` can be written to every one of its backends.
@@ -61,7 +70,7 @@ impl Pool {
         tried: &Tried,
     ) -> Result<Slot, Refusal> {
         let can_wait = || delivery.harmless().is_some() && is_background(head);
-        let uploader = head.peer.filter(|_| is_streamed).map(|peer| peer.addr.ip());
+        let uploader = head.peer.filter(|_| is_streamed).map(|peer| peer.addr);
         let usable = |upstream: &&Arc<Upstream>| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
             (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)

@@ -1,15 +1,10 @@
 //! What connections of both protocols have in common.
 
-use std::time::Duration;
-
 use larkwire::BoxError;
 use larkwire::server::Allowance;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
-
-/// How long a backend that has answered may leave the rest of the request unread.
-pub(super) const LATE_UPLOAD: Duration = Duration::from_secs(30);
 
 /// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
@@ -19,6 +14,15 @@ pub(super) const MOST_READ_BYTES: usize = 16 * 1024;
 const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) type Io = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// How a response's body ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// A body that is cut short ends in an error.
+    Framed,
+    /// Only a bare close ends it, which looks the same as a crash.
+    ByClose,
+}
 
 /// Why a request that was given to a connection got no response head.
 pub(super) enum SendError<Proof> {

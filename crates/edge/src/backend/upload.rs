@@ -1,47 +1,59 @@
 //! A request body on its way to a backend, over one or more attempts.
 
-use bytes::Bytes;
-use http_body_util::BodyExt;
+use std::sync::Arc;
+
 use larkwire::Body;
+use parking_lot::Mutex;
 
 use super::connection::Unprocessed;
 use super::delivery::Harmless;
 use crate::buffer::SMALL_BODY_BYTES;
-use crate::head::Head;
-use crate::headers;
 use crate::progress::Progress;
+use crate::whole::Whole;
 
 /// Each attempt takes the body, and the next gets it only against proof that the first did no harm.
-pub(super) struct Upload {
+pub(crate) struct Upload {
     next: Option<Body>,
-    /// All of it, if it is in memory.
-    whole: Option<Bytes>,
+    /// `None` for a stream.
+    whole: Option<Whole>,
     progress: Progress,
-    is_empty: bool,
+    departure: Option<Departure>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Content {
+    /// It has no bytes, whatever its trailers.
+    Empty,
+    Whole,
+    Stream,
+}
+
+/// Shows, from outside its call, whether an upload has begun to go and how far it has come.
+#[derive(Clone, Default)]
+pub(super) struct Departure(Arc<Mutex<Option<Progress>>>);
+
 impl Upload {
-    pub(super) fn new(head: &Head, body: Body) -> Self {
-        if let Some(bytes) = body.as_bytes() {
-            return Self::in_memory(bytes.clone());
+    pub(crate) fn whole(whole: Whole) -> Self {
+        let (body, progress) = open(&whole);
+        Self { next: Some(body), whole: Some(whole), progress, departure: None }
+    }
+
+    /// A body that comes from the client as it is sent.
+    pub(crate) fn stream(body: Body) -> Self {
+        let (body, progress) = Progress::of_client(body);
+        Self { next: Some(body), whole: None, progress, departure: None }
+    }
+
+    pub(super) fn departure(&mut self) -> Departure {
+        self.departure.get_or_insert_default().clone()
+    }
+
+    pub(super) fn content(&self) -> Content {
+        match &self.whole {
+            Some(whole) if whole.len() == 0 => Content::Empty,
+            Some(_) => Content::Whole,
+            None => Content::Stream,
         }
-        let (body, progress) = Progress::watch(Body::new(body.map_frame(|mut frame| {
-            if let Some(trailers) = frame.trailers_mut() {
-                headers::clean_request_trailers(trailers);
-            }
-            frame
-        })));
-        Self { next: Some(body), whole: None, progress, is_empty: head.length == Some(0) }
-    }
-
-    /// Whether it is known to have no bytes, whatever its trailers.
-    pub(super) fn is_empty(&self) -> bool {
-        self.is_empty
-    }
-
-    /// Whether it comes from the client as it is sent.
-    pub(super) fn is_streamed(&self) -> bool {
-        self.whole.is_none()
     }
 
     pub(super) fn progress(&self) -> Progress {
@@ -50,33 +62,46 @@ impl Upload {
 
     /// Its progress, unless it is known to be small.
     pub(super) fn if_large(&self) -> Option<Progress> {
-        self.whole.as_ref().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES).then(|| self.progress())
+        self.whole.as_ref().is_none_or(is_large).then(|| self.progress())
     }
 
-    /// The same body for another attempt, beside this one or after it, if it is in memory.
-    pub(super) fn copy(&self, _: Harmless) -> Option<Self> {
-        self.whole.clone().map(Self::in_memory)
+    /// The same body for another attempt, beside this one or after it, unless it is a stream.
+    pub(super) fn copy(&self, _: Harmless) -> Option<Whole> {
+        self.whole.clone()
     }
 
     /// The body for the first attempt, or for one that [`Self::rewind`] allowed.
     pub(super) fn next(&mut self) -> Body {
+        if let Some(departure) = &self.departure {
+            *departure.0.lock() = Some(self.progress());
+        }
         self.next.take().expect("a body is sent once")
     }
 
     /// Returns whether there can be another attempt. A stream must have come back unread.
     pub(super) fn rewind(&mut self, proof: Unprocessed) -> bool {
-        match &self.whole {
-            Some(bytes) => *self = Self::in_memory(bytes.clone()),
+        match self.whole.as_ref().map(open) {
+            Some((body, progress)) => {
+                self.next = Some(body);
+                self.progress = progress;
+            }
             None => self.next = proof.into_body(),
         }
         self.next.is_some()
     }
+}
 
-    fn in_memory(bytes: Bytes) -> Self {
-        let (body, progress) = match bytes.len() > SMALL_BODY_BYTES {
-            true => Progress::gauge(bytes.clone().into()),
-            false => (bytes.clone().into(), Progress::default()),
-        };
-        Self { next: Some(body), is_empty: bytes.is_empty(), whole: Some(bytes), progress }
+impl Departure {
+    /// How much the latest attempt has taken, once one has begun. A small body leaves with its head, and counts as 0.
+    pub(super) fn bytes(&self) -> Option<usize> {
+        self.0.lock().as_ref().map(Progress::bytes)
     }
+}
+
+fn is_large(whole: &Whole) -> bool {
+    whole.len() > SMALL_BODY_BYTES as u64
+}
+
+fn open(whole: &Whole) -> (Body, Progress) {
+    if is_large(whole) { Progress::of_own(whole.open()) } else { (whole.open(), Progress::default()) }
 }

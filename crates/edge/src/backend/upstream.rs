@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fmt::Display;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -38,8 +38,8 @@ pub(crate) struct Upstream {
     waiting: AtomicUsize,
     /// All of them, and responses that are still being relayed.
     open: AtomicUsize,
-    /// How many of those have a streamed body, for each client's address.
-    uploads: Mutex<HashMap<IpAddr, usize>>,
+    /// How many of those have a streamed body, for each client's connection.
+    uploads: Mutex<HashMap<SocketAddr, usize>>,
     record: Mutex<Record>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
@@ -74,6 +74,13 @@ pub(super) enum Sharing {
     Never,
 }
 
+/// What a backend may yet do with a request's body once its response has ended, and for how long the edge allows it.
+#[derive(Clone, Copy)]
+pub(super) enum Afterwards {
+    Nothing,
+    MayReadBody(Duration),
+}
+
 struct Shared {
     connection: Http2,
     last_upload: Option<Progress>,
@@ -88,7 +95,7 @@ pub(super) struct Slot {
     upstream: Arc<Upstream>,
     is_unanswered: bool,
     is_waiting: AtomicBool,
-    uploader: Option<IpAddr>,
+    uploader: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
 }
@@ -146,12 +153,12 @@ impl Upstream {
 
     /// The last quarter of an upstream is kept for requests that cannot wait.
     ///
-    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client
-    /// no more places than it leaves to the others.
+    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client's
+    /// connection no more places than it leaves to the others.
     pub(super) fn admit(
         self: &Arc<Self>,
         can_wait: impl FnOnce() -> bool,
-        uploader: Option<IpAddr>,
+        uploader: Option<SocketAddr>,
     ) -> Option<Slot> {
         if self.is_filled_to(3) && (self.is_full() || can_wait()) {
             return None;
@@ -349,19 +356,19 @@ impl Slot {
 
     /// Keeps a connection whose request and response have ended, if it can take another request.
     /// Otherwise it stays open while the backend may have yet to read the body.
-    pub(super) fn finish(self, connection: Connection, may_be_unread: bool) {
+    pub(super) fn finish(self, connection: Connection, afterwards: Afterwards) {
         match connection {
             Connection::Http1(mut connection) => {
-                connection.finish();
                 if connection.is_reusable() {
                     self.upstream.idle.lock().push((connection, Instant::now()));
-                } else if may_be_unread {
-                    self.backend().linger(connection);
+                } else if let Afterwards::MayReadBody(limit) = afterwards {
+                    connection.close_gently();
+                    self.backend().linger(connection, limit);
                 }
             }
             Connection::Http2(connection, _) => {
-                if may_be_unread {
-                    connection.linger(&self.backend().closing.tasks);
+                if let Afterwards::MayReadBody(limit) = afterwards {
+                    connection.linger(&self.backend().closing.tasks, limit);
                 }
                 for connections in self.upstream.shared.lock().iter_mut() {
                     connections.retain_mut(|it| {

@@ -50,10 +50,19 @@ impl Source<'_> {
             tls: self.tls(&file)?,
             ledger: self.ledger(&file)?,
             qlog_dir: qlog_dir.transpose()?,
+            spool_dir: self.spool_dir(&file),
             pools,
             routes,
             settings: file,
         })
+    }
+
+    /// Not `/tmp`, which is often memory.
+    fn spool_dir(&self, file: &File) -> PathBuf {
+        match &file.spool_dir {
+            Some(folder) => self.folder.join(folder),
+            None => std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into()).into(),
+        }
     }
 
     /// Workers split the budget, and one whose share holds no connection would turn every client away.

@@ -31,6 +31,8 @@ pub(crate) struct File {
     pub(crate) edge_id: Option<u16>,
     pub(crate) tcp: bool,
     pub(crate) memory_budget: Option<Spanned<ByteSize>>,
+    pub(crate) spool_dir: Option<PathBuf>,
+    pub(crate) spool_budget: Option<ByteSize>,
     pub(crate) drain_timeout: Span,
     pub(crate) access_log: bool,
     pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
@@ -67,6 +69,8 @@ impl Default for File {
             edge_id: None,
             tcp: true,
             memory_budget: None,
+            spool_dir: None,
+            spool_budget: None,
             drain_timeout: Span::secs(30),
             access_log: false,
             qlog_dir: None,
@@ -155,6 +159,11 @@ pub(crate) struct RouteSettings {
     head_timeout: Option<Span>,
     pub(crate) body_timeout: Span,
     pub(crate) stream_timeout: Span,
+    pub(crate) max_body: Option<ByteSize>,
+    /// Passes request bodies on as they come, and lets a close cancel at once. It is off because a backend may then get
+    /// chunks, which some take for an empty body, and a response's head no longer says that the body arrived. Turn it on
+    /// for live uploads, and for answers that must begin before their upload ends. See `journal/whole-writes.md`.
+    pub(crate) streaming: bool,
     pub(crate) hedge: bool,
     pub(crate) require_key: bool,
     /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
@@ -185,6 +194,16 @@ impl RouteSettings {
         format!("{}{}/", self.host.as_ref().map_or("", |host| host.as_str()), *self.path)
     }
 
+    /// The longest body that is taken whole.
+    pub(crate) fn max_body(&self) -> u64 {
+        self.max_body.unwrap_or(ByteSize::gib(1)).as_u64()
+    }
+
+    /// A stream is kept nowhere, so it has a limit only if one is set.
+    pub(crate) fn max_stream(&self) -> u64 {
+        self.max_body.map_or(u64::MAX, |size| size.as_u64())
+    }
+
     /// The default is under the client's, so that the edge's verdict arrives before the client gives up.
     pub(crate) fn head_timeout(&self) -> Duration {
         self.head_timeout.as_deref().copied().unwrap_or(Duration::from_secs(60))
@@ -205,6 +224,8 @@ impl Default for RouteSettings {
             head_timeout: None,
             body_timeout: Span::secs(60),
             stream_timeout: Span::secs(3600),
+            max_body: None,
+            streaming: false,
             hedge: true,
             require_key: false,
             refused_statuses: None,

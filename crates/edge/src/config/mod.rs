@@ -35,6 +35,7 @@ pub struct Config {
     /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
     pub(crate) qlog_dir: Option<PathBuf>,
+    pub(crate) spool_dir: PathBuf,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
     pub(crate) routes: Vec<RouteConfig>,
     /// The settings that need no more work.
@@ -149,6 +150,8 @@ impl Config {
             ("http3", a.http3 != b.http3),
             ("tcp", a.tcp != b.tcp),
             ("memory_budget", a.memory_budget != b.memory_budget),
+            ("spool_dir", self.spool_dir != new.spool_dir),
+            ("spool_budget", a.spool_budget != b.spool_budget),
             ("drain_timeout", a.drain_timeout != b.drain_timeout),
         ];
         changes.into_iter().filter_map(|(name, changed)| changed.then_some(name)).collect()

@@ -1,33 +1,28 @@
-//! Reads the body of a keyed request, which has to be held whole.
+//! What is compared of a payment's body, to tell a retry from another request.
 
-use larkwire::Body;
-use larkwire::server::Hold;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use ring::digest::{Context, Digest, SHA256};
 
-use crate::buffer::{Buffer, SMALL_BODY_BYTES};
-use crate::head::Head;
 use crate::refusal::Refusal;
+use crate::whole::Whole;
 
+/// A body up to this long is compared by its meaning. A longer one must have the same bytes.
 pub(super) const MAX_BODY_BYTES: usize = 256 * 1024;
 
-/// Reads a whole body, and charges its connection ahead in steps that double. A small one is paid for already.
-pub(crate) async fn read_body(body: Body, head: &Head) -> Result<(Buffer, Vec<Hold>), Refusal> {
-    let (mut buffer, mut holds) = (Buffer::new(body), Vec::new());
-    let most = head.length.unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64) as usize;
-    let mut limit = SMALL_BODY_BYTES;
-    loop {
-        buffer.fill(limit).await.map_err(|_| Refusal::BAD_BODY)?;
-        if buffer.is_whole() {
-            return Ok((buffer, holds));
+/// All of a body of at most [`MAX_BODY_BYTES`].
+pub(super) async fn bytes(body: &Whole) -> Result<Bytes, Refusal> {
+    body.open().bytes(MAX_BODY_BYTES).await.map_err(|_| Refusal::NO_ROOM)
+}
+
+/// It reads a piece at a time, so other requests take their turns in between.
+pub(super) async fn sha256(body: &Whole) -> Result<Digest, Refusal> {
+    let mut body = body.open();
+    let mut context = Context::new(&SHA256);
+    while let Some(frame) = body.frame().await {
+        if let Some(data) = frame.map_err(|_| Refusal::NO_ROOM)?.data_ref() {
+            context.update(data);
         }
-        if buffer.data.len() > MAX_BODY_BYTES {
-            return Err(Refusal::TOO_LARGE);
-        }
-        let paid = limit;
-        limit = buffer.data.len().next_power_of_two().max(2 * limit).min(most.max(buffer.data.len()));
-        if let Some(allowance) = &head.allowance {
-            holds.push(allowance.reserve(limit - paid).await.ok_or(Refusal::EDGE_BUSY)?);
-        }
-        // The piece that passes the limit must not double the buffer.
-        buffer.data.reserve_exact(limit + SMALL_BODY_BYTES - buffer.data.len());
     }
+    Ok(context.finish())
 }

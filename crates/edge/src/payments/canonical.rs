@@ -14,7 +14,7 @@ use larkwire_ledger::Payment;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::body::MAX_BODY_BYTES;
+use super::body::{self, MAX_BODY_BYTES};
 use super::coding;
 use super::keyed::Keyed;
 use super::name::OPERATION_HEADERS;
@@ -23,6 +23,7 @@ use super::turns::Turns;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::refusal::Refusal;
+use crate::whole::Whole;
 
 /// Each level of JSON is read once more, so deeper values count as they are written.
 const MAX_DEPTH: usize = 24;
@@ -35,16 +36,33 @@ const MAX_INFLATED_BYTES: usize = 8 << 20;
 pub(super) async fn payment(
     head: &Head,
     keyed: &Keyed,
-    body: &[u8],
+    body: &Whole,
     turns: &Turns,
 ) -> Result<Payment, Refusal> {
-    if body.len() <= SMALL_BODY_BYTES && !keyed.formats.contains_key(CONTENT_ENCODING) {
+    if body.len() > MAX_BODY_BYTES as u64 {
+        return Ok(long(head, &keyed.formats, body::sha256(body).await?.as_ref()));
+    }
+    if let Some(body) = body.bytes.in_memory()
+        && body.len() <= SMALL_BODY_BYTES
+        && !keyed.formats.contains_key(CONTENT_ENCODING)
+    {
         return Ok(digest(&head.method, &head.uri, &keyed.formats, body));
     }
     let lane = turns.lane(keyed.peer).await;
-    let (method, uri, headers, body) =
-        (head.method.clone(), head.uri.clone(), keyed.formats.clone(), body.to_vec());
+    let body = body::bytes(body).await?;
+    let (method, uri, headers) = (head.method.clone(), head.uri.clone(), keyed.formats.clone());
     lane.run(move || digest(&method, &uri, &headers, &body)).await
+}
+
+/// A payment whose body is too long to be read for its meaning.
+fn long(head: &Head, headers: &HeaderMap, sha256: &[u8]) -> Payment {
+    let method = head.method.as_str();
+    let [path, query] = target(&head.uri);
+    // No short body is this long, so none can pass for the hash.
+    let stand_in = [&[0; MAX_BODY_BYTES], sha256].concat();
+    let payment =
+        Payment::new(method, head.uri.path_and_query().map_or("/", PathAndQuery::as_str), &stand_in);
+    with_operation(payment.meaning([method.as_bytes(), &path, &query, b"long", sha256]), headers)
 }
 
 fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
@@ -62,6 +80,10 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
             form.as_bytes(),
             canonical.as_deref().unwrap_or(content),
         ]);
+    with_operation(payment, headers)
+}
+
+fn with_operation(payment: Payment, headers: &HeaderMap) -> Payment {
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
     payment.operation(OPERATION_HEADERS.into_iter().flat_map(values))
 }

@@ -27,19 +27,19 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::body::read_body;
 pub(crate) use self::keyed::{Keyed, Proof};
 use self::pauses::Pauses;
 pub(crate) use self::stored::MAX_STORED_BYTES;
 use self::streaming::{Ended, Reply};
 use self::turns::{Lane, Turns};
-use crate::backend::Delivery;
+use crate::backend::{Delivery, Relayed, Upload};
 use crate::buffer::Buffer;
 use crate::config::{File, RouteSettings, STATE_REFUSALS};
 use crate::head::Head;
 use crate::metrics::{Metrics, Step};
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
+use crate::whole::Whole;
 
 /// What a payment's task holds besides its head and its bodies, for each unit of its weight.
 const TASK_BYTES: usize = 4096;
@@ -117,21 +117,20 @@ impl Payments {
         self.answer(status, keyed).await
     }
 
-    /// Runs a whole request unless its key has been used. `charge` is dropped once the body has been.
+    /// Runs a whole request unless its key has been used.
     pub(crate) async fn pay(
         self: Arc<Self>,
-        (keyed, head, body): (Box<Keyed>, Head, Buffer),
+        (keyed, head, body): (Box<Keyed>, Head, Whole),
         route: Arc<Route>,
-        charge: impl Sized + 'static,
     ) -> Answer {
-        let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
+        let payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
         // The task outlives a request that is cancelled, and with that the request's own charge.
-        let charge = (charge, keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?);
+        let charge = keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?;
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
             let decision = self.claim(&keyed, &payment, &route, &client).await;
-            let mut reply = Reply::new(client, keyed.allowance.clone());
+            let mut reply = Reply::new(client, route.share(&head));
             match decision {
                 Ok(Decision::Claimed(claim)) => {
                     let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
@@ -176,7 +175,7 @@ impl Payments {
         &self,
         claim: Claim,
         keyed: &Keyed,
-        (mut head, body): (Head, Buffer),
+        (mut head, body): (Head, Whole),
         route: &Route,
         reply: &mut Reply,
     ) -> Buffered {
@@ -289,14 +288,14 @@ enum Forwarded {
 
 async fn forward(
     head: &Head,
-    body: Buffer,
+    body: Whole,
     route: &Route,
     is_takeover: bool,
     reply: &mut Reply,
     lane: impl Future<Output = Lane>,
 ) -> Forwarded {
-    let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
-        Ok(response) => response,
+    let Relayed { response, ending } = match route.send(head, Upload::whole(body), Delivery::Keyed).await {
+        Ok(relayed) => relayed,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),
     };
@@ -304,7 +303,7 @@ async fn forward(
     if is_refused || is_takeover && !is_about_the_payment(response.status(), response.headers()) {
         return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }
-    let ended = match reply.collect(response, &route.rules, lane).await {
+    let ended = match reply.collect(response, ending, &route.rules, lane).await {
         Ok(ended) => ended,
         Err(refusal) => return Forwarded::Unknown(refusal),
     };

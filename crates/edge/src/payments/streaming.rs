@@ -1,7 +1,7 @@
 //! Reads a payment's response to its end, whatever the client does, and passes on one that is long as it comes.
 //!
 //! A head alone proves nothing, since a backend may send it before it commits. So an ordinary response is held
-//! back whole. Of a long one only the end is.
+//! back whole. Of a long one only the end is, and what its client has no room for waits in the spool.
 
 use std::io::Read;
 use std::time::Duration;
@@ -12,20 +12,22 @@ use http::Response;
 use http::header::CONTENT_TYPE;
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use larkwire::server::{Allowance, Hold};
+use larkwire::server::Hold;
 use larkwire::{Body, Error, ErrorKind, Outcome, semantics};
 use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::coding;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
-use crate::backend::EndsByClose;
+use crate::backend::Ending;
 use crate::buffer::Buffer;
 use crate::config::RouteSettings;
 use crate::headers;
+use crate::progress::Progress;
 use crate::refusal::{Answer, Refusal};
+use crate::spool::{Share, Tape};
 
 /// A body of unknown length that is still growing this long after its head is a stream, whatever its type.
 const STREAM_AGE: Duration = Duration::from_secs(1);
@@ -35,8 +37,8 @@ const SLOW_AGE: Duration = Duration::from_secs(10);
 const GRACE: Duration = Duration::from_millis(50);
 const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
-/// A client that takes no piece this large of a stream within `body_timeout` is left behind.
-const PIECE_BYTES: usize = 8 * 1024;
+/// How large a buffer is kept for a response that is too long to be stored.
+const PASSING_BYTES: usize = 16 * 1024;
 /// The most JSON that is kept, and decoded, to see whether a response that only a close ends is whole.
 const MAX_UNFRAMED_BYTES: usize = 4 << 20;
 
@@ -45,20 +47,23 @@ pub(super) struct Reply {
     client: Client,
     /// How much of the data that is held the client has been given.
     sent: usize,
-    allowance: Option<Allowance>,
+    share: Share,
     _held: Option<Hold>,
 }
 
 enum Client {
     Waiting(oneshot::Sender<Answer>),
-    /// The head has left. The body breaks unless it is given its `end`.
-    Streaming {
-        pieces: mpsc::Sender<Bytes>,
-        end: oneshot::Sender<Body>,
-    },
-    Gone {
-        since: Instant,
-    },
+    Streaming(Box<Outlet>),
+    Gone { since: Instant },
+}
+
+/// A body whose head has left. It breaks unless it is given its `end`.
+struct Outlet {
+    /// What has come since the client was last given a part.
+    backlog: Tape,
+    parts: mpsc::Sender<Body>,
+    end: oneshot::Sender<[Body; 2]>,
+    progress: Progress,
 }
 
 /// A response that has come to a clean end. Nothing else settles a key.
@@ -69,14 +74,15 @@ pub(super) struct Ended {
 }
 
 impl Reply {
-    pub(super) fn new(client: oneshot::Sender<Answer>, allowance: Option<Allowance>) -> Self {
-        Self { client: Client::Waiting(client), sent: 0, allowance, _held: None }
+    pub(super) fn new(client: oneshot::Sender<Answer>, share: Share) -> Self {
+        Self { client: Client::Waiting(client), sent: 0, share, _held: None }
     }
 
     /// Reads `response` to its end. The body itself fails if the backend stalls. `lane` is awaited only if it is needed.
     pub(super) async fn collect(
         &mut self,
         response: Response<Body>,
+        ending: Ending,
         rules: &RouteSettings,
         lane: impl Future<Output = Lane>,
     ) -> Result<Ended, Refusal> {
@@ -86,7 +92,7 @@ impl Reply {
         let (began, age_limit) = (Instant::now(), if length.is_some() { SLOW_AGE } else { STREAM_AGE });
         let mut flows_at = (length.is_none() && has_type(&head, &STREAM_TYPES)).then_some(began + GRACE);
         let (mut data, mut trailers, mut total) = (Vec::new(), None, 0);
-        let is_unframed = head.extensions().get::<EndsByClose>().is_some();
+        let is_unframed = ending == Ending::ByClose;
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
         let mut json = (is_unframed && is_json).then(Vec::new);
         // The connection cuts a download that stalls, and alone can tell that from a slow link. It waits long for a stream.
@@ -95,9 +101,12 @@ impl Reply {
             false => (*rules.stream_timeout).max(*rules.body_timeout),
         };
         loop {
-            let frame = match flows_at.filter(|_| self.is_waiting()) {
-                Some(time) => timeout_at(time, body.frame()).await.ok(),
-                None => Some(body.frame().await),
+            let due = if self.is_waiting() { flows_at } else { None };
+            let frame = tokio::select! {
+                biased;
+                () = self.hand_over(), if self.has_backlog() => continue,
+                frame = body.frame() => Some(frame),
+                () = sleep_until(due.unwrap_or(began)), if due.is_some() => None,
             };
             match frame {
                 None => self.begin_stream(&head),
@@ -117,7 +126,7 @@ impl Reply {
                 Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
             }
             let held = data.capacity() + json.as_ref().map_or(0, Vec::capacity);
-            self._held = self.allowance.as_ref().map(|allowance| allowance.count(held));
+            self._held = self.share.count(held);
             if total > MAX_STORED_BYTES {
                 self.begin_stream(&head);
             } else if began.elapsed() > age_limit {
@@ -128,7 +137,7 @@ impl Reply {
             self.pass_on(&data[..data.len().saturating_sub(held_back)], patience).await;
             if total > MAX_STORED_BYTES {
                 data.drain(..std::mem::take(&mut self.sent));
-                data.shrink_to(2 * PIECE_BYTES);
+                data.shrink_to(PASSING_BYTES);
             }
             // Some streams have no end.
             if let Client::Gone { since } = self.client
@@ -160,12 +169,15 @@ impl Reply {
     pub(super) fn finish(self, answer: Result<Response<Buffer>, Refusal>) {
         match (self.client, answer) {
             (Client::Waiting(client), answer) => drop(client.send(answer.map(|it| it.map(Body::from)))),
-            (Client::Streaming { end, .. }, Ok(response)) => {
+            (Client::Streaming(mut outlet), Ok(response)) => {
                 let mut rest = response.into_body();
                 rest.data.drain(..self.sent);
-                let _ = end.send(rest.into());
+                let _ = outlet.end.send([outlet.backlog.take().into_body(None), rest.into()]);
             }
-            (Client::Streaming { .. }, Err(_)) | (Client::Gone { .. }, _) => {}
+            (Client::Streaming(mut outlet), Err(_)) => {
+                let _ = outlet.end.send([outlet.backlog.take().into_body(None), broken()]);
+            }
+            (Client::Gone { .. }, _) => {}
         }
     }
 
@@ -176,15 +188,31 @@ impl Reply {
         }
     }
 
+    /// Only a full spool makes it wait for the client, which is left behind if it then takes nothing for `limit`.
     async fn pass_on(&mut self, data: &[u8], limit: Duration) {
-        while self.sent < data.len() && !self.is_waiting() {
-            let piece = &data[self.sent..data.len().min(self.sent + PIECE_BYTES)];
-            self.sent += piece.len();
-            if let Client::Streaming { pieces, .. } = &self.client
-                && !matches!(timeout(limit, pieces.send(Bytes::copy_from_slice(piece))).await, Ok(Ok(())))
-            {
-                self.client = Client::Gone { since: Instant::now() };
-            }
+        if self.is_waiting() || self.sent >= data.len() {
+            return;
+        }
+        let unsent = &data[std::mem::replace(&mut self.sent, data.len())..];
+        if let Client::Streaming(outlet) = &mut self.client
+            && outlet.backlog.push(Bytes::copy_from_slice(unsent)).await.is_err()
+            && outlet.progress.clone().timeout(limit, self.hand_over()).await.is_none()
+        {
+            self.client = Client::Gone { since: Instant::now() };
+        }
+    }
+
+    fn has_backlog(&self) -> bool {
+        matches!(&self.client, Client::Streaming(outlet) if outlet.backlog.len() > 0)
+    }
+
+    /// Gives the client the backlog, once it has begun to take the part before. Cancelling this loses nothing.
+    async fn hand_over(&mut self) {
+        let Client::Streaming(outlet) = &mut self.client else { return };
+        let handed =
+            outlet.parts.reserve().await.map(|place| place.send(outlet.backlog.take().into_body(None)));
+        if handed.is_err() {
+            self.client = Client::Gone { since: Instant::now() };
         }
     }
 
@@ -192,13 +220,17 @@ impl Reply {
         if !self.is_waiting() {
             return;
         }
-        let ((pieces, mut receiver), (end, ending)) = (mpsc::channel(1), oneshot::channel());
-        let start = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(|piece| Ok(Frame::data(piece)));
-        let rest = stream::once(ending).flat_map(|rest| BodyStream::new(rest.unwrap_or_else(|_| broken())));
+        let (parts, mut receiver) = mpsc::channel(1);
+        let (end, ending) = oneshot::channel();
+        let last = stream::once(ending)
+            .flat_map(|last| stream::iter(last.unwrap_or_else(|_| [Body::empty(), broken()])));
+        let frames = stream::poll_fn(move |cx| receiver.poll_recv(cx)).chain(last).flat_map(BodyStream::new);
+        let (body, progress) = Progress::of_own(Body::new(StreamBody::new(frames)));
+        let outlet = Outlet { backlog: Tape::new(self.share.clone(), None), parts, end, progress };
         if let Client::Waiting(client) =
-            std::mem::replace(&mut self.client, Client::Streaming { pieces, end })
+            std::mem::replace(&mut self.client, Client::Streaming(Box::new(outlet)))
         {
-            let _ = client.send(Ok(head.clone().map(|()| Body::new(StreamBody::new(start.chain(rest))))));
+            let _ = client.send(Ok(head.clone().map(|()| body)));
         }
     }
 }

@@ -8,8 +8,10 @@ use http::{Method, Response, Uri};
 use http_body::Body as _;
 use larkwire::payment::{STAMP, Verdict};
 use larkwire::server::Peer;
+use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
 
+use crate::head::{Flow, Head};
 use crate::headers;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
@@ -20,12 +22,21 @@ use crate::routes::Route;
 pub(super) struct Visit {
     started: Instant,
     route: Option<Arc<Route>>,
+    /// How a write crossed the edge, which its client is told.
+    write: Option<Flow>,
     logged: Option<Box<(Peer, Method, Uri)>>,
 }
 
 impl Visit {
     pub(super) fn begin(route: Option<Arc<Route>>) -> Self {
-        Self { started: Instant::now(), route, logged: None }
+        Self { started: Instant::now(), route, write: None, logged: None }
+    }
+
+    /// Notes how the request will cross the edge.
+    pub(super) fn forward(&mut self, head: &Head) {
+        if !head.method.is_safe() {
+            self.write = Some(head.flow);
+        }
     }
 
     /// Gives it a line in the access log.
@@ -37,6 +48,12 @@ impl Visit {
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
         let mut response = answer.unwrap_or_else(|refusal| refuse(refusal, payments, metrics));
         headers::date(response.headers_mut());
+        if reason.is_none() {
+            response.headers_mut().extend(self.write.map(|flow| match flow {
+                Flow::Whole => (UPLOAD, OVER),
+                Flow::Stream => (STREAM, FLAG),
+            }));
+        }
         let status = response.status();
         let waited = self.started.elapsed();
         if let Some(route) = &self.route {

@@ -3,15 +3,17 @@
 //! | Phase | Where | Gives |
 //! | --- | --- | --- |
 //! | Route | [`route`] | A [`Job`] |
-//! | Take the body | `first_bytes`, `payments` | The body, as a backend will get it |
+//! | Take the body | [`body`] | A `Whole` body, or a declared stream |
 //! | Answer from a store | `payments` | An answer, or the right to ask a backend |
-//! | Upstream | `backend` | The backend's response |
+//! | Upstream | [`upstream`], and `backend` below it | The backend's response |
 //! | Finish | [`finish`] | The response, counted and logged |
 //!
 //! Any phase may end a request with a [`Refusal`], which goes straight to the last.
 
+mod body;
 mod finish;
 mod route;
+mod upstream;
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -28,13 +30,9 @@ use parking_lot::Mutex;
 
 use self::finish::Visit;
 use self::route::Job;
-use crate::backend::Delivery;
-use crate::buffer::SMALL_BODY_BYTES;
-use crate::first_bytes::{self, Kind};
 use crate::head::Head;
 use crate::metrics::Metrics;
-use crate::payments::{self, Keyed, Payments};
-use crate::progress::Progress;
+use crate::payments::{Keyed, Payments};
 use crate::refusal::{Answer, Refusal};
 use crate::routes::{Route, Routes};
 
@@ -90,11 +88,15 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 Box::pin(async move { worker.finish(&visit, worker.payments.status(&keyed).await) })
             }
             Ok(Job::Pay(keyed, head, route)) => {
+                visit.forward(&head);
                 Box::pin(async move { worker.finish(&visit, worker.pay(keyed, head, body, route).await) })
             }
-            Ok(Job::Forward(mut head, route)) => {
-                let kind = Kind::of(&parts.headers);
-                Box::pin(async move { worker.finish(&visit, forward(&mut head, body, kind, &route).await) })
+            Ok(Job::Forward(head, route)) if head.method.is_safe() => {
+                Box::pin(async move { worker.finish(&visit, read(&head, body, &route).await) })
+            }
+            Ok(Job::Forward(head, route)) => {
+                visit.forward(&head);
+                Box::pin(async move { worker.finish(&visit, write(head, body, route).await) })
             }
         }
     }
@@ -102,10 +104,8 @@ impl tower_service::Service<Request<Body>> for Proxy {
 
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
-        let (body, progress) = Progress::watch(body);
-        let read = progress.timeout(*route.rules.body_timeout, payments::read_body(body, &head));
-        let (body, charge) = read.await.ok_or(Refusal::SLOW_BODY)??;
-        self.payments.clone().pay((keyed, head, body), route, charge).await
+        let body = body::take_whole(body, &head, &route).await?;
+        self.payments.clone().pay((keyed, head, body), route).await
     }
 
     fn stamp(&self) -> Answer {
@@ -126,10 +126,12 @@ fn no_content() -> Response<Body> {
     response
 }
 
-async fn forward(head: &mut Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
-    let _charge;
-    if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
-        (body, _charge) = first_bytes::read(head, body, kind, route).await?;
-    }
-    route.pool.send(head, body, Delivery::of(head), &route.rules).await
+async fn read(head: &Head, body: Body, route: &Route) -> Answer {
+    let upload = body::take(body, head, route).await?;
+    upstream::send(head, upload, route).await
+}
+
+async fn write(head: Head, body: Body, route: Arc<Route>) -> Answer {
+    let upload = body::take(body, &head, &route).await?;
+    upstream::send_write(head, upload, route).await
 }

@@ -9,11 +9,13 @@ use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Method, Response, StatusCode, Uri};
 use http_body::Body as _;
-use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
+use larkwire::whole_writes::{self, TELL, UPLOAD};
+use larkwire::{Body, semantics};
 
-use crate::head::Head;
+use super::body;
+use crate::head::{Flow, Head};
 use crate::headers;
 use crate::payments::{Keyed, Proof};
 use crate::refusal::Refusal;
@@ -44,7 +46,7 @@ pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Ref
 /// Checks a request against its route's rules, and cleans its head.
 pub(super) fn job(
     parts: &Parts,
-    body: &Body,
+    content: &Body,
     peer: &Peer,
     route: Result<Arc<Route>, Refusal>,
 ) -> Result<Job, Refusal> {
@@ -79,15 +81,31 @@ pub(super) fn job(
         return Err(Refusal::NO_KEY);
     }
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
-    if !body.is_end_stream() {
+    let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
+    let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer, flow);
+    if !is_query && !content.is_end_stream() {
+        body::admit(&head, &route)?;
         invite_body(parts);
     }
-    let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
     Ok(match proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()? {
         Some(keyed) if is_query => Job::Status(keyed),
         Some(keyed) => Job::Pay(keyed, head, route),
         None => Job::Forward(head, route),
     })
+}
+
+/// How a request with no key crosses the edge.
+fn flow(request: &Parts, route: &Route) -> Flow {
+    let fields = &request.headers;
+    let is_flagged = route.rules.streaming || whole_writes::is_flagged(fields);
+    // A phone of 0.3.0 that asks to be told may drop the response as soon as it has the head.
+    if fields.get(UPLOAD) == Some(&TELL) {
+        Flow::Whole
+    } else if semantics::is_stream(fields) || is_flagged && !request.method.is_safe() {
+        Flow::Stream
+    } else {
+        Flow::Whole
+    }
 }
 
 /// Moves an HTTP/1.1 `host` into the URI, so that one name decides the route, the key's scope and what

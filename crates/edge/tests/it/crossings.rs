@@ -9,7 +9,7 @@ use http_body::Frame;
 use larkwire::{Body, BoxError};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::http2;
 use crate::support::{Mock, Site, channel, request, soon};
@@ -30,8 +30,8 @@ enum Way {
     Whole,
     /// The backend answers with this body before it reads.
     Early(&'static str),
-    /// It is small, has no length, and comes in two parts long after its head.
-    Late,
+    /// It has this many bytes but no length, and comes in two parts long after its head.
+    Late(usize),
     /// The client leaves in the middle.
     Cut,
     /// The backend answers early with this body, and the client stops in the middle.
@@ -45,7 +45,7 @@ enum Backend {
 
 impl Way {
     fn length(self) -> usize {
-        if self == Self::Late { 10 } else { LARGE }
+        if let Self::Late(length) = self { length } else { LARGE }
     }
 
     fn early_answer(self) -> Option<&'static str> {
@@ -62,7 +62,7 @@ impl Way {
         tokio::spawn(async move {
             for is_second in [false, true] {
                 match self {
-                    Self::Late => sleep(LATER).await,
+                    Self::Late(_) => sleep(LATER).await,
                     Self::Cut | Self::EarlyAndStalled(_) if is_second => return sender.closed().await,
                     _ => {}
                 }
@@ -88,7 +88,7 @@ impl Backend {
                     sleep(LATER).await;
                 }
                 match way {
-                    Way::Whole | Way::Late => Some(exchange.ok(text).await.len()),
+                    Way::Whole | Way::Late(_) => Some(exchange.ok(text).await.len()),
                     Way::Early(_) => Some(exchange.body().await.len()),
                     _ => Some(exchange.rest().await.len()).filter(|&length| length == LARGE),
                 }
@@ -125,7 +125,7 @@ impl Backend {
 /// Returns the body of a whole 200, and leaves as soon as it has one.
 async fn upload(site: &Site, version: Version, way: Way) -> Result<Bytes, BoxError> {
     let length = way.length().to_string();
-    let headers = Vec::from_iter((way != Way::Late).then_some(("content-length", &*length)));
+    let headers = Vec::from_iter((!matches!(way, Way::Late(_))).then_some(("content-length", &*length)));
     let (head, mut body) = (request("POST", "/", &headers, ()), way.body());
     let (status, text) = match version {
         Version::Http3 => {
@@ -172,9 +172,20 @@ async fn upload(site: &Site, version: Version, way: Way) -> Result<Bytes, BoxErr
                 while !head.ends_with("\r\n\r\n") {
                     head.push(reader.read_u8().await?.into());
                 }
-                let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
-                let mut text = vec![0; length.parse()?];
-                reader.read_exact(&mut text).await?;
+                let text = match head.lines().find_map(|line| line.strip_prefix("content-length: ")) {
+                    Some(length) => {
+                        let mut text = vec![0; length.parse()?];
+                        reader.read_exact(&mut text).await?;
+                        text
+                    }
+                    None => {
+                        let mut chunks = String::new();
+                        while !chunks.ends_with("0\r\n\r\n") {
+                            chunks.push(reader.read_u8().await?.into());
+                        }
+                        chunks.lines().skip(1).step_by(2).collect::<String>().into()
+                    }
+                };
                 Ok::<_, BoxError>((head[9..12].parse()?, text.into()))
             };
             while_sending(write, read).await?
@@ -195,8 +206,9 @@ async fn while_sending<T>(send: impl Future, read: impl Future<Output = T>) -> T
 }
 
 /// Returns what went wrong.
-async fn cross(client: Version, backend: Version, way: Way) -> Option<String> {
-    let rules = if matches!(way, Way::EarlyAndStalled(_)) { "body_timeout = '5s'" } else { "" };
+async fn cross(client: Version, backend: Version, way: Way, is_stream: bool) -> Option<String> {
+    let limit = if matches!(way, Way::EarlyAndStalled(_)) { "body_timeout = '5s'" } else { "" };
+    let rules = &format!("streaming = {is_stream}\n{limit}");
     let (site, mut server) = match backend {
         Version::Http1 => {
             let (site, mock) = Site::with_mock(rules).await;
@@ -222,23 +234,41 @@ async fn cross(client: Version, backend: Version, way: Way) -> Option<String> {
     (got != expected).then(|| format!("{client:?} to {backend:?}, {way:?}: {got:?}"))
 }
 
-#[tokio::test]
-async fn a_backend_gets_all_of_a_body_or_the_client_gets_no_success() {
+async fn cross_all(ways: &[Way], is_stream: bool) {
     let mut wrong = Vec::new();
     for client in [Version::Http1, Version::Http2, Version::Http3] {
-        let ways = [
-            Way::Whole,
-            Way::Early("ok"),
-            Way::Early(""),
-            Way::Late,
-            Way::Cut,
-            Way::EarlyAndStalled("ok"),
-            Way::EarlyAndStalled(""),
-        ];
         let cases = ways
-            .into_iter()
-            .flat_map(|way| [Version::Http1, Version::Http2].map(|it| cross(client, it, way)));
+            .iter()
+            .flat_map(|&way| [Version::Http1, Version::Http2].map(|it| cross(client, it, way, is_stream)));
         wrong.extend(join_all(cases).await.into_iter().flatten());
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test]
+async fn a_backend_gets_all_of_a_body_with_its_length() {
+    cross_all(&[Way::Whole, Way::Early("ok"), Way::Early(""), Way::Late(10), Way::Late(LARGE)], false).await;
+}
+
+#[tokio::test]
+async fn a_backend_gets_all_of_a_stream_or_the_client_gets_no_success() {
+    let ways = [
+        Way::Whole,
+        Way::Early("ok"),
+        Way::Early(""),
+        Way::Cut,
+        Way::EarlyAndStalled("ok"),
+        Way::EarlyAndStalled(""),
+    ];
+    cross_all(&ways, true).await;
+}
+
+#[tokio::test]
+async fn no_backend_hears_of_a_body_that_stops_or_is_cut() {
+    let (site, backend) = Site::with_mock("body_timeout = '1s'").await;
+    for client in [Version::Http1, Version::Http2, Version::Http3] {
+        assert!(timeout(LATER, upload(&site, client, Way::Cut)).await.is_err());
+        assert_eq!(upload(&site, client, Way::Cut).await.unwrap_err().to_string(), "status 408");
+    }
+    assert_eq!(backend.requests(), 0);
 }

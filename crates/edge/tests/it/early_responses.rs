@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use http::Response;
 use http_body::Frame;
-use tokio::time::sleep;
+use larkwire::payment::Verdict::Unknown;
+use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Answer, KEY, Site, long_channel, request, soon};
+use crate::support::{Answer, KEY, Site, long_channel, next_data, request, soon};
 
 const LATER: Duration = Duration::from_millis(300);
+/// More than any window or socket holds.
+const LONG: usize = 16_000_000;
 
 /// The client leaves as soon as its response has ended, as a command does.
 async fn upload_and_leave(site: &Site, length: usize, key: Option<&str>) -> u16 {
@@ -64,10 +67,61 @@ async fn an_http1_backend_gets_all_of_a_body_that_it_reads_after_answering() {
 #[tokio::test]
 async fn a_success_whose_upload_is_never_delivered_ends_in_an_error() {
     let (site, mut backend) = Backend::with_site("body_timeout = '200ms'").await;
-    let response = site.open(request("PUT", "/", &[], vec![b'u'; 200_000]));
+    let answer = site.send(request("PUT", "/", &[], vec![b'u'; 200_000]));
     let (_unread, mut respond) = backend.next().await;
     respond.send_response(Response::new(()), true).unwrap();
-    assert!(async { response.await.unwrap()?.into_body().bytes(10).await }.await.is_err());
+    assert_eq!(answer.await.unwrap().gist(), (504, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn no_part_of_a_success_comes_before_its_upload_has_been_written() {
+    for rest in ["content-length: 2\r\n\r\nok", "transfer-encoding: chunked\r\n\r\n2\r\nok\r\n"] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let mut response = site.open(request("PUT", "/", &[], vec![b'u'; LONG]));
+        let mut exchange = backend.next().await;
+        exchange.write(format!("HTTP/1.1 201 \r\n{rest}")).await;
+        assert!(timeout(LATER, &mut response).await.is_err(), "{rest}");
+        assert_eq!(exchange.body().await.len(), LONG);
+        let mut response = response.await.unwrap().unwrap();
+        assert_eq!(response.headers()["larkwire-upload"], "over");
+        assert_eq!(next_data(response.body_mut()).await, "ok");
+    }
+}
+
+#[tokio::test]
+async fn a_backend_may_write_a_long_response_before_it_reads() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let text: String = (0..LONG / 8).map(|n| format!("{n:08}")).collect();
+    let answer = site.send(request("PUT", "/", &[], vec![b'u'; LONG]));
+    let mut exchange = backend.next().await;
+    exchange.write(format!("HTTP/1.1 200 \r\ncontent-length: {}\r\n\r\n{text}", LONG + 3)).await;
+    assert_eq!(exchange.body().await.len(), LONG);
+    exchange.write("end").await;
+    assert!(answer.await.unwrap().body == text + "end");
+}
+
+#[tokio::test]
+async fn an_http1_backend_declines_the_rest_only_by_saying_that_it_will_close() {
+    for (field, gist) in [("connection: close\r\n", (202, None)), ("", (502, Some(Unknown)))] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let answer = site.send(request("PUT", "/", &[], vec![b'u'; LONG]));
+        let mut exchange = backend.next().await;
+        exchange.write(format!("HTTP/1.1 202 \r\n{field}content-length: 0\r\n\r\n")).await;
+        sleep(LATER).await;
+        drop(exchange);
+        assert_eq!(answer.await.unwrap().gist(), gist);
+    }
+}
+
+#[tokio::test]
+async fn a_reset_for_a_fault_takes_back_an_early_success() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let answer = site.send(request("PUT", "/", &[], vec![b'u'; 200_000]));
+    let (_unread, mut respond) = backend.next().await;
+    respond.send_response(Response::new(()), true).unwrap();
+    sleep(LATER).await;
+    respond.send_reset(h2::Reason::INTERNAL_ERROR);
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
 }
 
 #[tokio::test]
@@ -79,7 +133,7 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
     drop((declined, respond));
     assert_eq!(answer.await.unwrap().status, 200);
 
-    let (site, mut backend) = Site::with_mock("body_timeout = '1h'").await;
+    let (site, mut backend) = Site::with_mock("streaming = true\nbody_timeout = '1h'").await;
     let (_upload, body) = long_channel();
     let (answer, mut exchange) = (site.send(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 413 \r\ncontent-length: 0\r\n\r\n").await;
@@ -89,7 +143,7 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
 
 #[tokio::test]
 async fn an_upload_that_moves_keeps_its_silent_response_alive() {
-    let (site, mut backend) = Site::with_mock("body_timeout = '2s'").await;
+    let (site, mut backend) = Site::with_mock("streaming = true\nbody_timeout = '2s'").await;
     let (upload, body) = long_channel();
     let (response, mut exchange) = (site.open(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 200 \r\ncontent-length: 2\r\n\r\n").await;

@@ -143,10 +143,10 @@ async fn trailers_of_which_nothing_is_left_are_not_sent() {
 
 #[tokio::test]
 async fn whitespace_around_a_value_is_no_part_of_it() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
     let (upload, body) = channel();
     let headers = [("a", " 1 2\t"), ("cookie", " "), ("cookie", "b=1 "), ("cookie", ""), ("trailer", "sum")];
-    let _answer = site.send(request("GET", "/", &headers, body));
+    let _answer = site.send(request("PUT", "/", &headers, body));
     upload
         .send(Frame::trailers(HeaderMap::from_iter([("sum".parse().unwrap(), " 1 ".parse().unwrap())])))
         .unwrap();

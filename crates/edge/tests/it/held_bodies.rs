@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::{HeaderMap, Request};
 use http_body::Frame;
 use larkwire::Body;
-use larkwire::payment::Verdict::Unknown;
+use larkwire::payment::Verdict::{Invalid, Unknown};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -138,16 +138,14 @@ async fn a_417_proves_nothing_once_the_wait_has_run_out() {
 }
 
 #[tokio::test]
-async fn an_empty_body_with_trailers_is_no_held_body() {
+async fn an_empty_body_with_trailers_reaches_no_http1_backend() {
     let (site, mut backend) = taught(NEEDS_BODY).await;
     let (upload, body) = channel();
     upload.send(Frame::trailers(HeaderMap::from_iter([("x-sum".parse().unwrap(), 0.into())]))).unwrap();
     drop(upload);
     let answer = site.send(with(pay("/rides/2/pay", 1), &[("content-length", "0")]).map(|_| body));
-    let exchange = backend.next().await;
-    backend.always("again");
-    drop(exchange);
-    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+    backend.always("run");
+    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((501, Some(Invalid)), 1));
 }
 
 #[tokio::test]

@@ -242,8 +242,7 @@ async fn a_backend_that_ends_a_connection_over_other_requests_leaves_no_payment_
     let (site, mut backend) = Backend::with_site("").await;
     let (paid, paying) = (site.send(payment()), backend.next().await);
     for method in ["GET", "POST"] {
-        let (_upload, body) = channel();
-        let other = site.send(request(method, "/fatal", &[("content-length", "9999")], body));
+        let other = site.send(request(method, "/fatal", &[], vec![b'u'; 9999]));
         assert_eq!(other.await.unwrap().gist(), (502, Some(Unknown)));
     }
     ok(paying);
@@ -289,13 +288,13 @@ async fn a_body_that_the_backend_leaves_unread_holds_up_no_other() {
 async fn a_body_that_stays_unread_after_its_request_has_ended_holds_up_no_other() {
     let keys = [Some("a-large-payment-that-stalls"), Some("the-next-large-payment")];
     for ([first, next], is_answered) in [([None; 2], true), ([None; 2], false), (keys, true)] {
-        let (site, mut backend) = Backend::with_site("head_timeout = '1h'").await;
+        let (site, mut backend) = Backend::with_site("streaming = true\nhead_timeout = '1h'").await;
         let (response, (mut unread, mut respond)) = (site.open(upload(200_000, first)), backend.next().await);
         let window = unread.body_mut().flow_control().clone();
         eventually("a full window", async || window.used_capacity() == 65_535).await;
         if is_answered {
             respond.send_response(Response::new(()), true).unwrap();
-            // A payment's response waits for its upload.
+            // The head of a stream alone does not wait for its upload.
             if first.is_none() {
                 assert_eq!(response.await.unwrap().unwrap().status(), 200);
             }
@@ -326,7 +325,7 @@ async fn grpc_calls_that_have_sent_their_one_message_share_a_connection() {
 #[tokio::test]
 async fn a_connection_that_carried_a_large_body_ends_in_a_reset() {
     let (listener, url) = listen("h2c").await;
-    let site = Site::start(&one_route(&[&url], "")).await;
+    let site = Site::start(&one_route(&[&url], "body_timeout = '5s'")).await;
     let answer = site.send(request("PUT", "/", &[], "u".repeat(6000) + "end"));
     let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
     tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();

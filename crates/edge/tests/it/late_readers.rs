@@ -72,7 +72,7 @@ async fn an_upload_that_an_http1_backend_reads_slowly_outlasts_the_head_timeout(
 
 #[tokio::test]
 async fn a_reset_for_a_fault_does_not_decline_the_rest_of_an_upload() {
-    let (site, mut backend) = Backend::with_site("").await;
+    let (site, mut backend) = Backend::with_site("streaming = true").await;
     let response = site.open(request("PUT", "/", &[], vec![b'u'; LARGE]));
     let (_unread, mut respond) = backend.next().await;
     respond.send_response(Response::new(()), true).unwrap();
@@ -109,7 +109,7 @@ async fn no_number_of_later_writes_closes_the_connection_of_a_backend_that_has_y
         }
         let (answered, first) = first.unwrap();
         let is_open = timeout(LATER, first.closed()).await.is_err();
-        assert!(is_open || answered.elapsed().as_secs() >= 29, "{status}: closed before its 30 s were over");
+        assert!(is_open || answered.elapsed().as_secs() >= 59, "{status}: closed before its time");
     }
 }
 
@@ -178,7 +178,8 @@ async fn a_drain_waits_until_an_http2_backend_has_closed_after_a_small_body() {
 
 #[tokio::test]
 async fn a_stalled_upload_ends_at_the_body_timeout_and_is_no_failure_of_the_backend() {
-    let (site, mut backend) = Site::with_mock("body_timeout = '2s'\nhead_timeout = '1h'").await;
+    let (site, mut backend) =
+        Site::with_mock("streaming = true\nbody_timeout = '2s'\nhead_timeout = '1h'").await;
     let (_upload, body) = long_channel();
     let answer = site.send(request("PUT", "/", &[("content-length", "100000")], body));
     let _exchange = backend.next().await;
@@ -188,9 +189,9 @@ async fn a_stalled_upload_ends_at_the_body_timeout_and_is_no_failure_of_the_back
 }
 
 #[tokio::test]
-async fn a_document_of_unknown_length_reaches_an_http1_backend_with_one() {
+async fn a_body_of_unknown_length_reaches_an_http1_backend_with_one() {
     let (site, mut backend) = Site::with_mock("").await;
-    for kind in ["application/json", "Multipart/Form-Data; boundary=x", "application/ld+json"] {
+    for kind in ["application/json", "Multipart/Form-Data; boundary=x", "image/jpeg"] {
         let (upload, body) = long_channel();
         let answer = site.send(request("POST", "/", &[("content-type", kind)], body));
         upload.send(http_body::Frame::data(vec![b'u'; LARGE].into())).unwrap();

@@ -152,13 +152,24 @@ async fn a_payment_never_takes_a_connection_that_could_be_stale() {
 #[tokio::test]
 async fn one_phone_cannot_fill_the_edge_with_keyed_bodies() {
     let mut backend = Mock::start();
-    let site =
-        Site::start(&format!("[http3]\nconnection_memory = '2MiB'\n{}", one_route(&[&backend.url], "")))
-            .await;
+    let site = Site::start(&format!(
+        "spool_budget = '1000kB'\n[http3]\nconnection_memory = '2MiB'\n{}",
+        one_route(&[&backend.url], "")
+    ))
+    .await;
     let large =
         |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
-    let _held = [(site.send(large(0)), backend.next().await), (site.send(large(1)), backend.next().await)];
-    assert_eq!(site.ask(large(2)).await.gist(), (503, Some(Unavailable)));
+    let mut held = Vec::new();
+    let refusal = loop {
+        let mut answer = site.send(large(held.len() as u8));
+        tokio::select! {
+            exchange = backend.next() => held.push((answer, exchange)),
+            refusal = &mut answer => break refusal.unwrap(),
+        }
+    };
+    // A quarter of its memory, and half of the disk's budget.
+    assert!((2..=5).contains(&held.len()), "{}", held.len());
+    assert_eq!(refusal.gist(), (503, Some(Unavailable)));
     backend.always("paid");
     assert_eq!(site.ask(payment()).await.body, "paid");
 }

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::http2::Backend;
 use crate::payments::status_query;
-use crate::support::{Exchange, Mock, Site, connect, next_data, payment, soon};
+use crate::support::{Exchange, Mock, Site, connect, next_data, one_route, payment, soon};
 
 const PATIENT: &str = "running_wait = '1h'";
 const EVENTS: &str =
@@ -47,13 +47,36 @@ async fn a_long_response_is_read_to_its_end_after_the_phone_has_gone() {
 
 #[tokio::test]
 async fn a_phone_that_stops_reading_does_not_hold_up_its_payment() {
-    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nbody_timeout = '5s'")).await;
+    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nbody_timeout = '1h'")).await;
+    let response = site.open(payment());
+    let mut exchange = begin(&mut backend, EVENTS).await;
+    let unread = response.await.unwrap().unwrap();
+    exchange.write(format!("4000000\r\n{}\r\n0\r\n\r\n", "r".repeat(0x400_0000))).await;
+    assert_eq!(site.ask(payment()).await.verdict, Some(Completed));
+    assert_eq!(unread.into_body().collect().await.unwrap().to_bytes().len(), 3 + 0x400_0000);
+}
+
+#[tokio::test]
+async fn with_no_room_to_keep_its_response_a_phone_that_stops_reading_is_left_behind() {
+    let mut backend = Mock::start();
+    let route = one_route(&[&backend.url], &format!("{PATIENT}\nbody_timeout = '5s'"));
+    let site = Site::start(&format!("spool_budget = '1MiB'\n{route}")).await;
     let response = site.open(payment());
     let mut exchange = begin(&mut backend, EVENTS).await;
     let unread = response.await.unwrap().unwrap();
     exchange.write(format!("4000000\r\n{}\r\n0\r\n\r\n", "r".repeat(0x400_0000))).await;
     assert_eq!(site.ask(payment()).await.verdict, Some(Completed));
     assert!(unread.into_body().collect().await.is_err());
+}
+
+#[tokio::test]
+async fn with_no_room_to_keep_it_a_long_response_still_reaches_a_phone_that_reads() {
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("spool_budget = '0B'\n{}", one_route(&[&backend.url], ""))).await;
+    let text: String = (0..1_000_000).map(|n| format!("{n:08}")).collect();
+    let answer = site.send(payment());
+    backend.next().await.ok(&text).await;
+    assert!(answer.await.unwrap().body == text);
 }
 
 #[tokio::test]

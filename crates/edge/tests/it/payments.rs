@@ -321,7 +321,7 @@ async fn a_response_too_large_to_store_is_delivered_once_and_never_run_again() {
 
 #[tokio::test]
 async fn a_request_over_the_limit_gets_413_and_leaves_its_key_free() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("max_body = '256KiB'").await;
     backend.always("paid");
     let of_size = |size| payment().map(|_| vec![b'x'; size].into());
     assert_eq!(site.ask(of_size(256 * 1024 + 1)).await.gist(), (413, Some(Invalid)));

@@ -17,12 +17,10 @@ async fn an_http3_upload_may_be_quiet_for_longer_than_the_default_limit() {
     let (mut upload, limit) = (request("PUT", "/import", &[], body), Duration::from_secs(600));
     upload.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
     let response = site.open(upload);
-    let mut exchange = mock.next().await;
     tokio::time::sleep(Duration::from_secs(63)).await;
     feed.send(Frame::data("end".into())).unwrap();
     drop(feed);
-    exchange.read_until("end\r\n0\r\n\r\n").await;
-    exchange.ok("done").await;
+    assert!(mock.next().await.ok("done").await.ends_with(b"startend"));
     assert_eq!(response.await.unwrap().unwrap().status(), 200);
 }
 

@@ -80,7 +80,7 @@ async fn large_heads_take_turns_on_a_connection() {
 
 #[tokio::test]
 async fn large_trailers_never_reach_an_http2_backend() {
-    let (site, mut backend) = Backend::with_site("").await;
+    let (site, mut backend) = Backend::with_site("streaming = true").await;
     let (upload, body) = channel();
     let (answer, (mut request, _respond)) = (site.send(request("PUT", "/", &[], body)), backend.next().await);
     let trailers = HeaderMap::from_iter([("x-sum".parse().unwrap(), "s".repeat(12_000).parse().unwrap())]);

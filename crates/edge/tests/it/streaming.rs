@@ -54,7 +54,7 @@ async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
 
 #[tokio::test]
 async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
     let (upload, body) = long_channel();
     let _answer = site.send(request("PUT", "/log", &[("trailer", "sum, x-real-ip")], body));
     upload.send(Frame::data("one".into())).unwrap();
@@ -70,7 +70,7 @@ async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
 
 #[tokio::test]
 async fn trailers_arrive_unannounced_too() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
     let (upload, body) = channel();
     let _answer = site.send(request("PUT", "/log", &[], body));
     let trailers = [("sum", "1"), ("cookie", "late")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
@@ -85,8 +85,8 @@ async fn the_body_of_a_get_is_not_dropped() {
     let _answer = site.send(request("GET", "/search", &[], body));
     upload.send(Frame::data(format!("{}end", "q".repeat(10_000)).into())).unwrap();
     drop(upload);
-    let received = backend.next().await.read_until("\r\n0\r\n\r\n").await;
-    assert_eq!(received.matches('q').count(), 10_000);
+    let received = backend.next().await.body().await;
+    assert_eq!(received, format!("{}end", "q".repeat(10_000)).as_bytes());
 }
 
 #[tokio::test]

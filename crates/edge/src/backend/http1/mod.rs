@@ -17,7 +17,7 @@ use bytes::Bytes;
 use http::{Method, Response, StatusCode};
 use http_body::Frame;
 use larkwire::server::Allowance;
-use larkwire::{Body, BoxError};
+use larkwire::{Body, BoxError, semantics};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
@@ -38,6 +38,8 @@ pub(super) struct Http1 {
     writer: Option<Box<Writer>>,
     /// Whether it must carry no further request.
     last: bool,
+    /// Whether the socket failed before it had taken all of the latest request.
+    is_cut: bool,
     invitation: Invitation,
     /// Whether the latest request's body is more than the kernel sends at once.
     is_large: bool,
@@ -78,6 +80,7 @@ impl Http1 {
             reader: Reader::default(),
             writer: None,
             last: false,
+            is_cut: false,
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
@@ -152,12 +155,12 @@ impl Http1 {
     pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         self.last = true;
         self.write_on(cx)?;
-        if self.is_uploading() { Poll::Pending } else { Poll::Ready(Ok(())) }
+        if self.is_uploading() { Poll::Pending } else { Poll::Ready(self.check_written()) }
     }
 
-    /// Notes that a response has ended. A large body may still be in the kernel, which a reset would discard, so
-    /// the connection closes gently until the backend shows that it has moved on.
-    pub(super) fn finish(&mut self) {
+    /// A large body may still be in the kernel, which a reset would discard. So after one the connection closes
+    /// gently, until the backend shows that it has moved on.
+    pub(super) fn close_gently(&mut self) {
         self.set_gentle(self.is_large && !self.is_uploading());
     }
 
@@ -270,11 +273,23 @@ impl Http1 {
                     _ => {
                         // Backends differ in whether they go on to read a body that they did not invite.
                         self.last |= !matches!(self.invitation, Invitation::Unasked | Invitation::Given);
+                        if semantics::is_success(response.status()) {
+                            self.check_written()?;
+                        }
                         return Poll::Ready(Ok(response));
                     }
                 }
             }
         }
+    }
+
+    /// A backend declines the rest of a body by saying that it will close (RFC 9112 section 9.5). Any other close
+    /// may be a crash.
+    fn check_written(&self) -> Result<(), BoxError> {
+        if self.is_cut && !self.reader.is_last() {
+            return Err("the backend answered, and broke off before it had been sent all of the body".into());
+        }
+        Ok(())
     }
 
     fn stop_waiting(&mut self, outcome: Invitation) {
@@ -325,6 +340,7 @@ impl Http1 {
     fn write(&mut self, cx: &mut Context<'_>, writer: &mut Writer) -> Poll<Result<(), BoxError>> {
         let written = ready!(writer.poll(cx, Pin::new(&mut self.io)));
         self.last |= written.is_err();
+        self.is_cut |= matches!(written, Err(WriteError::Socket));
         Poll::Ready(match written {
             // Reading finds the response of a backend that stopped listening, or the reason.
             Ok(()) | Err(WriteError::Socket) => Ok(()),

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER};
 use http::uri::Authority;
-use http::{HeaderMap, HeaderName, Method};
+use http::{HeaderMap, HeaderName};
 use http_body::{Body as _, Frame};
 use larkwire::{Body, BoxError};
 use tokio::io::AsyncWrite;
@@ -80,12 +80,9 @@ impl Writer {
         if expect != Expect::No {
             put(&[b"expect: 100-continue\r\n"]);
         }
-        // RFC 9110 section 8.6
-        let states_zero =
-            head.length.is_some() || matches!(head.method, Method::POST | Method::PUT | Method::PATCH);
         let length = body.size_hint().exact().or(head.length);
-        match length {
-            Some(0) if !states_zero => put(&[b"\r\n"]),
+        match head.length_to_state(&body) {
+            None if length.is_some() => put(&[b"\r\n"]),
             Some(length) => {
                 put(&[b"content-length: ", itoa::Buffer::new().format(length).as_bytes(), b"\r\n\r\n"])
             }

@@ -1,25 +1,24 @@
-//! A client that drops a success once its upload is over, whether or not it has asked to be told of that.
+//! A client that leaves a write, before or after the head of its response.
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::BodyExt;
-use larkwire::client::AfterUpload;
+use larkwire::payment::Verdict::Replayed;
 use larkwire::{Body, Client};
 use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Exchange, Mock, Site, channel, request, soon};
+use crate::support::{Exchange, Mock, PAID, Site, channel, long_channel, payment, request, soon, with};
 
 const LATER: Duration = Duration::from_millis(300);
 /// More than any window or socket holds.
 const LONG: usize = 30_000_000;
 
 fn upload(length: usize) -> Request<Body> {
-    let mut upload = request("PUT", "/", &[], vec![b'u'; length]);
-    upload.extensions_mut().insert(AfterUpload);
-    upload
+    request("PUT", "/", &[], vec![b'u'; length])
 }
 
 #[tokio::test]
@@ -125,26 +124,20 @@ async fn drop_the_202(site: &Site, backend: &mut Mock, length: usize) -> (Client
 }
 
 #[tokio::test]
-async fn a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back() {
+async fn a_dropped_202_does_not_lose_a_body_that_came_with_no_length() {
     let (site, mut backend) = Site::with_mock("").await;
-    let (_client, mut exchange) = drop_the_202(&site, &mut backend, 900_000).await;
+    let (_client, mut exchange) = drop_the_202(&site, &mut backend, 20_000).await;
     sleep(LATER).await;
     assert!(exchange.try_write("ok").await);
-    assert_eq!(exchange.body().await.len(), 900_000);
+    assert_eq!(exchange.body().await.len(), 20_000);
 }
 
-#[tokio::test]
-async fn a_dropped_202_to_a_short_body_with_no_length_is_soon_cancelled() {
-    let (site, mut backend) = Site::with_mock("").await;
-    let (_client, mut exchange) = drop_the_202(&site, &mut backend, 2).await;
-    exchange.body().await;
-    timeout(Duration::from_secs(20), exchange.closed()).await.expect("it was read on");
-}
+const TIME_TO_READ: Duration = Duration::from_secs(6);
 
 /// Drops a 200 of unknown length that begins once all of `sent` is at the backend. Returns how long after its head
 /// the backend's connection was ended.
-async fn time_left_to_read(sent: Request<Body>, kind: &str) -> Duration {
-    let (site, mut backend) = Site::with_mock("").await;
+async fn time_left_to_read(sent: Request<Body>, kind: &str, rules: &str) -> Duration {
+    let (site, mut backend) = Site::with_mock(&format!("body_timeout = '{TIME_TO_READ:?}'\n{rules}")).await;
     let serve = async {
         let mut exchange = backend.next().await;
         // To the edge, a body in a server's buffer looks the same as one that its handler has read.
@@ -153,30 +146,92 @@ async fn time_left_to_read(sent: Request<Body>, kind: &str) -> Duration {
         exchange
             .write(format!("HTTP/1.1 200 \r\ncontent-type: {kind}\r\ntransfer-encoding: chunked\r\n\r\n"))
             .await;
-        exchange.closed().await;
+        // It never stalls, so only the drop can end it.
+        while exchange.try_write("1\r\n.\r\n").await {
+            sleep(Duration::from_millis(50)).await;
+        }
         began.elapsed()
     };
-    let client = site.client();
-    tokio::join!(async { drop(client.send(sent).await.unwrap()) }, serve).1
+    let leave = async { drop(site.phone.send(sent).await.unwrap()) };
+    soon("a cancellation", async { tokio::join!(leave, serve).1 }).await
 }
 
 #[tokio::test]
-async fn a_dropped_200_of_unknown_length_leaves_time_to_read_the_body_and_is_then_cancelled() {
-    let plain = || request("PUT", "/", &[("content-length", "20000")], vec![b'u'; 20_000]);
-    let cases = ["text/plain", "text/event-stream"]
-        .into_iter()
-        .flat_map(|kind| [upload(10), upload(20_000), plain()].map(|sent| time_left_to_read(sent, kind)));
-    let times = futures_util::future::join_all(cases).await;
-    assert!(times.iter().all(|time| (5..25).contains(&time.as_secs())), "{times:?}");
+async fn a_dropped_success_leaves_its_backend_the_body_timeout_and_is_then_cancelled() {
+    let told = |request| with(request, &[("larkwire-upload", "tell")]);
+    let cases =
+        [(upload(0), ""), (upload(10), ""), (upload(20_000), ""), (told(upload(20_000)), "streaming = true")];
+    let times = join_all(cases.map(|(sent, rules)| time_left_to_read(sent, "text/plain", rules))).await;
+    assert!(times.iter().all(|time| (TIME_TO_READ..2 * TIME_TO_READ).contains(time)), "{times:?}");
 }
 
 #[tokio::test]
-async fn a_dropped_200_leaves_the_full_time_to_read_a_body_that_the_edge_has_held_back() {
-    let (sender, body) = channel();
-    sender.send(Frame::data(vec![b'1'; 128 * 1024].into())).unwrap();
-    drop(sender);
-    let sent = request("PUT", "/", &[("content-type", "application/json")], body);
-    assert!(time_left_to_read(sent, "text/plain").await >= Duration::from_secs(30));
+async fn dropping_a_declared_stream_cancels_it() {
+    let cases = [
+        (upload(10), "text/event-stream", ""),
+        (upload(10), "text/plain", "streaming = true"),
+        (with(upload(10), &[("larkwire-stream", "?1")]), "text/plain", ""),
+        (with(upload(10), &[("content-type", "application/grpc")]), "text/plain", ""),
+    ];
+    let times = join_all(cases.map(|(sent, kind, rules)| time_left_to_read(sent, kind, rules))).await;
+    assert!(times.iter().all(|time| *time < TIME_TO_READ), "{times:?}");
+}
+
+#[tokio::test]
+async fn no_declaration_lets_a_close_cancel_a_payment() {
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let flagged = || with(payment(), &[("larkwire-stream", "?1")]);
+    let response = site.open(flagged());
+    let exchange = backend.next().await;
+    response.abort();
+    sleep(LATER).await;
+    exchange.respond(PAID).await;
+    assert_eq!((site.ask(flagged()).await.gist(), backend.requests()), ((201, Some(Replayed)), 1));
+}
+
+/// It takes the backend several times `body_timeout`.
+#[tokio::test]
+async fn a_body_that_has_begun_to_go_is_written_to_its_end_after_the_phone_has_gone() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
+    let _response = site.open(upload(1_000_000));
+    let (mut request, mut respond) = backend.next().await;
+    site.phone.close();
+    let mut read = 0;
+    while let Some(data) = soon("the body", request.body_mut().data()).await {
+        let length = data.unwrap().len();
+        sleep(Duration::from_micros(5 * length as u64)).await;
+        request.body_mut().flow_control().release_capacity(length).unwrap();
+        read += length;
+    }
+    assert_eq!(read, 1_000_000);
+    soon("a cancellation", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_write_whose_phone_has_gone() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let _response = site.open(upload(LONG));
+    let exchange = backend.next().await;
+    site.phone.close();
+    let mut drain = Box::pin(site.edge.drain());
+    assert!(timeout(3 * LATER, &mut drain).await.is_err());
+    assert_eq!(exchange.ok("").await.len(), LONG);
+    timeout(Duration::from_secs(20), drain).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_phone_that_asks_to_be_told_is_taken_whole_and_answered_over() {
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    for kind in ["image/jpeg", "application/grpc"] {
+        let (sender, body) = long_channel();
+        let answer =
+            site.send(request("POST", "/", &[("larkwire-upload", "tell"), ("content-type", kind)], body));
+        sleep(LATER).await;
+        drop(sender);
+        assert_eq!(backend.next().await.ok("done").await.len(), 4101);
+        let answer = answer.await.unwrap();
+        assert_eq!((answer.headers["larkwire-upload"].as_bytes(), &*answer.body), (&b"over"[..], "done"));
+    }
 }
 
 #[tokio::test]

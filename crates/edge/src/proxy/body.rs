@@ -1,0 +1,105 @@
+//! The second phase: takes all of a request's body before any backend hears of the request, unless it is a declared stream.
+//!
+//! So a slow phone holds no backend's connection, a body that breaks off has not been processed, and every backend is
+//! given a length. Some, such as Django, take a body without one for empty.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body::Frame;
+use http_body_util::{BodyExt, Limited};
+use larkwire::Body;
+use tokio::time::timeout;
+
+use crate::backend::Upload;
+use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::head::{Flow, Head};
+use crate::headers;
+use crate::progress::unless_stalled;
+use crate::refusal::Refusal;
+use crate::routes::Route;
+use crate::spool::{NoRoom, Tape};
+use crate::whole::Whole;
+
+/// How long a stream has to turn out short. Most are gRPC calls of one message, which can then share a connection.
+const SHORT_STREAM_WAIT: Duration = Duration::from_millis(5);
+
+/// Refuses a body whose declared length cannot be taken, before its client sends any of it.
+pub(super) fn admit(head: &Head, route: &Route) -> Result<(), Refusal> {
+    let Some(length) = head.length else { return Ok(()) };
+    if length > most_bytes(head, route) {
+        return Err(Refusal::TOO_LARGE);
+    }
+    if head.flow == Flow::Whole && !route.share(head).has_room_for(length) {
+        return Err(Refusal::NO_ROOM);
+    }
+    Ok(())
+}
+
+/// The body of a request that is no payment.
+pub(super) async fn take(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
+    // A short body holds no place at a backend until it has come, whatever is declared.
+    let is_short = body.as_bytes().is_some() || head.length.is_some_and(|it| it <= SMALL_BODY_BYTES as u64);
+    if head.flow == Flow::Whole || is_short {
+        return take_whole(body, head, route).await.map(Upload::whole);
+    }
+    Box::pin(begin_stream(body, head, route)).await
+}
+
+pub(super) async fn take_whole(body: Body, head: &Head, route: &Route) -> Result<Whole, Refusal> {
+    match body.as_bytes() {
+        Some(bytes) => Ok(bytes.clone().into()),
+        // Boxed, or every read would carry the room for it.
+        None => Box::pin(read_to_end(body, head, route)).await,
+    }
+}
+
+async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole, Refusal> {
+    let most = most_bytes(head, route);
+    let limit = *route.rules.body_timeout;
+    let mut tape = Tape::new(route.share(head), head.length);
+    let mut trailers = None;
+    while let Some(frame) = unless_stalled(limit, || false, body.frame()).await.ok_or(Refusal::SLOW_BODY)? {
+        match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?).into_data() {
+            Ok(data) if tape.len() + data.len() as u64 > most => return Err(Refusal::TOO_LARGE),
+            Ok(data) => {
+                let kept = unless_stalled(limit, || false, tape.push(data)).await;
+                kept.unwrap_or(Err(NoRoom)).map_err(|NoRoom| Refusal::NO_ROOM)?;
+            }
+            Err(frame) => trailers = frame.into_trailers().ok().filter(|fields| !fields.is_empty()),
+        }
+    }
+    if trailers.as_ref().is_some_and(|trailers| !route.pool.can_deliver(trailers)) {
+        return Err(Refusal::BAD_TRAILERS);
+    }
+    Ok(Whole { bytes: tape.take(), trailers: trailers.map(Box::new) })
+}
+
+async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
+    let most = usize::try_from(most_bytes(head, route)).unwrap_or(usize::MAX);
+    let mut start = Buffer::new(Body::new(Limited::new(body, most).map_frame(cleaned)));
+    if head.length.is_none()
+        && let Ok(Err(_)) = timeout(SHORT_STREAM_WAIT, start.fill(SMALL_BODY_BYTES)).await
+    {
+        return Err(Refusal::BAD_BODY);
+    }
+    let body = Body::from(start);
+    Ok(match body.as_bytes() {
+        Some(bytes) => Upload::whole(bytes.clone().into()),
+        None => Upload::stream(body),
+    })
+}
+
+fn most_bytes(head: &Head, route: &Route) -> u64 {
+    match head.flow {
+        Flow::Whole => route.rules.max_body().min(route.share(head).most_bytes()),
+        Flow::Stream => route.rules.max_stream(),
+    }
+}
+
+fn cleaned(mut frame: Frame<Bytes>) -> Frame<Bytes> {
+    if let Some(trailers) = frame.trailers_mut() {
+        headers::clean_request_trailers(trailers);
+    }
+    frame
+}

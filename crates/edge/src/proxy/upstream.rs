@@ -1,0 +1,26 @@
+//! The fourth phase, for a request that is no payment: it goes to a backend.
+
+use std::sync::Arc;
+
+use crate::backend::{Caretaker, Delivery, Upload};
+use crate::head::{Flow, Head};
+use crate::refusal::Answer;
+use crate::routes::Route;
+
+/// Dropping this, or its response, cancels the request.
+pub(super) async fn send(head: &Head, upload: Upload, route: &Route) -> Answer {
+    Ok(route.send(head, upload, Delivery::of(head)).await?.response)
+}
+
+/// A write outlasts its client, unless it is a declared stream.
+pub(super) async fn send_write(head: Head, mut upload: Upload, route: Arc<Route>) -> Answer {
+    let caretaker = match head.flow {
+        Flow::Whole => Some(Caretaker::new(&route.pool, &head, &mut upload, *route.rules.body_timeout)),
+        Flow::Stream => None,
+    };
+    let call = Box::pin(async move { send(&head, upload, &route).await });
+    match caretaker {
+        Some(caretaker) => caretaker.watch(call).await,
+        None => call.await,
+    }
+}

@@ -1,0 +1,169 @@
+//! The spool's files. No call on one runs on a worker, not even its close, which frees all of its pages.
+
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use nix::sys::resource::{Resource, getrlimit};
+use nix::sys::statvfs::statvfs;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+use super::room::{Amount, Room};
+
+/// How many calls may be at the disk at once. One that hangs must leave threads for looking up backends' names.
+const CALLS: usize = 32;
+/// A file's last block is charged when the file is made.
+const BLOCK_BYTES: u64 = 4096;
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// One for an edge.
+pub(crate) struct Disk {
+    folder: PathBuf,
+    budget: u64,
+    room: Mutex<Room>,
+    calls: Arc<Semaphore>,
+    complained: Mutex<Option<Instant>>,
+}
+
+/// An unlinked file, which the system frees however the edge ends.
+pub(super) struct SpoolFile(Option<(File, Claim)>);
+
+/// One file's part of the [`Room`].
+struct Claim {
+    disk: Arc<Disk>,
+    peer: SocketAddr,
+    bytes: AtomicU64,
+}
+
+/// Fails unless a file can be made in `folder`.
+pub(crate) fn check_folder(folder: &Path) -> io::Result<()> {
+    tempfile::tempfile_in(folder).map(drop)
+}
+
+impl Disk {
+    /// Without a `budget` it takes half of what is free, since the ledger and the logs may share the disk.
+    pub(crate) fn open(folder: &Path, budget: Option<u64>) -> io::Result<Self> {
+        check_folder(folder)?;
+        let space = statvfs(folder)?;
+        let budget = budget.unwrap_or(space.blocks_available().saturating_mul(space.fragment_size()) / 2);
+        let files = getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4;
+        Ok(Self {
+            folder: folder.into(),
+            budget,
+            room: Room::new(Amount { bytes: budget, files }).into(),
+            calls: Semaphore::new(CALLS).into(),
+            complained: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn budget(&self) -> u64 {
+        self.budget
+    }
+
+    pub(crate) fn used(&self) -> u64 {
+        self.budget - self.room.lock().free().bytes
+    }
+
+    pub(super) fn largest_share(&self) -> u64 {
+        (self.budget / 2).saturating_sub(BLOCK_BYTES)
+    }
+
+    pub(super) fn has_room(&self, peer: SocketAddr, bytes: u64) -> bool {
+        self.room.lock().fits(peer, Amount { bytes: bytes.saturating_add(BLOCK_BYTES), files: 1 })
+    }
+
+    pub(super) async fn create(self: &Arc<Self>, peer: SocketAddr) -> io::Result<Arc<SpoolFile>> {
+        self.take(peer, Amount { bytes: BLOCK_BYTES, files: 1 })?;
+        let claim = Claim { disk: self.clone(), peer, bytes: BLOCK_BYTES.into() };
+        self.call(move || Ok(Arc::new(SpoolFile(Some((tempfile::tempfile_in(&claim.disk.folder)?, claim))))))
+            .await
+    }
+
+    fn take(&self, peer: SocketAddr, more: Amount) -> io::Result<()> {
+        if self.room.lock().take(peer, more) { Ok(()) } else { Err(io::ErrorKind::QuotaExceeded.into()) }
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = self.calls.clone().acquire_owned().await.expect("it is never closed");
+        let work = move || {
+            let _turn = turn;
+            work()
+        };
+        spawn_blocking(work).await?.inspect_err(|error| self.complain(error))
+    }
+
+    fn complain(&self, error: &io::Error) {
+        let mut last = self.complained.lock();
+        if last.is_none_or(|last| last.elapsed() >= COMPLAIN_EVERY) {
+            *last = Some(Instant::now());
+            let folder = self.folder.display();
+            tracing::error!(%folder, %error, "long bodies are refused: free some space, or set `spool_dir`");
+        }
+    }
+}
+
+impl SpoolFile {
+    /// Writes `parts` one after another, from `offset` on.
+    pub(super) async fn write(self: &Arc<Self>, mut offset: u64, parts: [Bytes; 2]) -> io::Result<()> {
+        let claim = &self.open().1;
+        let end = BLOCK_BYTES + offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        let more = end.saturating_sub(claim.bytes.load(Relaxed));
+        claim.disk.take(claim.peer, Amount { bytes: more, files: 0 })?;
+        claim.bytes.fetch_add(more, Relaxed);
+        let this = self.clone();
+        let write = move || {
+            for part in parts {
+                this.open().0.write_all_at(&part, offset)?;
+                offset += part.len() as u64;
+            }
+            Ok(())
+        };
+        claim.disk.call(write).await
+    }
+
+    pub(super) async fn read(self: &Arc<Self>, offset: u64, length: usize) -> io::Result<Bytes> {
+        let this = self.clone();
+        let mut data = vec![0; length];
+        self.open()
+            .1
+            .disk
+            .call(move || this.open().0.read_exact_at(&mut data, offset).map(|()| data.into()))
+            .await
+    }
+
+    fn open(&self) -> &(File, Claim) {
+        self.0.as_ref().expect("it is taken only by the drop")
+    }
+}
+
+impl Drop for SpoolFile {
+    fn drop(&mut self) {
+        // With no runtime there is no worker to hold up.
+        let (Some(open), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
+        let disk = open.1.disk.clone();
+        let close = move || {
+            drop(open);
+            Ok(())
+        };
+        runtime.spawn(async move { disk.call(close).await });
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.disk.room.lock().give_back(self.peer, Amount { bytes: *self.bytes.get_mut(), files: 1 });
+    }
+}

@@ -1,0 +1,108 @@
+//! Shares out the disk's budget, and the descriptors for its files. It has no I/O.
+//!
+//! A connection may hold as much as it leaves free. So one alone can have half, a crowd settles at equal shares, and
+//! some is always left for a newcomer.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Amount {
+    pub(super) bytes: u64,
+    pub(super) files: u64,
+}
+
+pub(super) struct Room {
+    free: Amount,
+    held: HashMap<SocketAddr, Amount>,
+}
+
+impl Room {
+    pub(super) fn new(budget: Amount) -> Self {
+        Self { free: budget, held: HashMap::new() }
+    }
+
+    pub(super) fn free(&self) -> Amount {
+        self.free
+    }
+
+    pub(super) fn fits(&self, peer: SocketAddr, more: Amount) -> bool {
+        let held = self.held.get(&peer).copied().unwrap_or_default();
+        let fits = |held: u64, more: u64, free: u64| {
+            more == 0 || held.saturating_add(more) <= free.saturating_sub(more)
+        };
+        fits(held.bytes, more.bytes, self.free.bytes) && fits(held.files, more.files, self.free.files)
+    }
+
+    /// Returns whether there was room.
+    pub(super) fn take(&mut self, peer: SocketAddr, more: Amount) -> bool {
+        if !self.fits(peer, more) {
+            return false;
+        }
+        let held = self.held.entry(peer).or_default();
+        held.bytes += more.bytes;
+        held.files += more.files;
+        self.free.bytes -= more.bytes;
+        self.free.files -= more.files;
+        true
+    }
+
+    pub(super) fn give_back(&mut self, peer: SocketAddr, amount: Amount) {
+        let held = self.held.get_mut(&peer).expect("only what was taken is given back");
+        held.bytes -= amount.bytes;
+        held.files -= amount.files;
+        self.free.bytes += amount.bytes;
+        self.free.files += amount.files;
+        if *held == Amount::default() {
+            self.held.remove(&peer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const BUDGET: Amount = Amount { bytes: 1 << 30, files: 10_000 };
+
+    fn peer(port: u16) -> SocketAddr {
+        ([127, 0, 0, 1], port).into()
+    }
+
+    #[test]
+    fn one_connection_gets_half_and_a_crowd_leaves_room_for_a_newcomer() {
+        for (piece, half) in
+            [(Amount { bytes: 1 << 16, files: 0 }, 1 << 13), (Amount { bytes: 0, files: 1 }, 5000)]
+        {
+            let mut room = Room::new(BUDGET);
+            assert_eq!((0..).take_while(|_| room.take(peer(1), piece)).count(), half);
+            let mut room = Room::new(BUDGET);
+            while (1..=1000).filter(|&port| room.take(peer(port), piece)).count() > 0 {}
+            assert!(room.take(peer(0), piece));
+        }
+    }
+
+    #[test]
+    fn no_order_of_takes_passes_the_budget_or_loses_any_of_it() {
+        let mut random = StdRng::seed_from_u64(7);
+        let mut room = Room::new(BUDGET);
+        let mut taken: Vec<(SocketAddr, Amount)> = Vec::new();
+        for _ in 0..20_000 {
+            let who = peer(random.random_range(0..20));
+            let more = Amount { bytes: 1 << random.random_range(0..31), files: random.random_range(0..200) };
+            if room.take(who, more) {
+                taken.push((who, more));
+            } else if !taken.is_empty() {
+                let (who, amount) = taken.swap_remove(random.random_range(0..taken.len()));
+                room.give_back(who, amount);
+            }
+            assert_eq!(taken.iter().map(|it| it.1.bytes).sum::<u64>() + room.free.bytes, BUDGET.bytes);
+            assert_eq!(taken.iter().map(|it| it.1.files).sum::<u64>() + room.free.files, BUDGET.files);
+        }
+        taken.into_iter().for_each(|(who, amount)| room.give_back(who, amount));
+        assert_eq!((room.free, room.held.len()), (BUDGET, 0));
+    }
+}
