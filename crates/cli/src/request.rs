@@ -16,6 +16,7 @@ use http_body_util::BodyExt;
 use larkwire::client::{ForeignHost, Keyed, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
+use larkwire::whole_writes::declares_stream;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
 use tempfile::{NamedTempFile, PersistError};
 
@@ -154,6 +155,7 @@ impl Args {
 
 async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -> Result<ExitCode> {
     let has_body = !request.body().is_empty();
+    let is_stream = declares_stream(request.headers());
     let sent = args.handle.as_deref().map(load_handle).transpose()?.flatten();
     let response = match &args.handle {
         None => client.send(request).await?,
@@ -181,8 +183,10 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
         store_handle(path, handle.clone(), NamedTempFile::persist)?;
     }
     let has_length = head.headers.contains_key(CONTENT_LENGTH);
-    // An edge has read a payment whole.
-    let may_be_uploading = has_body && head.extensions.get().and_then(Handle::stamp).is_none();
+    // The head of a stream is no success, but an edge has read a payment whole.
+    let may_be_uploading = has_body
+        && (is_stream || declares_stream(&head.headers))
+        && head.extensions.get().and_then(Handle::stamp).is_none();
     match print((args.include || args.head).then_some(&head), &mut body).await {
         // As in `larkwire request ... | head`. Only the response's end shows that the backend has the upload.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
@@ -199,7 +203,6 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
         }
         printed => printed?,
     }
-    client.finish_uploads().await?;
     Ok(ExitCode::SUCCESS)
 }
 

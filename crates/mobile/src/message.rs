@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{AfterUpload, EdgeHost, Keyed, SafeToRunLate, Status};
+use larkwire::client::{EdgeHost, Keyed, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
@@ -46,6 +46,10 @@ pub struct Request {
     /// Lists its host for this request, as `Config.edge_hosts` does for all.
     #[uniffi(default = false)]
     pub is_for_edges: bool,
+    /// Declares a write to be a stream. Its response is handed over with its head, which is then no success, and
+    /// closing it cancels the request.
+    #[uniffi(default = false)]
+    pub streaming: bool,
 }
 
 /// One header.
@@ -133,7 +137,6 @@ impl Request {
                 let (client, mut request) = ready?;
                 let slot = extensions.get::<ChallengeSlot>().cloned();
                 request.extensions_mut().extend(extensions);
-                request.extensions_mut().insert(AfterUpload);
                 let sent = match (&handle, first_use) {
                     (Some(handle), None) => client.resume(handle.inner(), request).await,
                     (_, Some(mut prepared)) => {
@@ -194,6 +197,9 @@ impl Request {
         }
         if self.safe_to_run_late {
             request.extensions_mut().insert(SafeToRunLate);
+        }
+        if self.streaming {
+            request.extensions_mut().insert(Streaming);
         }
         if self.is_for_edges {
             request.extensions_mut().insert(EdgeHost);

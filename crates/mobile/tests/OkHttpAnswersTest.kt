@@ -55,8 +55,10 @@ suspend fun answersThroughOkHttp() {
         assertFailsWith<IOException> { response.body()!!.string() }
     }
     for (action in listOf("events", "lines", "quiet-unsized")) {
-        test("closing a POST's stream of $action ends it at the backend") { name ->
-            val call = ours { readTimeout(0, TimeUnit.SECONDS) }.newCall(upload("/open/$action/$name", 200_000).build())
+        test("closing a POST's declared stream of $action ends it at the backend") { name ->
+            val request = upload("/open/$action/$name", 200_000)
+            if (action != "events") request.header("larkwire-stream", "?1")
+            val call = ours { readTimeout(0, TimeUnit.SECONDS) }.newCall(request.build())
             call.execute().use { it.body()!!.source().readUtf8Line() }
             assertNotNull(shared.metrics(call))
             assertEquals(1, withTimeout(20_000) { untilCount(name) })

@@ -76,6 +76,14 @@ class Binding(unittest.IsolatedAsyncioTestCase):
             await asyncio.sleep(0.02)
         self.assertEqual(await self.count(), 20_000_000)
 
+    async def test_a_declared_stream_gives_its_head_at_once_and_is_cancelled_with_its_call(self):
+        call = self.client.start(Request(url=f"{URL}/open/lines/{self.name}", method="POST", body=b"1", streaming=True))
+        self.assertEqual((await call.head()).status, 200)
+        del call
+        async with asyncio.timeout(20):
+            while not await self.count():
+                await asyncio.sleep(0.02)
+
     async def test_send_gives_no_success_for_an_upload_that_its_server_never_reads(self):
         url = f"https://{os.environ['NO_LEDGER']}/early-stalled/{self.name}"
         upload = Request(url=url, method="POST", body=bytes(40_000_000))

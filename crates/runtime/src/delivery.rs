@@ -1,35 +1,39 @@
-//! Uploads that go on after their server has answered.
+//! An upload that may still be on its way when its server answers.
 
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use http::Response;
+use http_body::Body as _;
 use parking_lot::Mutex;
-use tokio_util::task::TaskTracker;
+use tokio::time::Instant;
 
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// A body of up to this leaves with its head, so a server that has answered has it.
 const WITH_THE_HEAD: usize = 1024;
 
-/// A response extension that ends once the server has the request's whole body, or has declined the rest.
-#[derive(Clone)]
-pub struct Delivery(Arc<Mutex<Option<Delivered>>>);
+/// When an upload last advanced.
+pub type Moved = Arc<Mutex<Instant>>;
 
-type Delivered = BoxFuture<'static, Result<(), Error>>;
+/// Ends once the server has the request's whole body, or has declined the rest.
+pub type Delivered = BoxFuture<'static, Result<(), Error>>;
+
+/// A response extension that follows the request's body.
+#[derive(Clone)]
+pub struct Delivery(Arc<Mutex<Option<(Moved, Delivered)>>>);
 
 impl Delivery {
-    pub fn new(delivered: impl Future<Output = Result<(), Error>> + Send + 'static) -> Self {
-        Self(Arc::new(Mutex::new(Some(Box::pin(delivered)))))
+    pub fn new(moved: Moved, delivered: impl Future<Output = Result<(), Error>> + Send + 'static) -> Self {
+        Self(Arc::new(Mutex::new(Some((moved, Box::pin(delivered))))))
     }
 
-    pub fn take(response: &mut Response<Body>) -> Option<Delivered> {
+    pub fn take(response: &mut Response<Body>) -> Option<(Moved, Delivered)> {
         response.extensions_mut().remove::<Self>()?.0.lock().take()
     }
 
-    /// A streamed body is left out: its end is up to the app, and may never come.
     pub fn is_owed_for(body: &Body) -> bool {
-        body.as_bytes().is_some_and(|bytes| bytes.len() > WITH_THE_HEAD)
+        body.as_bytes().map_or(!body.is_end_stream(), |bytes| bytes.len() > WITH_THE_HEAD)
     }
 }
 
@@ -37,36 +41,4 @@ impl Delivery {
 pub fn undelivered() -> Error {
     let cause = "the server answered early, and may not have got the rest of the upload";
     Error::new(Outcome::OutcomeUnknown, ErrorKind::ConnectionLost, cause)
-}
-
-/// One client's deliveries.
-#[derive(Default)]
-pub struct Deliveries {
-    open: TaskTracker,
-    failure: Arc<Mutex<Option<Error>>>,
-}
-
-impl Deliveries {
-    /// Takes the [`Delivery`] off `response`, and follows it if the server may want the rest and not say that it lacks it.
-    pub fn follow(&self, response: &mut Response<Body>, is_from_an_edge: bool) {
-        let delivery = Delivery::take(response);
-        // An edge ends a response only after its upload.
-        let Some(delivered) = delivery.filter(|_| response.status().as_u16() < 400 && !is_from_an_edge)
-        else {
-            return;
-        };
-        let failure = self.failure.clone();
-        self.open.spawn(async move {
-            if let Err(error) = delivered.await {
-                *failure.lock() = Some(error);
-            }
-        });
-    }
-
-    pub async fn finish(&self) -> Result<(), Error> {
-        // A closed tracker still takes tasks. It only says when it is empty.
-        self.open.close();
-        self.open.wait().await;
-        self.failure.lock().take().map_or(Ok(()), Err)
-    }
 }

@@ -24,7 +24,6 @@ pub mod shedding;
 #[doc(hidden)]
 pub mod untimed;
 #[doc(hidden)]
-pub mod upload_mark;
 pub mod whole_writes;
 
 mod body;

@@ -3,6 +3,8 @@
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 
+use crate::semantics;
+
 /// On a response it is [`OVER`].
 pub const UPLOAD: HeaderName = HeaderName::from_static("larkwire-upload");
 /// The backend has been sent the whole body or has declined the rest, and dropping the response loses none of it.
@@ -14,6 +16,11 @@ pub const TELL: HeaderValue = HeaderValue::from_static("tell");
 pub const STREAM: HeaderName = HeaderName::from_static("larkwire-stream");
 /// True (RFC 9651 section 3.3.6).
 pub const FLAG: HeaderValue = HeaderValue::from_static("?1");
+
+/// Whether these fields declare a stream, by their type or by the flag.
+pub fn declares_stream(fields: &HeaderMap) -> bool {
+    semantics::is_stream(fields) || is_flagged(fields)
+}
 
 /// Whether these fields have the flag that declares a stream.
 pub fn is_flagged(fields: &HeaderMap) -> bool {

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Through an edge, a backend answers 6 MB with an early 201 that has a body. The Rust app keeps the response unread, and calls
-`finish_uploads()` and `close()`.
+`close()`.
 
 --control reads the response to its end.
 """
@@ -28,10 +28,8 @@ def shows():
     app.stdin.write(json.dumps(request).encode() + b"\n")
     result = json.loads(app.stdout.readline())
     need(result.get("status") == 201, result)
-    print(
-        f"finish_uploads() gave {result.get('finish')}; the backend got {(read := int(server.stdout.readline()))} of {SIZE} bytes"
-    )
-    return result.get("finish") == "Ok(())" and read < SIZE
+    print(f"the backend got {(read := int(server.stdout.readline()))} of {SIZE} bytes")
+    return read < SIZE
 
 
 main(shows)

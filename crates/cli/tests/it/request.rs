@@ -136,9 +136,13 @@ async fn a_closed_output_is_no_success_while_it_can_cut_an_upload() {
             Response::builder().status(202).body(Body::new(http_body_util::StreamBody::new(ticks)))
         }
     });
-    for (path, body, code) in
-        [("endless", &["-d", "12.50"][..], 4), ("sized", &["-d", "12.50"], 0), ("endless", &[], 0)]
-    {
+    let streamed = ["-d", "12.50", "-H", "larkwire-stream: ?1"];
+    for (path, body, code) in [
+        ("endless", &streamed[..], 4),
+        ("sized", &streamed, 0),
+        ("sized", &["-d", "12.50"], 0),
+        ("endless", &[], 0),
+    ] {
         let url = format!("https://{}/{path}", server.local_addr());
         let mut command = stage.command(["request", &url, "--server-name", SERVER_NAME]);
         command.arg("--ca").arg(stage.certificate()).args(body).stdout(std::io::pipe().unwrap().1);

@@ -23,6 +23,8 @@ pub(super) struct Request {
     pub(super) outbound: Outbound,
     pub(super) timeouts: Timeouts,
     pub(super) opened: Option<Instant>,
+    /// When its body last advanced.
+    pub(super) uploaded_at: Option<Instant>,
     pub(super) priority: Priority,
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
@@ -83,6 +85,7 @@ impl Request {
             outbound: Outbound::default(),
             timeouts,
             opened: None,
+            uploaded_at: None,
             priority: Priority::default(),
             reprioritized: false,
             interactive: true,

@@ -50,6 +50,11 @@ impl AddAssign for HeaderBytes {
 const SHORT_BYTES: u64 = 16 * 1024;
 
 impl Connection {
+    /// When the body that we send on this stream last advanced, unless both of its directions are over.
+    pub fn uploaded_at(&self, id: StreamId) -> Option<Instant> {
+        self.requests.get(&id).and_then(|request| request.uploaded_at.or(request.opened))
+    }
+
     /// Opens a stream and sends a request's head on it, which is the whole request if `end`. Client only.
     pub fn send_request(
         &mut self,
@@ -236,6 +241,7 @@ impl Connection {
         let short_and_late =
             request.outbound.phase == Phase::End && before > 0 && request.outbound.body_bytes <= SHORT_BYTES;
         if progress && !short_and_late {
+            request.uploaded_at = Some(now);
             self.liveness.on_upload(now, request, self.quic.side().is_client());
         }
         self.liveness.on_write(now, request, progress);

@@ -183,7 +183,6 @@ impl Builder {
             minter,
             network_changes: Default::default(),
             prepared: Default::default(),
-            deliveries: Default::default(),
             stats: Default::default(),
         };
         Ok(Routes::new(context, edges, self.saved))

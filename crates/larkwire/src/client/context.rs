@@ -10,7 +10,6 @@ use tokio::sync::watch;
 use super::metrics::Stats;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
-use crate::delivery::Deliveries;
 use crate::{ConnectOptions, Timeouts};
 
 pub(super) struct Context {
@@ -26,6 +25,5 @@ pub(super) struct Context {
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
     pub(super) prepared: PreparedRequests,
-    pub(super) deliveries: Deliveries,
     pub(super) stats: Mutex<Stats>,
 }

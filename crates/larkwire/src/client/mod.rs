@@ -18,7 +18,6 @@
 // From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
 // `supervisor` keeps one `link` alive. It replaces it with the winner of `happy_eyeballs` among the known `edges`
 // when the `failure_detector` or the `balancer` says so.
-mod after_upload;
 mod announcement;
 mod authority;
 mod backoff;
@@ -51,6 +50,7 @@ mod retry;
 mod route;
 mod saved_state;
 mod sources;
+mod success;
 mod supervisor;
 mod tcp;
 mod timeouts;
@@ -66,7 +66,6 @@ use http::{Request, Response};
 pub use larkwire_h3::qpack::Minter;
 use tokio::time::Instant;
 
-pub use self::after_upload::AfterUpload;
 pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
@@ -80,6 +79,7 @@ pub use self::proxy::ProxyRefused;
 pub use self::repeat::SafeToRunLate;
 use self::route::Routes;
 pub use self::saved_state::SavedState;
+pub use self::success::Streaming;
 pub use self::upload::REPLAY_LIMIT;
 use crate::payment::{self, Handle};
 pub use crate::untimed::UntimedBody;
@@ -230,19 +230,9 @@ impl Client {
         self.routes.to_edges()?.current()?.quic().cloned()
     }
 
-    /// Waits for the uploads from memory that a server has answered with a success before it had them whole.
-    ///
-    /// It fails if one has been cut short since the last call. One that its server declined is no failure.
-    /// It does not wait for an edge, which ends the response only after the upload: read that to its end.
-    pub async fn finish_uploads(&self) -> Result<(), Error> {
-        self.routes.context().deliveries.finish().await
-    }
-
-    /// Closes the current connections and tells their servers, as a program should before it exits. It first lets
-    /// [answered uploads finish](Self::finish_uploads). Other requests that are still open fail, or are sent again on
-    /// a new connection.
+    /// Closes the current connections and tells their servers, as a program should before it exits. Requests that are
+    /// still open fail, or are sent again on a new connection.
     pub async fn close(&self) {
-        _ = self.finish_uploads().await;
         for link in self.routes.links() {
             link.close().await;
         }

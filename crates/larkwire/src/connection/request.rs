@@ -33,8 +33,8 @@ impl Shared {
             receiver.set_timeouts(timeouts);
         }
         response.extensions_mut().insert(header_bytes);
-        if let Some(delivery) = owes_delivery.then(|| receiver.delivery()).flatten() {
-            response.extensions_mut().insert(delivery);
+        if owes_delivery {
+            response.extensions_mut().insert(receiver.delivery());
         }
         if is_untimed {
             response.extensions_mut().insert(receiver.lift_limit());

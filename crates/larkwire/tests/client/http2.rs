@@ -136,7 +136,6 @@ async fn an_early_answered_upload_that_arrives_during_a_graceful_shutdown_is_del
     });
     let request = post("/", vec![b'u'; 1_000_000]);
     fetch(&client, request).await.unwrap();
-    client.finish_uploads().await.unwrap();
     assert_eq!(server.await.unwrap(), 1_000_000);
 }
 
@@ -251,6 +250,5 @@ async fn uploads_share_the_pings_that_show_their_arrival() {
         let request = post("/", vec![b'u'; 2000]);
         assert_eq!(fetch(&client, request).await.unwrap(), "2000");
     };
-    join_all((0..400).map(upload)).await;
-    timeout(PATIENCE, client.finish_uploads()).await.unwrap().unwrap();
+    timeout(PATIENCE, join_all((0..400).map(upload))).await.unwrap();
 }

@@ -1,7 +1,6 @@
 //! The client on real sockets: names, address families and the TCP fallback. Its behaviour in time is tested
 //! on emulated links, in `crates/lab/tests/client`.
 
-mod after_upload;
 mod authority;
 mod http2;
 mod oversight;
@@ -9,6 +8,7 @@ mod policing;
 mod proxy;
 mod reach;
 #[cfg(unix)]
+mod successes;
 mod suspension;
 mod trust;
 mod uploads;

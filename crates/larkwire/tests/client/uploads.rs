@@ -41,16 +41,20 @@ async fn read_after_closing(wire: Version, body: Body) -> usize {
     .await;
     server.set_extra_settings(Vec::new());
     let _response = client.send(post("/", body)).await.unwrap();
-    client.finish_uploads().await.unwrap();
     client.close().await;
     timeout(PATIENCE, read.recv()).await.unwrap().unwrap()
 }
 
 #[tokio::test]
-async fn closing_waits_for_an_upload_from_memory_of_any_type() {
+async fn closing_after_a_success_cuts_no_upload_of_any_type() {
     let full = || Full::new(Bytes::from(vec![b'u'; 1_000_000]));
     for wire in [Version::HTTP_2, Version::HTTP_3] {
-        for body in [Body::new(full()), Body::new(full().boxed()), Body::new("u".repeat(1_000_000))] {
+        for body in [
+            Body::new(full()),
+            Body::new(full().boxed()),
+            Body::new("u".repeat(1_000_000)),
+            Body::new(StreamBody::new(stream::iter([data(1_000_000)]))),
+        ] {
             assert_eq!(read_after_closing(wire, body).await, 1_000_000, "{wire:?}");
         }
     }

@@ -435,13 +435,17 @@ async fn an_early_answered_upload_is_reported_if_it_is_cut_and_not_if_it_is_decl
         });
         server.set_extra_settings(Vec::new());
         let client = site.client_over(wire, &server);
-        assert_eq!(fetch(&client, post("/", vec![b'u'; 3_000_000])).await.unwrap(), "accepted");
-        let body = unread.recv().await;
-        if is_cut {
-            server.drain(Duration::ZERO).await;
-        }
-        drop(body);
-        assert_eq!(client.finish_uploads().await.is_err(), is_cut, "{wire:?}");
+        let end = async {
+            let body = unread.recv().await;
+            sleep(Duration::from_millis(300)).await;
+            if is_cut {
+                server.drain(Duration::ZERO).await;
+            }
+            drop(body);
+        };
+        let (fetched, ()) = tokio::join!(fetch(&client, post("/", vec![b'u'; 3_000_000])), end);
+        let expected = if is_cut { Err(Outcome::OutcomeUnknown) } else { Ok("accepted".into()) };
+        assert_eq!(fetched.map_err(|error| error.outcome()), expected, "{wire:?}");
     }
 }
 
@@ -455,12 +459,11 @@ async fn an_early_answered_upload_that_is_cut_over_http1_is_reported() {
         let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
         stream.read_u8().await.unwrap();
         stream.write_all(b"HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n").await.unwrap();
-        stream
+        stream.flush().await.unwrap();
+        sleep(Duration::from_millis(300)).await;
     };
-    let (fetched, stream) = tokio::join!(fetch(&client, request), answer_early);
-    fetched.unwrap();
-    drop(stream);
-    assert_eq!(client.finish_uploads().await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    let (fetched, ()) = tokio::join!(fetch(&client, request), answer_early);
+    assert_eq!(fetched.unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }
 
 #[tokio::test]

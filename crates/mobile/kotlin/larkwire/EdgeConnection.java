@@ -55,7 +55,7 @@ final class EdgeConnection implements Connection {
             throws IOException, Objection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
-                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url));
+                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url), false);
         Client larkwire = owner.client();
         Peer peer = peer(owner, url, origin, false, cancellation);
         Approval approval = Approval.find(chain, client, peer);

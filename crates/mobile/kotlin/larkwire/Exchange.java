@@ -186,7 +186,7 @@ final class Exchange {
         }
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
         return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, attempt.handle,
-                attempt.isPayment(), attempt.isRepeatable(), owner.eligibility().lists(request.url()));
+                attempt.isPayment(), attempt.isRepeatable(), owner.eligibility().lists(request.url()), false);
     }
 
     private okhttp3.Response head(Chain chain, BlockingCall call, Head received, long sentAt) throws IOException {

@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use larkwire_h3::{Recv, SendError, StreamId, Timeouts};
+use parking_lot::Mutex;
 
 use super::session::Slot;
 use super::{Head, Session, State};
-use crate::delivery::{Delivery, undelivered};
+use crate::delivery::{Delivery, Moved, undelivered};
 use crate::semantics;
 use crate::untimed::LiftLimit;
 use crate::{BoxError, Error, ErrorKind, Outcome, message};
@@ -70,14 +71,15 @@ impl Receiver {
         Poll::Pending
     }
 
-    /// Follows our own message on this stream, if the peer does not have it all yet.
-    pub fn delivery(&self) -> Option<Delivery> {
+    /// Follows our own message on this stream.
+    pub fn delivery(&self) -> Delivery {
         let (session, id) = (&self.stream.session, self.stream.id);
         let mut state = session.lock();
-        let mut stream = state.h3.quic().is_delivering(id).then(|| Stream::new(session, &mut state, id))?;
+        let moved = Arc::new(Mutex::new(state.h3.uploaded_at(id).unwrap_or_else(super::now).into()));
+        let mut stream = Stream::new(session, &mut state, id);
         // It only looks, so dropping it cuts nothing short.
         stream.finished = true;
-        Some(Delivery::new(async move { stream.delivered().await }))
+        Delivery::new(moved.clone(), async move { stream.delivered(moved).await })
     }
 
     pub fn lift_limit(&self) -> LiftLimit {
@@ -258,11 +260,14 @@ impl Stream {
         state.slots.get_mut(&self.id).expect("a slot outlives its halves")
     }
 
-    async fn delivered(&self) -> Result<(), Error> {
+    async fn delivered(&self, moved: Moved) -> Result<(), Error> {
         loop {
             {
                 let mut state = self.session.lock();
                 let (has_failed, h3) = (self.slot(&mut state).failure.is_some(), &state.h3);
+                if let Some(at) = h3.uploaded_at(self.id) {
+                    *moved.lock() = at.into();
+                }
                 let silence =
                     h3.quic().unanswered_since().map(|since| super::now().saturating_duration_since(since));
                 if !has_failed && !h3.quic().is_delivering(self.id) {

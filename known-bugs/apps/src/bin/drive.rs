@@ -2,7 +2,7 @@
 use bytes::Bytes;
 use http_body::Frame;
 use http_body_util::{BodyExt, Full, StreamBody};
-use larkwire::client::{AfterUpload, Keyed, Meter, SafeToRunLate};
+use larkwire::client::{Keyed, Meter, SafeToRunLate};
 use larkwire::{Body, BoxError, Client, Timeouts};
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
@@ -20,7 +20,6 @@ async fn nap(v: &Value) {
 async fn one(client: Client, j: Value) -> Result<Value, BoxError> {
     match j["do"].as_str() {
         Some("close") => return Ok(json!({"closed": client.close().await})),
-        Some("finish") => return Ok(json!({"finish": format!("{:?}", client.finish_uploads().await)})),
         Some("network") => return Ok(json!({"network": client.network_changed()})),
         Some("stats") => return Ok(json!({"stats": format!("{:?}", client.stats())})),
         Some("edges") => {
@@ -73,9 +72,6 @@ async fn one(client: Client, j: Value) -> Result<Value, BoxError> {
     if j["late"] == true {
         request.extensions_mut().insert(SafeToRunLate);
     }
-    if j["after"] == true {
-        request.extensions_mut().insert(AfterUpload);
-    }
     if let Some(s) = j["timeout"].as_f64() {
         let limit = if s == 0.0 { Duration::MAX } else { Duration::from_secs_f64(s) };
         request.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
@@ -96,9 +92,8 @@ async fn one(client: Client, j: Value) -> Result<Value, BoxError> {
     };
     nap(&j["pause"]).await;
     if j["then_finish"] == true {
-        let it = client.finish_uploads().await;
         client.close().await;
-        return Ok(json!({"status": head.status.as_u16(), "finish": format!("{it:?}")}));
+        return Ok(json!({"status": head.status.as_u16()}));
     }
     let (mut got, mut trailers) = (Vec::new(), None);
     while let Some(frame) = if j["drop"] == true { None } else { body.frame().await } {

@@ -13,7 +13,6 @@ use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::after_upload;
 use super::authority;
 use super::channel::{Channel, Need};
 use super::hedge::{Answer, Hedges};
@@ -27,13 +26,14 @@ use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
+use super::success::{Streaming, Write};
 use super::upload::Upload;
 use super::wait_queue::Rank;
 use crate::deadline::{SUSPENSION, after};
-use crate::delivery::Delivery;
 use crate::payment::{self, Drawn, Handle};
 use crate::stream_limit::StreamLimit;
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
+use crate::whole_writes::{FLAG, STREAM};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -110,6 +110,9 @@ impl Call {
         // The URI as the app wrote it says which machine to dial.
         let route = routes.select(&head.uri)?;
         head::settle(&mut head)?;
+        if head.extensions.get::<Streaming>().is_some() {
+            head.headers.insert(STREAM, FLAG);
+        }
         let timeouts = head.extensions.get().copied().or(routes.context().timeouts).unwrap_or_else(|| {
             head.extensions.insert(StreamLimit(super::timeouts::STREAM));
             super::timeouts::default_for(&head.headers)
@@ -157,7 +160,6 @@ impl Call {
         };
         self.past = Past::Answered;
         self.route.budget.earn();
-        self.route.context.deliveries.follow(&mut response, link.has_ledger());
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
@@ -323,15 +325,6 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
-        // An edge with a ledger reads a keyed request whole before it answers.
-        let meets_ledger = self.handle.as_ref().and_then(Handle::stamp).is_some();
-        let awaits_upload = !meets_ledger && after_upload::applies(&head, &body);
-        let may_be_answered_early = !meets_ledger
-            && Delivery::is_owed_for(&body)
-            && (self.route.context.has_edges || link.has_ledger());
-        if awaits_upload && self.handle.is_none() {
-            Arc::make_mut(&mut head).headers.insert(upload_mark::UPLOAD, upload_mark::TELL);
-        }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
@@ -351,11 +344,10 @@ impl Call {
 
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
         let mut attempt = Box::pin(async move {
+            let write = Write::of(&head, &body, timeouts.head);
             let mut response = own_link.send(&head, body, timeouts).await?;
-            if awaits_upload {
-                response = Box::pin(after_upload::wait(response)).await?;
-            } else if may_be_answered_early {
-                response = Box::pin(after_upload::wait_if_empty(response)).await?;
+            if let Some(write) = write {
+                response = write.settle(response).await?;
             }
             untimed::lift_limit(&mut response);
             Ok(response)

@@ -2,10 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use http::header::HOST;
 use http::{HeaderValue, Request, Uri};
-use http_body::{Body as _, Frame};
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
@@ -13,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::errors::{from_hyper, from_unsent, unsent};
-use super::flushes::{Flushes, Waiter};
+use super::flushes::{self, Flushes, Waiter};
 use super::liveness::OpenRequest;
 use super::{Answer, Dialer, Stream, framing};
 use crate::rewritten::Rewritten;
@@ -56,15 +54,7 @@ impl Http1 {
         };
         sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
         let (tell, written) = oneshot::channel();
-        let (mut tell, mut left, next_flush) =
-            (Some(tell), request.body().size_hint().exact(), waiter.clone());
-        let count = move |frame: &Frame<Bytes>| {
-            left = left.map(|left| left.saturating_sub(frame.data_ref().map_or(0, Bytes::len) as u64));
-            if let (Some(0), Some(waiter), true) = (left, next_flush.upgrade(), tell.is_some()) {
-                *waiter.lock() = tell.take();
-            }
-        };
-        let request = request.map(|body| Body::new(body.inspect_frame(count)));
+        let request = request.map(|body| flushes::tell_when_written(body, waiter.clone(), tell));
         let response = sender.try_send_request(request).await.map_err(from_unsent)?;
         let idle = Arc::downgrade(&self.idle);
         tokio::spawn(async move {

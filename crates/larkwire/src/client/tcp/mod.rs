@@ -137,12 +137,8 @@ impl Tcp {
         let (mut response, delivered) = response.ok_or_else(late)??;
         let timeouts = stream_limit.and_then(|it| it.after(response.headers(), timeouts)).unwrap_or(timeouts);
         if owes_delivery {
-            progress.advance();
-            let (progress, stall) = (progress.clone(), timeouts.body_stall);
-            let delivered = async move { progress.bound(stall, delivered).await.unwrap_or(false) };
-            response
-                .extensions_mut()
-                .insert(Delivery::new(async { delivered.await.then_some(()).ok_or_else(undelivered) }));
+            let delivered = async { delivered.await.then_some(()).ok_or_else(undelivered) };
+            response.extensions_mut().insert(Delivery::new(progress.moved(), delivered));
         }
         let is_lifted = is_untimed.then(Arc::<AtomicBool>::default);
         if let Some(is_lifted) = is_lifted.clone() {

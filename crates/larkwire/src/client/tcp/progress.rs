@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::deadline::{Deadline, after};
+use crate::delivery::Moved;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// An upload is handed over in pieces of at most this, so that taking one shows progress even on a slow link.
@@ -20,14 +21,18 @@ pub(super) const PIECE_BYTES: usize = 4096;
 
 /// When a request began, or its upload last advanced.
 #[derive(Clone)]
-pub(super) struct Progress(Arc<Mutex<Instant>>);
+pub(super) struct Progress(Moved);
 
 impl Progress {
     pub(super) fn start() -> Self {
         Self(Arc::new(Mutex::new(Instant::now())))
     }
 
-    pub(super) fn advance(&self) {
+    pub(super) fn moved(&self) -> Moved {
+        self.0.clone()
+    }
+
+    fn advance(&self) {
         *self.0.lock() = Instant::now();
     }
 
