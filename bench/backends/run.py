@@ -19,6 +19,7 @@ import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -125,6 +126,11 @@ def payments(rate: int, seconds: int) -> Iterator[Json]:
         yield request(n % 200, n * 1000 / rate, "POST", f"/rides/{n}/pay", "payment", headers=fields)
 
 
+def rides(method: str, rate: int, seconds: int) -> Iterator[Json]:
+    for n in range(rate * seconds):
+        yield request(n % 200, n * 1000 / rate, method, f"/rides/{n % 200}", "ride")
+
+
 def lose_one_of_two(site: Site, fault: str) -> Json:
     """One backend is out from 10 s to 25 s. Rides that start within 5 s of that are measured."""
     site.write_workload(riders(20, range(10_000, 15_000)))
@@ -171,10 +177,10 @@ def one_of_three_fails(site: Site) -> Json:
     return report | {"503s": len(refused), "percent_503_after_2_s": sum(ms > 2000 for ms in refused) / 7500 * 100}
 
 
-def pay(site: Site, server: str, rate: int, restarts: int) -> Json:
-    """Payments to two backends, or to four if none restarts. They restart in turn, by SIGTERM, 3 s apart."""
-    site.write_workload(payments(rate, 3 * restarts + 10))
-    ports = [free_port() for _ in range(2 if restarts else 4)]
+def load(site: Site, server: str, requests: Iterator[Json], backends: int, restarts: int = 0) -> Json:
+    """The first two backends restart in turn, by SIGTERM, 3 s apart."""
+    site.write_workload(requests)
+    ports = [free_port() for _ in range(backends)]
     apps = [site.app(server, port) for port in ports]
 
     def restart() -> None:
@@ -200,7 +206,8 @@ def free_port() -> int:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="the larkwire command")
-    cases = "healthy, paused, cut-off, failing, restart:SERVER or rate:SERVER, where SERVER is " + ", ".join(SERVERS)
+    cases = "healthy, paused, cut-off, failing, or KIND:SERVER, where KIND is restart, rate, reads, writes or reload,"
+    cases += " and SERVER is " + ", ".join(SERVERS)
     parser.add_argument("cases", nargs="+", help=cases)
     parser.add_argument("--workers", type=int, default=4, help="the edge's")
     parser.add_argument("--reads-body-first", action="store_true", help="set the route's backend_reads_body_first")
@@ -217,9 +224,14 @@ def main() -> None:
                 case ["failing"]:
                     report = one_of_three_fails(site)
                 case ["restart", server]:
-                    report = pay(site, server, 1000, 10)
+                    report = load(site, server, payments(1000, 40), backends=2, restarts=10)
                 case ["rate", server]:
-                    report = pay(site, server, 4000, 0)
+                    report = load(site, server, payments(4000, 10), backends=4)
+                case ["reads" | "writes" as kind, server]:
+                    report = load(site, server, rides("GET" if kind == "reads" else "PUT", 3000, 10), backends=1)
+                case ["reload", server]:
+                    mixed = chain(rides("PUT", 600, 34), payments(200, 34))
+                    report = load(site, server, mixed, backends=2, restarts=10)
                 case _:
                     parser.error(f"a case is {cases}")
         print(json.dumps({"case": case} | report), flush=True)
