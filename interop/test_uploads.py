@@ -20,7 +20,7 @@ VERSIONS = ["--http1.1", "--http2", "--http3-only"]
 SIZES = [0, 1, 4097, 300_000, 2 << 20, 100_000_000]
 GUNICORN = "gunicorn --chdir={apps} --bind={host}:{port}"
 HYPERCORN = "hypercorn --workers=0 --bind={host}:{port} {apps}/digest_sites.py:"
-UVICORN = "uvicorn --app-dir={apps} --host={host} --port={port} digest_sites:"
+UVICORN = "uvicorn --no-proxy-headers --app-dir={apps} --host={host} --port={port} digest_sites:"
 SERVERS = {
     "Django under gunicorn": ("http", f"{GUNICORN} digest_sites:django_wsgi"),
     "Django under gunicorn with threads": ("http", f"{GUNICORN} --threads=4 digest_sites:django_wsgi"),

@@ -1,5 +1,7 @@
 # Uploads that are answered early
 
+Superseded by [whole-writes.md](whole-writes.md).
+
 **Problem.** An HTTP/2 backend answered 200 at once and read the body 300 ms later. It got 114,688 of 200,000 bytes and a
 reset, and the client saw 200. The edge took the end of a response for the end of the exchange. Following the bytes showed
 five places where they could be lost, and HTTP/1.1 had them too.

@@ -21,7 +21,7 @@ def answer(body: bytes, port: object) -> str:
     return f"{hashlib.sha256(body).hexdigest()} {port}"
 
 
-def django_view(request: Any) -> Any:
+def django_view(request: Any, name: str) -> Any:
     is_form = request.content_type == "multipart/form-data"
     body = b"".join(photo.read() for photo in request.FILES.values()) if is_form else request.read()
     return HttpResponse(answer(body, request.META["REMOTE_PORT"]))

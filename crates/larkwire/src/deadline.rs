@@ -29,6 +29,11 @@ impl Deadline {
         Self { sleep: sleep_until(time.max(Instant::now())), is_put_off: false }
     }
 
+    /// One that may have passed already, while the process was suspended.
+    pub(crate) fn kept(time: Instant) -> Self {
+        Self { sleep: sleep_until(time), is_put_off: false }
+    }
+
     pub(crate) fn after(limit: Duration) -> Self {
         Self::at(after(Instant::now(), limit))
     }

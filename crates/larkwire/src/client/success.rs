@@ -110,7 +110,7 @@ impl Write {
         let mut work = pin!(work);
         loop {
             let seen = since();
-            if let Some(outcome) = Deadline::at(after(seen, self.limit)).bound(&mut work).await {
+            if let Some(outcome) = Deadline::kept(after(seen, self.limit)).bound(&mut work).await {
                 return outcome;
             }
             if since() == seen {

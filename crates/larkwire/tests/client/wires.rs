@@ -318,7 +318,7 @@ async fn a_slow_reader_does_not_make_its_edge_look_dead() {
 }
 
 #[tokio::test]
-async fn dropping_a_response_stops_its_upload_unless_it_has_ended() {
+async fn dropping_a_streams_response_stops_its_upload_unless_it_has_ended() {
     for (wire, has_ended) in BOTH.into_iter().flat_map(|wire| [(wire, false), (wire, true)]) {
         let (site, (ends, mut ended)) = (Site::new(), mpsc::unbounded_channel());
         let server = site.serve_with(move |request: Request<Body>| {
@@ -327,8 +327,9 @@ async fn dropping_a_response_stops_its_upload_unless_it_has_ended() {
             async move { Response::new(if has_ended { "early".into() } else { streamed(stream::pending()) }) }
         });
         let (client, (pieces, mut source)) = (site.client_over(wire, &server), mpsc::unbounded_channel());
-        let response =
-            client.send(post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))))).await;
+        let mut request = post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))));
+        request.extensions_mut().insert(larkwire::client::Streaming);
+        let response = client.send(request).await;
         if has_ended {
             assert_eq!(response.unwrap().into_body().bytes(5).await.unwrap(), "early");
             pieces.send(Bytes::from("the rest")).unwrap();

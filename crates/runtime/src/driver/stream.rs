@@ -76,10 +76,11 @@ impl Receiver {
         let (session, id) = (&self.stream.session, self.stream.id);
         let mut state = session.lock();
         let moved = Arc::new(Mutex::new(state.h3.uploaded_at(id).unwrap_or_else(super::now).into()));
-        let mut stream = Stream::new(session, &mut state, id);
-        // It only looks, so dropping it cuts nothing short.
-        stream.finished = true;
-        Delivery::new(moved.clone(), async move { stream.delivered(moved).await })
+        if !state.h3.quic().is_delivering(id) {
+            return Delivery::new(moved, std::future::ready(Ok(())));
+        }
+        let watcher = Watcher(Stream::new(session, &mut state, id));
+        Delivery::new(moved.clone(), async move { watcher.delivered(moved).await })
     }
 
     pub fn lift_limit(&self) -> LiftLimit {
@@ -247,6 +248,21 @@ impl Sender {
 impl Drop for Sender {
     fn drop(&mut self) {
         self.stream.release(|state, id| abandon(state, id, cancelled()));
+    }
+}
+
+/// Keeps a stream's slot in order to look at it. Dropping it cuts nothing short.
+struct Watcher(Stream);
+
+impl Watcher {
+    async fn delivered(self, moved: Moved) -> Result<(), Error> {
+        self.0.delivered(moved).await
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.0.release(|_, _| {});
     }
 }
 

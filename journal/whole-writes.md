@@ -1,0 +1,54 @@
+# A write reaches its backend whole
+
+This replaces [early-responses.md](early-responses.md).
+
+**Problem.** Four bugs lost an upload behind a success, and each had outlived at least one fix.
+
+| Bug | How the upload was lost |
+| --- | --- |
+| [F108](bugs/bug-F108-late-body-goes-chunked.md) | A long body with no length went in chunks, and Django read none of it |
+| [F212](bugs/bug-F212-early-answer.md) | The app closed an early 200, and the edge reset a backend that read 8 s later |
+| [F363](bugs/bug-F363-closed-202-of-another-server.md) | The same, with no edge |
+| [F460](bugs/bug-F460-close-cut-an-answered-upload.md) | The app kept an early 201 unread and closed its client, while the edge still held the upload's end |
+
+The fixes guessed. The edge guessed from a body's type whether to wait for it, and from a response's status and length whether a close meant
+"stop" or "thank you". That had become a table of four grace times, a mark inside bodies, and two calls that an app had to know of. No guess can be
+right, since a live stream and a slow upload send the same bytes. So does a backend that has yet to read, beside one that streams until it is cancelled.
+
+**Decision.** The party that knows says so. A stream is declared, and everything else is whole.
+
+| Rule | Where |
+| --- | --- |
+| The edge takes the whole body first, and sends a length | `proxy/body.rs`, `spool/` |
+| A success waits until the body has been written, and the response is read meanwhile | `backend/early.rs` |
+| A write outlasts its phone | `backend/unattended.rs` |
+| With any other server, the client reads a success to its end | `client/success.rs` |
+
+F108's entry lists what a spool breaks: live uploads, echoes, and a client's time limit before a slow backend. The first two now declare a stream.
+The third stays. A client has sent everything before a slow backend begins, so its wait for the head must cover the backend's reading, as behind nginx.
+
+## Choices within the rules
+
+| Question | Chosen | Why not otherwise |
+| --- | --- | --- |
+| How much stays in memory | Up to 256 KiB, but only while the worker is under 40% full | An earlier try charged bodies like requests, and 120 slow uploads made the edge refuse connections, which it does at 70%. A fixed 16 KiB, as in nginx, lets a full disk refuse ordinary payments |
+| When the disk is charged | As it is written. A declared length is only checked | Otherwise a phone takes the budget by declaring lengths and sending nothing |
+| A connection's share | As much as it leaves free, of bytes and of descriptors | A fixed share is too small for one upload or too large for a crowd. By address it would be [F372](bugs/bug-F369-to-F374-weakened-promises.md) again |
+| The default budget | Half of what is free | A SQLite ledger may be on that disk |
+| File calls | 32 at once on tokio's blocking threads, closes included | Those threads also look up backends' names, so a hung disk must not get them all |
+| `body_timeout` after the phone leaves | From the later of its leaving and the body's end | Counted from the leaving alone, it cuts a long body that is still moving, against the first half of the rule |
+| How a server announces the rules | A field on the response | A setting does not reach a client over TCP, and cannot differ by route |
+| `accept: text/event-stream` | Declares nothing about the request's body | Some clients send it with every JSON POST, and F108 would return for them. The response's type declares the stream |
+| An HTTP/1.1 backend answers a success and closes in mid-body | It has declined only if it said `connection: close` | 0.3.0 took any close for that, and so passed on the 202 of a backend that had crashed |
+| A stream's response to an HTTP/1.1 client | Loses its length | Its last chunk then waits for the upload, which replaces the code that held back a last byte |
+| A stream past `max_body` | Fails, if the setting is there | The flag is the phone's, and must not lift an operator's limit. With no setting a long gRPC call has none |
+
+A payment's long response goes through the same spool when its phone has no room, which closes
+[F422](bugs/bug-F422-dead-phone-stalls-its-backend.md). Each part that the phone has yet to begin is a file of its own, so an endless stream holds only its backlog.
+
+## What it costs
+
+- A backend sees the first byte of an upload only after the phone has sent the last, and cannot refuse it sooner.
+- An undeclared stream that answers a POST runs for `body_timeout` after its close, where it ran for 5 s. Past 8 MiB the edge reads it at under 2 MB a second.
+- With a server that is no edge, a write's response waits in the client's memory, and an undeclared one that never ends fails at the deadline.
+- Trailers no longer reach an HTTP/1.1 backend, unless the request is a stream.
