@@ -13,7 +13,11 @@ async fn a_response_tells_its_timings_and_sizes_as_its_body_is_read() {
     let world = World::new(1, async |_, request: Request<Body>| {
         request.into_body().bytes(usize::MAX).await.unwrap();
         pass(1000).await;
-        Response::builder().header("etag", "seven").body(trickle(["abc", "de"], 500)).unwrap()
+        Response::builder()
+            .header("etag", "seven")
+            .header("larkwire-upload", "over")
+            .body(trickle(["abc", "de"], 500))
+            .unwrap()
     });
     let phone = world.phone();
     for is_first in [true, false] {

@@ -22,6 +22,7 @@ use super::link::Link;
 use super::metrics::Meter;
 use super::retry::left_behind;
 use super::sources::{Identity, Read, Sources, changed};
+use super::success;
 use crate::deadline::{Deadline, after};
 use crate::payment::{Handle, Verdict};
 use crate::semantics;
@@ -31,16 +32,30 @@ type Next = Option<Result<Frame<Bytes>, Error>>;
 
 /// Runs `call` to its response.
 pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
-    let (response, link) = call.run().await?;
+    let answer = call.run().await?;
+    // A server with a ledger takes a payment whole, and no close cancels it there.
+    let meets_ledger = call.handle.as_ref().and_then(Handle::stamp).is_some();
+    match call.write {
+        Some(write) if !meets_ledger => {
+            let handle = call.handle.clone();
+            let settled = write.settle(outliving(call, answer)).await;
+            settled.map_err(|error| conclude(error, true, handle.as_ref()))
+        }
+        Some(_) => Ok(success::without_announcement(outliving(call, answer))),
+        None => Ok(outliving(call, answer)),
+    }
+}
+
+fn outliving(call: Call, (response, link): Answer) -> Response<Body> {
     let meter = response.extensions().get::<Meter>().expect("a call measures its response").clone();
     if response.body().is_end_stream() {
         meter.finish();
-        return Ok(response);
+        return response;
     }
     let is_event_stream = semantics::is_event_stream(response.headers());
     let is_refusal = Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let identity = Identity::of(&response);
-    Ok(response.map(|body| {
+    response.map(|body| {
         let remaining = body.size_hint().exact();
         let download = Box::new(Download {
             // An event stream does not start again from its beginning. Only the app knows how to take it up.
@@ -56,7 +71,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
             failure: None,
         });
         Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining, meter })
-    }))
+    })
 }
 
 struct Download {

@@ -61,20 +61,20 @@ struct Held {
 
 impl Write {
     /// `None` for a read.
-    pub(super) fn of(head: &Parts, body: &Body, limit: Duration) -> Option<Self> {
+    pub(super) fn of(head: &Parts, body: &Body, began: Instant, limit: Duration) -> Option<Self> {
         (!head.method.is_safe()).then(|| Self {
             is_stream: whole_writes::declares_stream(&head.headers),
             is_in_memory: body.as_bytes().is_some(),
             has_key: head.headers.contains_key(KEY),
-            began: Instant::now(),
+            began,
             limit,
         })
     }
 
     /// Returns `response` as its server wrote it, once dropping it can lose nothing of the upload.
-    pub(super) async fn settle(self, mut response: Response<Body>) -> Result<Response<Body>, Error> {
+    pub(super) async fn settle(self, response: Response<Body>) -> Result<Response<Body>, Error> {
         let wait = self.wait_for(&response);
-        semantics::remove_in_order(response.headers_mut(), |name| name == UPLOAD);
+        let mut response = without_announcement(response);
         let (moved, delivered) = Delivery::take(&mut response).unzip();
         let (head, rest) = response.into_parts();
         let mut held = Held { data: BytesMut::new(), trailers: None, rest, has_ended: false };
@@ -85,7 +85,7 @@ impl Write {
             }
             (Wait::End, delivered) => Box::pin(self.in_time(moved, held.read_to_end(delivered))).await,
         };
-        outcome.map_err(|error| error.with_outcome(Outcome::OutcomeUnknown))?;
+        outcome?;
         Ok(Response::from_parts(head, held.into_body()))
     }
 
@@ -120,6 +120,11 @@ impl Write {
             }
         }
     }
+}
+
+pub(super) fn without_announcement(mut response: Response<Body>) -> Response<Body> {
+    semantics::remove_in_order(response.headers_mut(), |name| name == UPLOAD);
+    response
 }
 
 impl Held {

@@ -43,6 +43,8 @@ pub(super) struct Call {
     head: Arc<Parts>,
     body: Upload,
     pub(super) handle: Option<Handle>,
+    /// `None` for a read.
+    pub(super) write: Option<Write>,
     /// The app has a copy of the handle, so its key and stamp can never change.
     prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
@@ -93,6 +95,7 @@ impl Call {
         call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
+        call.write = Write::of(&call.head, &body, call.accepted, call.timeouts.head);
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -124,6 +127,7 @@ impl Call {
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
+            write: None,
             prepared: None,
             key_is_drawn: false,
             awaits_shard: false,
@@ -344,11 +348,7 @@ impl Call {
 
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
         let mut attempt = Box::pin(async move {
-            let write = Write::of(&head, &body, timeouts.head);
             let mut response = own_link.send(&head, body, timeouts).await?;
-            if let Some(write) = write {
-                response = write.settle(response).await?;
-            }
             untimed::lift_limit(&mut response);
             Ok(response)
         });
