@@ -15,11 +15,12 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Unprocessed};
 use super::delivery::Delivery;
-use super::expect::{Expect, Reaction};
+use super::expect::Expect;
 use super::health::{Backend, Health};
 use super::hedge::Grade;
 use super::pool::{Pool, Tried};
 use super::relay::{Answer, Answered, Relayed};
+use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
 use super::upload::{Content, Upload};
 use super::upstream::{PoolKey, Sharing, Slot};
@@ -39,8 +40,6 @@ const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::f
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 /// A hedge that takes this long too is given up, unless the first backend is out. It is most likely a long poll.
 const HEDGE_LIMIT: Duration = Duration::from_secs(2);
-/// Servers keep an idle connection for longer than this by default: gunicorn for 2 s, Node and uvicorn for 5 s.
-const NO_IDLE_TIMEOUT_YET: Duration = Duration::from_secs(1);
 
 pub(super) struct Call<'a> {
     pub(super) pool: &'a Pool,
@@ -193,21 +192,20 @@ impl Call<'_> {
         let is_private = head.upgrade.is_some() || head.logs_in_connection();
         // Only a new connection shows that a backend which was out is back.
         let is_alone = is_private || only_once && backend.health() > Health::Ejected;
-        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which looks the same as
-        // a crash while running it, unless a held body rules that out.
-        let idle_limit = match expect {
-            _ if fresh || is_alone => Some(Duration::ZERO),
-            _ if !only_once => None,
-            Expect::Hold(_) => Some(NO_IDLE_TIMEOUT_YET),
-            Expect::Ask | Expect::No => Some(Duration::ZERO),
+        let terms = Terms {
+            delivery: self.delivery,
+            expect,
+            leftover: if backend.dialer.url.http2 { Leftover::Nothing } else { upload.leftover() },
+            reads_body_first: self.rules.backend_reads_body_first,
         };
+        let takes = if fresh || is_alone { Takes::New } else { terms.takes(backend.probing.skips_bodies()) };
         let sharing = match is_alone {
             true => Sharing::Never,
             false if backend.dialer.url.http2 && http2::is_large(head) => Sharing::InTurn,
             false => Sharing::AtOnce,
         };
         let key = PoolKey { keyed: self.delivery == Delivery::Keyed, upload: upload.if_large(), sharing };
-        let connection = connection.insert(attempt.slot.connect(idle_limit, &key).await?);
+        let connection = connection.insert(attempt.slot.connect(takes, &key).await?);
         attempt.sent.get_or_init(Instant::now);
         backend.note_host(head, false);
         let sent = connection.send(head, upload.next(), expect).await;
@@ -216,14 +214,10 @@ impl Call<'_> {
         if let Connection::Http1(connection) = connection {
             let reaction = connection.reaction(status);
             reaction.inspect(|&reaction| backend.habit.learn(reaction));
-            // A request that needed a connection of its own leaves none behind, or idle ones would pile up. Nor does
-            // one whose body the backend may still be reading.
-            if is_private
-                || (only_once || upload.content() != Content::Empty)
-                    && !matches!(reaction, Some(Reaction::Asked))
-            {
-                connection.use_once();
-            }
+            connection.reuse = match status {
+                Some(status) if !is_private => terms.reuse(status, reaction),
+                _ => Reuse::Never,
+            };
         }
         Ok(sent)
     }

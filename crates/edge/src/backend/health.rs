@@ -14,26 +14,26 @@ use http::Method;
 use http::uri::Authority;
 use larkwire::Body;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use super::closing::Closing;
 use super::connection::{Connection, Dialer};
 use super::descriptors;
 use super::expect::{Expect, Habit};
-use super::http1::Http1;
+use super::probe::Probing;
 use super::transport::SendError;
 use crate::config::{BackendUrl, PoolConfig, PoolSettings, RouteSettings};
 use crate::head::Head;
 use crate::metrics::BackendMeter;
 use crate::progress::unless_stalled;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Backend {
     pub(crate) name: String,
     pub(super) dialer: Dialer,
     pub(super) settings: PoolSettings,
     pub(super) habit: Habit,
+    pub(super) probing: Probing,
     pub(super) closing: Closing,
     pub(super) meter: BackendMeter,
     /// By its probes and connections alone.
@@ -81,6 +81,7 @@ impl Backend {
             has_served: false.into(),
             suspect: AtomicBool::new(false),
             habit: Habit::default(),
+            probing: Probing::new(),
             closing,
             meter,
             ejected: AtomicBool::new(false),
@@ -107,21 +108,6 @@ impl Backend {
             *self.served_host.lock() = head.uri.authority().cloned();
             self.has_served.fetch_or(was_served, Relaxed);
         }
-    }
-
-    /// Keeps a connection open while the backend may still be reading its last request's body.
-    ///
-    /// Many servers have few connections to give, and a drain cannot wait for their idle timeout. So a probe
-    /// follows, whose answer shows that the backend has moved on.
-    pub(super) fn linger(&self, mut connection: Box<Http1>, limit: Duration) {
-        // Not the health path, which may be costly.
-        let probe = self.probe_head(None);
-        self.closing.tasks.spawn(timeout(limit, async move {
-            match connection.is_at_rest() {
-                true => drop(Box::pin(connection.send(&probe, Body::empty(), Expect::No)).await),
-                false => connection.closed().await,
-            }
-        }));
     }
 
     pub(super) fn set_ejected(&self, cause: Option<&str>) {
@@ -211,7 +197,7 @@ impl Backend {
             [usize::from(self.health.load(Relaxed))]
     }
 
-    fn probe_head(&self, path: Option<&str>) -> Head {
+    pub(super) fn probe_head(&self, path: Option<&str>) -> Head {
         let served = self.served_host.lock().clone().filter(|_| path.is_none());
         let named =
             self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);

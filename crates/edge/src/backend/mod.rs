@@ -2,7 +2,7 @@
 //!
 //! A `Backend` is one server, and all workers share what is known of its health. Each worker reaches it through
 //! an [`Upstream`] of its own, with its own connections and limits. A [`Pool`] picks among upstreams, and a `Call`
-//! makes one request's attempts. `hedge`, `outlier` and `expect` are policy, with no I/O.
+//! makes one request's attempts. `hedge`, `outlier`, `expect` and `reuse` are policy, with no I/O.
 
 mod call;
 mod closing;
@@ -20,8 +20,10 @@ mod lingering;
 mod monitor;
 mod outlier;
 mod pool;
+mod probe;
 mod registry;
 mod relay;
+mod reuse;
 mod transport;
 mod tunnel;
 mod unattended;

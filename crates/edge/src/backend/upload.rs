@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use super::connection::Unprocessed;
 use super::delivery::Harmless;
+use super::reuse::Leftover;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::progress::Progress;
 use crate::whole::Whole;
@@ -54,6 +55,10 @@ impl Upload {
             Some(_) => Content::Whole,
             None => Content::Stream,
         }
+    }
+
+    pub(super) fn leftover(&self) -> Leftover {
+        Leftover::of(self.whole.as_ref())
     }
 
     pub(super) fn progress(&self) -> Progress {

@@ -13,13 +13,16 @@ use std::{io, mem};
 
 use http::StatusCode;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
-use super::health::Backend;
+use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
 use super::outlier::Sample;
+use super::probe;
+use super::reuse::{Reuse, Takes};
 use crate::progress::Progress;
 
 /// How long a request waits for a file descriptor.
@@ -215,6 +218,48 @@ impl Upstream {
             || self.open() * 4 / quarters >= limits.max_open.get()
     }
 
+    fn take_idle(&self, takes: Takes) -> Option<Box<Http1>> {
+        let mut idle = self.idle.lock();
+        let taken = idle.pop_if(|(_, used)| takes.allows(used.elapsed()));
+        // The new one takes the place of the oldest, or rare writes would each leave one behind.
+        if taken.is_none() && takes == Takes::Recent && !idle.is_empty() {
+            idle.remove(0);
+        }
+        taken.map(|(connection, _)| connection)
+    }
+
+    fn keep(&self, connection: Box<Http1>) {
+        self.idle.lock().push((connection, Instant::now()));
+    }
+
+    /// Keeps a connection if it can take another request. Otherwise it stays open while the backend may have yet to read
+    /// the body. Many servers have few connections to give, so a probe finds out when that is over.
+    fn finish_http1(self: &Arc<Self>, mut connection: Box<Http1>, afterwards: Afterwards) {
+        let reuse = if connection.is_intact() { connection.reuse } else { Reuse::Never };
+        if reuse == Reuse::AtOnce {
+            return self.keep(connection);
+        }
+        let may_keep = reuse == Reuse::AfterProbe && self.backend.probing.may_clear();
+        let limit = match afterwards {
+            Afterwards::MayReadBody(limit) => {
+                connection.close_gently();
+                limit
+            }
+            Afterwards::Nothing if may_keep => PROBE_TIMEOUT,
+            Afterwards::Nothing => return,
+        };
+        let upstream = self.clone();
+        self.backend.closing.tasks.spawn(timeout(limit, async move {
+            // Not the health path, which may be costly.
+            let probe = upstream.backend.probe_head(None);
+            if !may_keep {
+                probe::wait_until_read(&mut connection, &probe).await;
+            } else if upstream.backend.probing.clear(&mut connection, &probe).await {
+                upstream.keep(connection);
+            }
+        }));
+    }
+
     fn share(&self, key: &PoolKey) -> Option<Connection> {
         let mut shared = self.shared.lock();
         let connections = &mut shared[key.kind()];
@@ -288,19 +333,12 @@ impl Slot {
         &self.upstream.backend
     }
 
-    /// A used HTTP/1.1 connection must have been idle for less than `idle_limit`. HTTP/2 says which requests it
-    /// never processed.
-    pub(super) async fn connect(
-        &self,
-        idle_limit: Option<Duration>,
-        key: &PoolKey,
-    ) -> io::Result<Connection> {
+    /// `takes` is for HTTP/1.1, since HTTP/2 says which requests it never processed.
+    pub(super) async fn connect(&self, takes: Takes, key: &PoolKey) -> io::Result<Connection> {
         let pooled = if self.upstream.backend.dialer.url.http2 {
             self.upstream.share(key)
         } else {
-            let is_recent =
-                |(_, used): &mut (_, Instant)| idle_limit.is_none_or(|limit| used.elapsed() < limit);
-            self.upstream.idle.lock().pop_if(is_recent).map(|(connection, _)| Connection::Http1(connection))
+            self.upstream.take_idle(takes).map(Connection::Http1)
         };
         match pooled {
             Some(connection) => Ok(connection),
@@ -354,18 +392,10 @@ impl Slot {
         self.upstream.backend.suspect(error);
     }
 
-    /// Keeps a connection whose request and response have ended, if it can take another request.
-    /// Otherwise it stays open while the backend may have yet to read the body.
+    /// Gives back a connection whose request and response have ended.
     pub(super) fn finish(self, connection: Connection, afterwards: Afterwards) {
         match connection {
-            Connection::Http1(mut connection) => {
-                if connection.is_reusable() {
-                    self.upstream.idle.lock().push((connection, Instant::now()));
-                } else if let Afterwards::MayReadBody(limit) = afterwards {
-                    connection.close_gently();
-                    self.backend().linger(connection, limit);
-                }
-            }
+            Connection::Http1(connection) => self.upstream.finish_http1(connection, afterwards),
             Connection::Http2(connection, _) => {
                 if let Afterwards::MayReadBody(limit) = afterwards {
                     connection.linger(&self.backend().closing.tasks, limit);

@@ -81,7 +81,7 @@ async fn otherwise_a_reset_leaves_doubt_even_if_the_port_has_closed() {
 }
 
 #[tokio::test]
-async fn otherwise_each_write_takes_a_new_connection_and_expects_nothing() {
+async fn otherwise_a_write_expects_nothing_and_takes_no_connection_whose_probe_has_ended_it() {
     for (site, mut backend) in [Site::with_mock("").await, with_tls_mock().await] {
         for request in
             [pay("/pay", 0), pay("/pay", 1), request("POST", "/", &[], "x"), request("PUT", "/", &[], "x")]

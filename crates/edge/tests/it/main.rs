@@ -24,6 +24,7 @@ mod payment_streams;
 mod payments;
 mod redirects;
 mod retries;
+mod reuse;
 mod route_limits;
 mod routes;
 mod scope_changes;

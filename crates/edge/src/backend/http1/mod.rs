@@ -26,6 +26,7 @@ use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
 use super::expect::{Expect, Reaction};
+use super::reuse::Reuse;
 use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
@@ -36,10 +37,15 @@ pub(super) struct Http1 {
     reader: Reader,
     /// The rest of a request that did not go out at once. Its response may begin before it ends.
     writer: Option<Box<Writer>>,
-    /// Whether it must carry no further request.
+    /// What its latest request allows. It is never said in `connection: close`, which would let the backend end its
+    /// body with a close, as a crash does.
+    pub(super) reuse: Reuse,
+    /// Whether a fault bars any further request.
     last: bool,
     /// Whether the socket failed before it had taken all of the latest request.
     is_cut: bool,
+    /// The length of the latest request, if it was short and the socket took all of it at once.
+    written_at_once: Option<usize>,
     invitation: Invitation,
     /// Whether the latest request's body is more than the kernel sends at once.
     is_large: bool,
@@ -79,8 +85,10 @@ impl Http1 {
             io,
             reader: Reader::default(),
             writer: None,
+            reuse: Reuse::Never,
             last: false,
             is_cut: false,
+            written_at_once: None,
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
@@ -95,7 +103,6 @@ impl Http1 {
         body: Body,
         expect: Expect,
     ) -> Result<Response<()>, SendError<Unread>> {
-        let is_only_head = body.as_bytes().is_some_and(Bytes::is_empty);
         let mut unsent = Some(body);
         let outcome = poll_fn(|cx| {
             if let Some(body) = unsent.take() {
@@ -112,9 +119,9 @@ impl Http1 {
             return Err(SendError::NotProcessed(Unread(Some(body))));
         }
         // A read is sent again anyway, and sooner.
-        if is_only_head
-            && !head.method.is_safe()
-            && Box::pin(unread::close_crossed_the_write(tcp_of(&self.io))).await
+        if !head.method.is_safe()
+            && let Some(bytes) = self.written_at_once
+            && Box::pin(unread::close_crossed_the_write(tcp_of(&self.io), bytes)).await
         {
             return Err(SendError::NotProcessed(Unread(None)));
         }
@@ -188,14 +195,8 @@ impl Http1 {
         matches!(self.io, Io::Right(_))
     }
 
-    /// Makes this request the last. `connection: close` would do that too, but would let the backend end
-    /// its body with a close, as a crash does.
-    pub(super) fn use_once(&mut self) {
-        self.last = true;
-    }
-
     /// Whether the last request and its response have both ended cleanly.
-    pub(super) fn is_reusable(&self) -> bool {
+    pub(super) fn is_intact(&self) -> bool {
         !self.last && self.is_at_rest()
     }
 
@@ -225,8 +226,11 @@ impl Http1 {
             Expect::Hold(limit) if writer.is_held() => Invitation::Awaited(Box::pin(sleep(limit))),
             Expect::Ask | Expect::Hold(_) => Invitation::Asked,
         };
+        self.written_at_once = None;
         if self.write(cx, &mut writer)?.is_pending() {
             self.writer = Some(Box::new(writer));
+        } else if !self.is_large && !self.is_cut {
+            self.written_at_once = Some(writer.written());
         }
         Ok(())
     }
@@ -238,7 +242,7 @@ impl Http1 {
                 let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
-                if unread::is_unacknowledged(tcp_of(&self.io)) {
+                if unread::unacknowledged(tcp_of(&self.io)) > 0 {
                     timer.set(sleep(Duration::from_secs(1)));
                 } else {
                     self.stop_waiting(Invitation::Overdue);
@@ -271,10 +275,11 @@ impl Http1 {
                     }
                     status if status.is_informational() => request.pass_on_interim(response),
                     _ => {
-                        // Backends differ in whether they go on to read a body that they did not invite.
-                        self.last |= !matches!(self.invitation, Invitation::Unasked | Invitation::Given);
                         if semantics::is_success(response.status()) {
                             self.check_written()?;
+                        } else {
+                            // Backends differ in whether they go on to read a body that they did not invite.
+                            self.last |= !matches!(self.invitation, Invitation::Unasked | Invitation::Given);
                         }
                         return Poll::Ready(Ok(response));
                     }

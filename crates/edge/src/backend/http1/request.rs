@@ -42,6 +42,7 @@ pub(super) struct Writer {
     framing: Framing,
     /// Whether the body waits for `100 Continue`.
     is_held: bool,
+    written: usize,
 }
 
 pub(super) enum WriteError {
@@ -92,11 +93,15 @@ impl Writer {
         let body = (whole != Some(0)).then_some(body);
         // With no bytes to follow, the head is the whole request.
         let is_held = matches!(expect, Expect::Hold(_)) && length != Some(0);
-        Self { out, data: Bytes::new(), body, framing, is_held }
+        Self { out, data: Bytes::new(), body, framing, is_held, written: 0 }
     }
 
     pub(super) fn is_held(&self) -> bool {
         self.is_held
+    }
+
+    pub(super) fn written(&self) -> usize {
+        self.written
     }
 
     pub(super) fn release_body(&mut self) {
@@ -126,7 +131,10 @@ impl Writer {
                 return if self.body.is_none() { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
             match ready!(socket.as_mut().poll_write(cx, &self.out)) {
-                Ok(written @ 1..) => drop(self.out.drain(..written)),
+                Ok(written @ 1..) => {
+                    self.out.drain(..written);
+                    self.written += written;
+                }
                 _ => return Poll::Ready(Err(WriteError::Socket)),
             }
         }

@@ -14,12 +14,14 @@ use tokio::time::sleep;
 /// How long after a backend's close its reset may come: a round trip, and what a busy host adds.
 const RESET_WAIT: Duration = Duration::from_millis(250);
 
-/// Whether the peer had closed `tcp` before the last that was written reached it.
-pub(super) async fn close_crossed_the_write(tcp: &TcpStream) -> bool {
+/// Whether the peer had closed `tcp` before any of the last `written` bytes reached it.
+pub(super) async fn close_crossed_the_write(tcp: &TcpStream, written: usize) -> bool {
     // A reset leaves this error only if it follows a FIN.
     let had_fin =
         || tcp.take_error().is_ok_and(|error| error.is_some_and(|it| it.kind() == ErrorKind::BrokenPipe));
-    is_reset(tcp).await && had_fin() && is_unacknowledged(tcp)
+    // TLS adds a few bytes, and a part of a record is of no use to its reader.
+    let is_untaken = || unacknowledged(tcp) >= written;
+    is_untaken() && is_reset(tcp).await && had_fin() && is_untaken()
 }
 
 async fn is_reset(tcp: &TcpStream) -> bool {
@@ -34,13 +36,13 @@ async fn is_reset(tcp: &TcpStream) -> bool {
     true
 }
 
-/// Whether the peer's TCP has yet to take all that was written (`SIOCOUTQ` in tcp(7)).
+/// How much of what was written the peer's TCP has yet to take (`SIOCOUTQ` in tcp(7)).
 #[expect(unsafe_code, reason = "no library offers this ioctl")]
-pub(super) fn is_unacknowledged(tcp: &TcpStream) -> bool {
+pub(super) fn unacknowledged(tcp: &TcpStream) -> usize {
     nix::ioctl_read_bad!(output_queue, nix::libc::TIOCOUTQ, nix::libc::c_int);
     let mut bytes = 0;
     // SAFETY: the descriptor is open, and the call writes one `int`.
-    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.is_ok() && bytes > 0
+    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.map_or(0, |_| bytes as usize)
 }
 
 #[cfg(test)]
@@ -68,12 +70,17 @@ mod tests {
             }
         }
         assert!(!matches!(edge.read(&mut [0]).await, Ok(1..)));
-        close_crossed_the_write(&edge).await
+        close_crossed_the_write(&edge, 4 * steps.iter().filter(|&&step| step == "write").count()).await
     }
 
     #[tokio::test]
     async fn a_close_that_crosses_the_head_is_proof() {
         assert!(verdict_after(&["close", "write"]).await);
+    }
+
+    #[tokio::test]
+    async fn a_close_that_crosses_only_the_body_is_none() {
+        assert!(!verdict_after(&["write", "read", "close", "write"]).await);
     }
 
     #[tokio::test]
