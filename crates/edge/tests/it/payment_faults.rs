@@ -113,7 +113,7 @@ async fn a_backend_that_is_still_at_work_on_the_first_attempt_does_not_use_up_th
 
 #[tokio::test]
 async fn a_payment_does_not_invite_a_response_that_only_a_close_would_end() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("body_timeout = '5s'").await;
     let answer = site.send(payment());
     let mut exchange = backend.next().await;
     assert!(!exchange.lines().iter().any(|line| line.starts_with("connection")));
