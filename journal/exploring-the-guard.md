@@ -40,6 +40,7 @@ Deleting the rule about followers would also have done, but such a follower woul
 
 **A late promotion could make a twin** (18 steps, three elections). We suspected this while writing the model, and the explorer confirmed it. A winner whose Patroni pauses before `pg_ctl promote` goes on streaming,
 and follows the next winner. PostgreSQL then gives it the next free number, which nobody has reserved. A winner now streams nothing until it is promoted or restarted.
+With that rule taken out, a real cluster did it at the first try: the node had reserved timeline 2, and began timeline 4.
 
 ## What it does not show
 

@@ -74,5 +74,7 @@ postgresql:
   parameters:
     # Edges then take no payments while commits wait for any standby, as they do until Patroni has named one.
     larkwire.guarded: "on"
+  # Here it overrides whatever etcd says. A copy from an old backup could never catch up.
+  create_replica_methods: [basebackup]
   basebackup:
     checkpoint: fast

@@ -11,9 +11,9 @@ import psutil
 from patroni import psycopg
 from urllib3.exceptions import HTTPError
 
-from .node import STARTED_BY_GUARD, Node, Settings, log
+from .node import STARTED_BY_GUARD, Node, Settings, log, refuse
 from .primary import Primary
-from .shape import REFUSED_SETTINGS
+from .shape import REFUSED_SETTINGS, faults_of_settings
 from .standby import Standby, Stopwatch
 from .trust import identity
 
@@ -26,6 +26,8 @@ SILENT_SECONDS = 7
 def follow(event: str) -> None:
     """A reload starts a guard only where there is none. Any other event replaces it."""
     settings = Settings()
+    # A guard that is at work has the old settings, and nothing else would object before the next failover.
+    refuse(faults_of_settings(settings.config))
     if event == "on_reload" and has_rival(settings):
         return
     # A full disk must not stop the guard.

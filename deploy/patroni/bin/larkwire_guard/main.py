@@ -6,7 +6,10 @@ import signal
 import sys
 from pathlib import Path
 
-from patroni.exceptions import ConfigParseError
+from etcd import EtcdException
+from patroni.exceptions import ConfigParseError, DCSError
+from urllib3.exceptions import HTTPError
+from yaml import YAMLError
 
 from . import copies, folder, shape
 from .election import win
@@ -25,8 +28,10 @@ def main(usage: str) -> None:
         case ["upgrade", settings]:
             try:
                 upgrade(Node(folder=settings))
-            except ConfigParseError as error:
+            except (ConfigParseError, YAMLError) as error:
                 sys.exit(f"larkwire-guard: cannot read Patroni's settings in {settings}: {error}")
+            except (DCSError, EtcdException, HTTPError) as error:
+                sys.exit(f"larkwire-guard: etcd has failed, so run this again once it is back: {error}")
             except KeyboardInterrupt:
                 sys.exit("larkwire-guard: interrupted; it is safe to run this again")
         case ["promote"]:

@@ -89,7 +89,7 @@ def stop_earlier_release(node: Node) -> Record | None:
 def faults_of_shard(node: Node, cluster: Any, leader: Entry, settings: dict[str, Any]) -> Iterator[str]:
     present = {member.name for member in cluster.members}
     for name in sorted(present - set(node.members)):
-        yield f"{name} is not in `larkwire.members`, so stop its Patroni for good"
+        yield f"{name} is not in `larkwire.members`, so stop its Patroni for good, or correct that list"
     for name in sorted(set(node.members) - present):
         yield f"{name} is down, so start it on the earlier release"
     if leader.value not in present:

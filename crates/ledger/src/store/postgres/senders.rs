@@ -92,8 +92,8 @@ pub(super) fn check(survey: &Row) -> Result<String, Error> {
             )));
         }
     }
-    // Elections under Patroni ask only the shard's members.
-    if takes_any && is_guarded {
+    // Elections under Patroni ask only the shard's members. `nobody` is the default of the guard's patroni.yml.
+    if is_guarded && (takes_any || setting == "nobody") {
         return Err(Error::Unavailable("Patroni has yet to name a synchronous standby".into()));
     }
     if !members.is_empty()
