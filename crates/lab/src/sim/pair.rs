@@ -16,6 +16,9 @@ use crate::workload::SERVER_NAME;
 /// Only ever a label: no packet of a simulation leaves the process.
 const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
 
+/// RFC 8999 section 5.1.
+const LONG_HEADER: u8 = 0x80;
+
 const BATCH: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 /// One end of a pair: an HTTP/3 [`Connection`], or a bare [`Quic`] through which a test writes what it likes.
@@ -144,7 +147,11 @@ impl<C: Node, S: Node> Pair<C, S> {
         let next = times.into_iter().flatten().min().filter(|&next| next <= until);
         self.now = self.now.max(next.unwrap_or(until));
         if let Some((access, datagram)) = self.up.pop_with_access(self.now) {
-            self.server.receive(self.now, address(self.phone, access), datagram, &mut self.down, access);
+            // A hello that the client's last network held up would take the place of its live connection.
+            let is_handshake = datagram.as_ref().is_some_and(|datagram| datagram[0] & LONG_HEADER != 0);
+            if access == self.access || !is_handshake {
+                self.server.receive(self.now, address(self.phone, access), datagram, &mut self.down, access);
+            }
         } else if let Some((access, datagram)) = self.down.pop_with_access(self.now) {
             // The socket on the other network is closed.
             if access == self.access {

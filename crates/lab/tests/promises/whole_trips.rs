@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkwire_lab::link::{LinkSpec, Outage, Tunnels};
+use larkwire_lab::link::{LinkSpec, Outage, RateChange, Rates, Tunnels};
 use larkwire_lab::report::Report;
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Apps, Generator, Kind, Workload};
@@ -87,4 +87,13 @@ fn a_phone_with_a_second_network_takes_its_connection_there_in_a_fade() {
     assert_eq!((report.failed, report.counters["connections"], report.counters["handovers"]), (0, 1, 1));
     assert!((1_000.0..3_000.0).contains(&report.tile_ms.max), "{report}");
     assert!((50_000..70_000).contains(&report.link_bytes.second.unwrap()), "{report}");
+}
+
+#[test]
+fn a_hello_that_a_faded_network_delivers_late_leaves_the_new_connection_alone() {
+    let stall = RateChange { at: Duration::ZERO, rates: Rates { up_kbit: 2, down_kbit: 2 } };
+    let link =
+        LinkSpec { rate_changes: vec![stall], second: Some(LinkSpec::clean().into()), ..LinkSpec::clean() };
+    let report = run(link, &[(0, 100, LAUNCH), (3_500, 4_000_000, r#""class": "tile""#)]);
+    assert_eq!((report.failed, report.counters["connections"]), (0, 2), "{report}");
 }
