@@ -37,9 +37,6 @@ use crate::transport_parameters::TransportParameters;
 /// The most memory that an open stream takes, apart from its data.
 pub const STREAM_STATE_BYTES: usize = size_of::<Stream>() + 512;
 
-/// The first credit of so few streams, six of them HTTP/3's own, may not fill a link. So they get more as they open.
-const FEW_STREAMS: usize = 10;
-
 #[derive(Debug)]
 pub(crate) struct Streams {
     side: Side,
@@ -134,9 +131,6 @@ impl Streams {
         let id = StreamId::new(self.side, dir, ours.opened);
         ours.opened += 1;
         self.insert(now, id);
-        if dir == Dir::Bi && self.table.len() <= FEW_STREAMS {
-            self.widen(id);
-        }
         Some(id)
     }
 
@@ -229,7 +223,7 @@ impl Streams {
         let Schedule { waves, queue, .. } = &mut self.schedule;
         let send =
             (is_ours || is_bidi).then(|| SendStream::new(credit, waves.join(now, queue.oldest_wave())));
-        let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_credit()));
+        let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_size()));
         self.sending += usize::from(send.is_some());
         self.table.insert(id, Stream { send, recv });
     }
@@ -238,11 +232,7 @@ impl Streams {
         let Some(stream) = self.table.get_mut(id) else { return };
         match half {
             Half::Sending => self.sending -= usize::from(stream.send.take().is_some()),
-            Half::Receiving => {
-                if let Some(mut half) = stream.recv.take() {
-                    half.repay(&mut self.window);
-                }
-            }
+            Half::Receiving => stream.recv = None,
         }
         if self.table.remove_if_over(id) && id.initiator() != self.side {
             self.theirs[id.dir() as usize].on_closed();
