@@ -1,7 +1,7 @@
 # F472: Unread downloads stop larger interactive responses
 
 The tester of the edge's fixes found it beside [F440](bug-F440-unread-responses-take-the-kept-credit.md). Behind 90 unread bulk responses, a payment with no `priority` and a receipt of 15 kB got no head by its deadline, where 8 kB passed.
-Nor did an urgent response of 100 kB, where 60 kB passed. 0.2.0 has it too. **It is open, and no fix was tried.**
+Nor did an urgent response of 100 kB, where 60 kB passed. 0.2.0 has it too. **It is open.** [One design](../unread-responses.md) was built and taken out.
 
 **Cause.** The connection's window keeps credit only for messages of up to those sizes (`EXPRESS_BYTES` and `AWAITED_BYTES`). The promise named no size.
 
