@@ -29,6 +29,6 @@ It needs 64-bit Linux with glibc. Time does not wait for other processes, so Pos
 ## What the first tests showed
 
 - A request through link, edge and backend takes its round trip and its backend's time, within 15 ms, with or without a ledger. No timer is on that path.
-- We expected the edge's limits to end on the millisecond. They end 51 to 63 ms later: the edge takes a last look at its sockets in case it was paused, and a retry
-  polls for a running attempt.
+- We expected the edge's limits to end on the millisecond. They end 51 to 59 ms later, since the edge takes a last look at its sockets in case it was paused. A retry
+  polls for a running attempt at random pauses of up to 250 ms. Our first test of that allowed 120 ms, from one run, and failed about every other time.
 - We expected a phone to keep trying a stalled ledger until its deadline. It does so for a shard. On a lone SQLite file it gives up sooner, truthfully, as not processed.

@@ -1,5 +1,6 @@
 //! The deadlines of payments, at their defaults. Whichever passes, a payment runs at most once.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use http::Request;
@@ -26,6 +27,11 @@ fn keyed_by_the_app() -> Request<Body> {
     headers.insert("idempotency-key", "5b0e7c1e-52a4-4c57-9d39-6f0a1d8e2b11".parse().unwrap());
     headers.insert("authorization", "Bearer ann".parse().unwrap());
     request
+}
+
+/// A retry looks at a running attempt after random pauses of up to 250 ms.
+fn polled(wait: Duration) -> Range<Duration> {
+    wait..wait + Duration::from_millis(250) + ROUNDING
 }
 
 #[tokio::test]
@@ -76,10 +82,11 @@ async fn a_retry_waits_5_seconds_for_a_running_attempt_or_until_that_ends() {
     let first = tokio::spawn(connection.send(keyed_by_the_app()));
     sleep(seconds(1)).await;
 
-    let early = waits_out(seconds(5) + ROUND_TRIP, connection.send(keyed_by_the_app())).await.unwrap();
+    let early =
+        takes_between(polled(seconds(5) + ROUND_TRIP), connection.send(keyed_by_the_app())).await.unwrap();
     assert_eq!(gist(&early), (409, Some(Verdict::Running)));
     let left = seconds(9) + ROUND_TRIP - began.elapsed();
-    let late = waits_out(left, connection.send(keyed_by_the_app())).await.unwrap();
+    let late = takes_between(polled(left), connection.send(keyed_by_the_app())).await.unwrap();
     assert_eq!(gist(&late), (200, Some(Verdict::Replayed)));
     assert_eq!(gist(&first.await.unwrap().unwrap()), (200, None));
     assert_eq!(world.executions(), 1);

@@ -26,7 +26,7 @@ use crate::clock;
 pub(crate) const ROUND_TRIP: Duration = Duration::from_millis(100);
 pub(crate) const RECEIPT: &str = "receipt";
 /// Tokio rounds each timer up to a millisecond or two, and a request passes several.
-const ROUNDING: Duration = Duration::from_millis(15);
+pub(crate) const ROUNDING: Duration = Duration::from_millis(15);
 const LAST_LOOK: Duration = Duration::from_millis(120);
 const HOST: &str = "api.test";
 
@@ -149,7 +149,10 @@ pub(crate) fn waits_out<T>(limit: Duration, future: impl Future<Output = T>) -> 
 }
 
 #[track_caller]
-fn takes_between<T>(expected: Range<Duration>, future: impl Future<Output = T>) -> impl Future<Output = T> {
+pub(crate) fn takes_between<T>(
+    expected: Range<Duration>,
+    future: impl Future<Output = T>,
+) -> impl Future<Output = T> {
     let caller = std::panic::Location::caller();
     async move {
         let began = Instant::now();
