@@ -24,7 +24,7 @@ pub mod shedding;
 #[doc(hidden)]
 pub mod untimed;
 #[doc(hidden)]
-pub mod upload_mark;
+pub mod whole_writes;
 
 mod body;
 mod error;

@@ -3,34 +3,34 @@
 //! No connection ever sends a request again by itself. That is decided here, and for a request that may run only
 //! once it takes proof that nothing ran.
 
-use std::cell::Cell;
 use std::future::pending;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use http::Response;
-use larkwire::Body;
 use larkwire::semantics;
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Unprocessed};
 use super::delivery::Delivery;
-use super::expect::{Expect, Reaction};
+use super::expect::Expect;
 use super::health::{Backend, Health};
 use super::hedge::Grade;
 use super::pool::{Pool, Tried};
-use super::relay::{self, Answer, Relayed};
+use super::relay::{Answer, Answered, Relayed};
+use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
-use super::upload::Upload;
+use super::upload::{Content, Upload};
 use super::upstream::{PoolKey, Sharing, Slot};
 use super::{descriptors, http2};
-use crate::buffer::Buffer;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::progress::{LAST_LOOK, Progress};
 use crate::refusal::Refusal;
+use crate::spool::Share;
+use crate::whole::Whole;
 
 /// How often a request is offered again after a connection turned it down unprocessed.
 const MAX_TURNED_DOWN: usize = 4;
@@ -40,8 +40,6 @@ const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::f
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 /// A hedge that takes this long too is given up, unless the first backend is out. It is most likely a long poll.
 const HEDGE_LIMIT: Duration = Duration::from_secs(2);
-/// Servers keep an idle connection for longer than this by default: gunicorn for 2 s, Node and uvicorn for 5 s.
-const NO_IDLE_TIMEOUT_YET: Duration = Duration::from_secs(1);
 
 pub(super) struct Call<'a> {
     pub(super) pool: &'a Pool,
@@ -54,7 +52,7 @@ pub(super) struct Call<'a> {
 struct Attempt {
     slot: Slot,
     /// When it began to go out. Until then nothing can have run.
-    sent: Cell<Option<Instant>>,
+    sent: OnceLock<Instant>,
 }
 
 /// What came of an attempt. The outer error is a connection that could not be opened.
@@ -73,17 +71,21 @@ enum Waited {
 }
 
 impl Call<'_> {
-    pub(super) async fn run(self, body: Body) -> Result<Response<Body>, Refusal> {
-        let mut upload = Upload::new(self.head, body);
+    pub(super) async fn run(
+        self,
+        mut upload: Upload,
+        share: impl FnOnce() -> Share,
+    ) -> Result<Relayed, Refusal> {
         let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
         let mut room = None;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let mut attempt = match self.pool.pick(self.head, self.delivery, upload.is_streamed(), &tried) {
-                Ok(slot) => Attempt { slot, sent: Cell::new(None) },
-                Err(refusal) => return give_up(refusal),
-            };
+            let mut attempt =
+                match self.pool.pick(self.head, self.delivery, upload.content() == Content::Stream, &tried) {
+                    Ok(slot) => Attempt { slot, sent: OnceLock::new() },
+                    Err(refusal) => return give_up(refusal),
+                };
             if self.head.upgrade.is_some() && attempt.slot.backend().dialer.url.http2 {
                 return Err(Refusal::BAD_UPGRADE);
             }
@@ -111,7 +113,7 @@ impl Call<'_> {
             match (waited, connection) {
                 (Waited::Ended(Ok(Ok(response))), Some(connection)) => {
                     self.pool.hedges.on_answer(slot.answered(response.status()));
-                    let answer = Answer(response, connection, attempt.slot);
+                    let answer = Answer { head: response, connection, slot: attempt.slot };
                     break match copy.filter(|_| grade(&answer) == Grade::Unserved) {
                         Some(copy) => Box::pin(self.ask_another(answer, copy)).await,
                         None => answer,
@@ -140,13 +142,16 @@ impl Call<'_> {
                 }
                 (Waited::Ended(Ok(Err(SendError::Failed(error)))), _) => {
                     // A client whose upload breaks off must not get a backend ejected.
-                    if !progress.has_failed() {
-                        slot.failed(&error);
+                    if progress.has_failed() {
+                        return Err(Refusal::UPLOAD_FAILED);
                     }
+                    slot.failed(&error);
                     tried.failed.push(slot.backend().clone());
                     let harmless = self.delivery.harmless().filter(|_| !may_have_run);
-                    upload =
-                        harmless.and_then(|harmless| upload.copy(harmless)).ok_or(Refusal::BACKEND_FAILED)?;
+                    upload = harmless
+                        .and_then(|harmless| upload.copy(harmless))
+                        .map(Upload::whole)
+                        .ok_or(Refusal::BACKEND_FAILED)?;
                     may_have_run = true;
                 }
                 (Waited::TimedOut, connection) => {
@@ -160,10 +165,12 @@ impl Call<'_> {
         };
         // The response counts what it does hold.
         drop(room);
-        match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {
-            Relayed::Now(response) => Ok(response),
-            Relayed::AfterBody(response) => Box::pin(after_body(response, upload.progress())).await,
-        }
+        let Self { head, delivery, rules, .. } = self;
+        let answered =
+            Answered { head, content: upload.content(), progress: upload.progress(), delivery, rules };
+        // Its file is freed as soon as it has been written.
+        drop(upload);
+        answered.relay(answer, share).await
     }
 
     /// Connects, sends the request once, and waits for the response's head.
@@ -176,27 +183,30 @@ impl Call<'_> {
     ) -> Exchanged {
         let (head, backend) = (self.head, attempt.slot.backend());
         let only_once = self.delivery.harmless().is_none();
-        let expect = if only_once && !upload.is_empty() { backend.expect(self.rules) } else { Expect::No };
+        let expect = if only_once && upload.content() != Content::Empty {
+            backend.expect(self.rules)
+        } else {
+            Expect::No
+        };
         // What a login or an upgrade leaves on a connection must reach no other client, whether or not it succeeds.
         let is_private = head.upgrade.is_some() || head.logs_in_connection();
         // Only a new connection shows that a backend which was out is back.
         let is_alone = is_private || only_once && backend.health() > Health::Ejected;
-        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which looks the same as
-        // a crash while running it, unless a held body rules that out.
-        let idle_limit = match expect {
-            _ if fresh || is_alone => Some(Duration::ZERO),
-            _ if !only_once => None,
-            Expect::Hold(_) => Some(NO_IDLE_TIMEOUT_YET),
-            Expect::Ask | Expect::No => Some(Duration::ZERO),
+        let terms = Terms {
+            delivery: self.delivery,
+            expect,
+            leftover: if backend.dialer.url.http2 { Leftover::Nothing } else { upload.leftover() },
+            reads_body_first: self.rules.backend_reads_body_first,
         };
+        let takes = if fresh || is_alone { Takes::New } else { terms.takes(backend.probing.skips_bodies()) };
         let sharing = match is_alone {
             true => Sharing::Never,
             false if backend.dialer.url.http2 && http2::is_large(head) => Sharing::InTurn,
             false => Sharing::AtOnce,
         };
         let key = PoolKey { keyed: self.delivery == Delivery::Keyed, upload: upload.if_large(), sharing };
-        let connection = connection.insert(attempt.slot.connect(idle_limit, &key).await?);
-        attempt.sent.set(Some(Instant::now()));
+        let connection = connection.insert(attempt.slot.connect(takes, &key).await?);
+        attempt.sent.get_or_init(Instant::now);
         backend.note_host(head, false);
         let sent = connection.send(head, upload.next(), expect).await;
         let status = sent.as_ref().ok().map(Response::status);
@@ -204,16 +214,15 @@ impl Call<'_> {
         if let Connection::Http1(connection) = connection {
             let reaction = connection.reaction(status);
             reaction.inspect(|&reaction| backend.habit.learn(reaction));
-            // A request that needed a connection of its own leaves none behind, or idle ones would pile up. Nor does
-            // one whose body the backend may still be reading.
-            if is_private || (only_once || !upload.is_empty()) && !matches!(reaction, Some(Reaction::Asked)) {
-                connection.use_once();
-            }
+            connection.reuse = match status {
+                Some(status) if !is_private => terms.reuse(status, reaction),
+                _ => Reuse::Never,
+            };
         }
         Ok(sent)
     }
 
-    fn copy_for_hedge(&self, upload: &Upload) -> Option<Upload> {
+    fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {
         let may_hedge = self.pool.upstreams().len() > 1 && self.rules.hedge && self.head.upgrade.is_none();
         upload.copy(self.delivery.harmless().filter(|_| may_hedge)?)
     }
@@ -228,7 +237,7 @@ impl Call<'_> {
         mut exchange: Pin<&mut impl Future<Output = Exchanged>>,
         attempt: &Attempt,
         progress: &Progress,
-        copy: Option<&Upload>,
+        copy: Option<&Whole>,
     ) -> Waited {
         let backend = attempt.slot.backend();
         let fields = self.head.header_map();
@@ -250,7 +259,11 @@ impl Call<'_> {
             let age = now - attempt.slot.started();
             let has_peer = self.pool.has_healthy_besides(backend);
             let is_out = backend.health() != Health::Up && has_peer;
-            moved = if progress.take_moved() { now } else { moved.max(attempt.sent.get().unwrap_or(now)) };
+            moved = if progress.take_moved() {
+                now
+            } else {
+                moved.max(attempt.sent.get().copied().unwrap_or(now))
+            };
             moved = (moved + paused).min(now);
             let is_starved = progress.is_starved();
             attempt.slot.set_waiting(!is_starved);
@@ -281,11 +294,13 @@ impl Call<'_> {
                 hedge = None;
             }
             let is_late = age >= self.pool.hedges.delay();
-            if let Some(copy) =
-                copy.and_then(|it| self.copy_for_hedge(it)).filter(|_| hedge.is_none() && has_peer)
+            if let Some(copy) = copy
+                && hedge.is_none()
+                && has_peer
                 && (is_out && !was_out || is_late && !was_late && self.pool.hedges.try_spend())
             {
-                (hedge, hedged_at, was_out) = (Some(Box::pin(self.hedge(backend, copy))), now, is_out);
+                (hedge, hedged_at, was_out) =
+                    (Some(Box::pin(self.hedge(backend, copy.clone()))), now, is_out);
             }
             was_late |= is_late;
 
@@ -319,8 +334,8 @@ impl Call<'_> {
     }
 
     /// Offers a safe request that got 502 or 503 to another backend, and keeps that answer if there is no better.
-    async fn ask_another(&self, first: Answer, copy: Upload) -> Answer {
-        let backend = first.2.backend();
+    async fn ask_another(&self, first: Answer, copy: Whole) -> Answer {
+        let backend = first.slot.backend();
         let is_allowed = self.pool.has_healthy_besides(backend)
             && (backend.health() != Health::Up || self.pool.hedges.try_spend());
         match is_allowed {
@@ -330,14 +345,16 @@ impl Call<'_> {
     }
 
     /// One attempt at any backend but `first`. A failure is no answer.
-    async fn hedge(&self, first: &Arc<Backend>, mut upload: Upload) -> Option<Answer> {
+    async fn hedge(&self, first: &Arc<Backend>, copy: Whole) -> Option<Answer> {
+        let mut upload = Upload::whole(copy);
         let slot = self.pool.pick_for_hedge(self.head, first)?;
-        let (mut attempt, mut connection) = (Attempt { slot, sent: Cell::new(None) }, None);
+        let (mut attempt, mut connection) = (Attempt { slot, sent: OnceLock::new() }, None);
         first.meter.hedges.inc();
         match self.exchange(&attempt, &mut upload, false, &mut connection).await.ok()? {
             Ok(response) => {
                 attempt.slot.answered(response.status());
-                Some(Answer(response, connection?, attempt.slot)).filter(|it| grade(it) < Grade::Failure)
+                Some(Answer { head: response, connection: connection?, slot: attempt.slot })
+                    .filter(|it| grade(it) < Grade::Failure)
             }
             Err(SendError::Failed(error)) => {
                 attempt.slot.failed(&error);
@@ -349,15 +366,5 @@ impl Call<'_> {
 }
 
 fn grade(answer: &Answer) -> Grade {
-    answer.0.status().into()
-}
-
-/// Waits for the end of a body that has no bytes, and keeps its trailers.
-async fn after_body(response: Response<Body>, progress: Progress) -> Result<Response<Body>, Refusal> {
-    let mut response = response.map(Buffer::new);
-    match response.body_mut().fill(0).await {
-        Ok(()) if response.body().is_whole() => Ok(response.map(Body::from)),
-        _ if progress.was_starved() => Err(Refusal::UPLOAD_STALLED),
-        _ => Err(Refusal::BACKEND_FAILED),
-    }
+    answer.head.status().into()
 }

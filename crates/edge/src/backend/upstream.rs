@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fmt::Display;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -13,13 +13,16 @@ use std::{io, mem};
 
 use http::StatusCode;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
-use super::health::Backend;
+use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
 use super::outlier::Sample;
+use super::probe;
+use super::reuse::{Reuse, Takes};
 use crate::progress::Progress;
 
 /// How long a request waits for a file descriptor.
@@ -38,8 +41,8 @@ pub(crate) struct Upstream {
     waiting: AtomicUsize,
     /// All of them, and responses that are still being relayed.
     open: AtomicUsize,
-    /// How many of those have a streamed body, for each client's address.
-    uploads: Mutex<HashMap<IpAddr, usize>>,
+    /// How many of those have a streamed body, for each client's connection.
+    uploads: Mutex<HashMap<SocketAddr, usize>>,
     record: Mutex<Record>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
@@ -74,6 +77,13 @@ pub(super) enum Sharing {
     Never,
 }
 
+/// What a backend may yet do with a request's body once its response has ended, and for how long the edge allows it.
+#[derive(Clone, Copy)]
+pub(super) enum Afterwards {
+    Nothing,
+    MayReadBody(Duration),
+}
+
 struct Shared {
     connection: Http2,
     last_upload: Option<Progress>,
@@ -88,7 +98,7 @@ pub(super) struct Slot {
     upstream: Arc<Upstream>,
     is_unanswered: bool,
     is_waiting: AtomicBool,
-    uploader: Option<IpAddr>,
+    uploader: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
 }
@@ -146,12 +156,12 @@ impl Upstream {
 
     /// The last quarter of an upstream is kept for requests that cannot wait.
     ///
-    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client
-    /// no more places than it leaves to the others.
+    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client's
+    /// connection no more places than it leaves to the others.
     pub(super) fn admit(
         self: &Arc<Self>,
         can_wait: impl FnOnce() -> bool,
-        uploader: Option<IpAddr>,
+        uploader: Option<SocketAddr>,
     ) -> Option<Slot> {
         if self.is_filled_to(3) && (self.is_full() || can_wait()) {
             return None;
@@ -206,6 +216,48 @@ impl Upstream {
         let limits = &self.backend.settings;
         self.waiting() * 4 / quarters >= limits.max_waiting.get()
             || self.open() * 4 / quarters >= limits.max_open.get()
+    }
+
+    fn take_idle(&self, takes: Takes) -> Option<Box<Http1>> {
+        let mut idle = self.idle.lock();
+        let taken = idle.pop_if(|(_, used)| takes.allows(used.elapsed()));
+        // The new one takes the place of the oldest, or rare writes would each leave one behind.
+        if taken.is_none() && takes == Takes::Recent && !idle.is_empty() {
+            idle.remove(0);
+        }
+        taken.map(|(connection, _)| connection)
+    }
+
+    fn keep(&self, connection: Box<Http1>) {
+        self.idle.lock().push((connection, Instant::now()));
+    }
+
+    /// Keeps a connection if it can take another request. Otherwise it stays open while the backend may have yet to read
+    /// the body. Many servers have few connections to give, so a probe finds out when that is over.
+    fn finish_http1(self: &Arc<Self>, mut connection: Box<Http1>, afterwards: Afterwards) {
+        let reuse = if connection.is_intact() { connection.reuse } else { Reuse::Never };
+        if reuse == Reuse::AtOnce {
+            return self.keep(connection);
+        }
+        let may_keep = reuse == Reuse::AfterProbe && self.backend.probing.may_clear();
+        let limit = match afterwards {
+            Afterwards::MayReadBody(limit) => {
+                connection.close_gently();
+                limit
+            }
+            Afterwards::Nothing if may_keep => PROBE_TIMEOUT,
+            Afterwards::Nothing => return,
+        };
+        let upstream = self.clone();
+        self.backend.closing.tasks.spawn(timeout(limit, async move {
+            // Not the health path, which may be costly.
+            let probe = upstream.backend.probe_head(None);
+            if !may_keep {
+                probe::wait_until_read(&mut connection, &probe).await;
+            } else if upstream.backend.probing.clear(&mut connection, &probe).await {
+                upstream.keep(connection);
+            }
+        }));
     }
 
     fn share(&self, key: &PoolKey) -> Option<Connection> {
@@ -281,19 +333,12 @@ impl Slot {
         &self.upstream.backend
     }
 
-    /// A used HTTP/1.1 connection must have been idle for less than `idle_limit`. HTTP/2 says which requests it
-    /// never processed.
-    pub(super) async fn connect(
-        &self,
-        idle_limit: Option<Duration>,
-        key: &PoolKey,
-    ) -> io::Result<Connection> {
+    /// `takes` is for HTTP/1.1, since HTTP/2 says which requests it never processed.
+    pub(super) async fn connect(&self, takes: Takes, key: &PoolKey) -> io::Result<Connection> {
         let pooled = if self.upstream.backend.dialer.url.http2 {
             self.upstream.share(key)
         } else {
-            let is_recent =
-                |(_, used): &mut (_, Instant)| idle_limit.is_none_or(|limit| used.elapsed() < limit);
-            self.upstream.idle.lock().pop_if(is_recent).map(|(connection, _)| Connection::Http1(connection))
+            self.upstream.take_idle(takes).map(Connection::Http1)
         };
         match pooled {
             Some(connection) => Ok(connection),
@@ -347,21 +392,13 @@ impl Slot {
         self.upstream.backend.suspect(error);
     }
 
-    /// Keeps a connection whose request and response have ended, if it can take another request.
-    /// Otherwise it stays open while the backend may have yet to read the body.
-    pub(super) fn finish(self, connection: Connection, may_be_unread: bool) {
+    /// Gives back a connection whose request and response have ended.
+    pub(super) fn finish(self, connection: Connection, afterwards: Afterwards) {
         match connection {
-            Connection::Http1(mut connection) => {
-                connection.finish();
-                if connection.is_reusable() {
-                    self.upstream.idle.lock().push((connection, Instant::now()));
-                } else if may_be_unread {
-                    self.backend().linger(connection);
-                }
-            }
+            Connection::Http1(connection) => self.upstream.finish_http1(connection, afterwards),
             Connection::Http2(connection, _) => {
-                if may_be_unread {
-                    connection.linger(&self.backend().closing.tasks);
+                if let Afterwards::MayReadBody(limit) = afterwards {
+                    connection.linger(&self.backend().closing.tasks, limit);
                 }
                 for connections in self.upstream.shared.lock().iter_mut() {
                     connections.retain_mut(|it| {

@@ -113,7 +113,7 @@ async fn a_backend_that_is_still_at_work_on_the_first_attempt_does_not_use_up_th
 
 #[tokio::test]
 async fn a_payment_does_not_invite_a_response_that_only_a_close_would_end() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("body_timeout = '5s'").await;
     let answer = site.send(payment());
     let mut exchange = backend.next().await;
     assert!(!exchange.lines().iter().any(|line| line.starts_with("connection")));
@@ -152,13 +152,24 @@ async fn a_payment_never_takes_a_connection_that_could_be_stale() {
 #[tokio::test]
 async fn one_phone_cannot_fill_the_edge_with_keyed_bodies() {
     let mut backend = Mock::start();
-    let site =
-        Site::start(&format!("[http3]\nconnection_memory = '2MiB'\n{}", one_route(&[&backend.url], "")))
-            .await;
+    let site = Site::start(&format!(
+        "spool_budget = '1000kB'\n[http3]\nconnection_memory = '2MiB'\n{}",
+        one_route(&[&backend.url], "")
+    ))
+    .await;
     let large =
         |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
-    let _held = [(site.send(large(0)), backend.next().await), (site.send(large(1)), backend.next().await)];
-    assert_eq!(site.ask(large(2)).await.gist(), (503, Some(Unavailable)));
+    let mut held = Vec::new();
+    let refusal = loop {
+        let mut answer = site.send(large(held.len() as u8));
+        tokio::select! {
+            exchange = backend.next() => held.push((answer, exchange)),
+            refusal = &mut answer => break refusal.unwrap(),
+        }
+    };
+    // A quarter of its memory, and half of the disk's budget.
+    assert!((2..=5).contains(&held.len()), "{}", held.len());
+    assert_eq!(refusal.gist(), (503, Some(Unavailable)));
     backend.always("paid");
     assert_eq!(site.ask(payment()).await.body, "paid");
 }

@@ -190,7 +190,6 @@ impl Builder {
             minter,
             connectivity: Default::default(),
             prepared: Default::default(),
-            deliveries: Default::default(),
             stats: Default::default(),
         };
         Ok(Routes::new(context, edges, self.saved))

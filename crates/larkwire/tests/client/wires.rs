@@ -318,7 +318,7 @@ async fn a_slow_reader_does_not_make_its_edge_look_dead() {
 }
 
 #[tokio::test]
-async fn dropping_a_response_stops_its_upload_unless_it_has_ended() {
+async fn dropping_a_streams_response_stops_its_upload_unless_it_has_ended() {
     for (wire, has_ended) in BOTH.into_iter().flat_map(|wire| [(wire, false), (wire, true)]) {
         let (site, (ends, mut ended)) = (Site::new(), mpsc::unbounded_channel());
         let server = site.serve_with(move |request: Request<Body>| {
@@ -327,8 +327,9 @@ async fn dropping_a_response_stops_its_upload_unless_it_has_ended() {
             async move { Response::new(if has_ended { "early".into() } else { streamed(stream::pending()) }) }
         });
         let (client, (pieces, mut source)) = (site.client_over(wire, &server), mpsc::unbounded_channel());
-        let response =
-            client.send(post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))))).await;
+        let mut request = post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))));
+        request.extensions_mut().insert(larkwire::client::Streaming);
+        let response = client.send(request).await;
         if has_ended {
             assert_eq!(response.unwrap().into_body().bytes(5).await.unwrap(), "early");
             pieces.send(Bytes::from("the rest")).unwrap();
@@ -435,13 +436,17 @@ async fn an_early_answered_upload_is_reported_if_it_is_cut_and_not_if_it_is_decl
         });
         server.set_extra_settings(Vec::new());
         let client = site.client_over(wire, &server);
-        assert_eq!(fetch(&client, post("/", vec![b'u'; 3_000_000])).await.unwrap(), "accepted");
-        let body = unread.recv().await;
-        if is_cut {
-            server.drain(Duration::ZERO).await;
-        }
-        drop(body);
-        assert_eq!(client.finish_uploads().await.is_err(), is_cut, "{wire:?}");
+        let end = async {
+            let body = unread.recv().await;
+            sleep(Duration::from_millis(300)).await;
+            if is_cut {
+                server.drain(Duration::ZERO).await;
+            }
+            drop(body);
+        };
+        let (fetched, ()) = tokio::join!(fetch(&client, post("/", vec![b'u'; 3_000_000])), end);
+        let expected = if is_cut { Err(Outcome::OutcomeUnknown) } else { Ok("accepted".into()) };
+        assert_eq!(fetched.map_err(|error| error.outcome()), expected, "{wire:?}");
     }
 }
 
@@ -455,12 +460,11 @@ async fn an_early_answered_upload_that_is_cut_over_http1_is_reported() {
         let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
         stream.read_u8().await.unwrap();
         stream.write_all(b"HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n").await.unwrap();
-        stream
+        stream.flush().await.unwrap();
+        sleep(Duration::from_millis(300)).await;
     };
-    let (fetched, stream) = tokio::join!(fetch(&client, request), answer_early);
-    fetched.unwrap();
-    drop(stream);
-    assert_eq!(client.finish_uploads().await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    let (fetched, ()) = tokio::join!(fetch(&client, request), answer_early);
+    assert_eq!(fetched.unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }
 
 #[tokio::test]

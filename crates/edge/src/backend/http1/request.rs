@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER};
 use http::uri::Authority;
-use http::{HeaderMap, HeaderName, Method};
+use http::{HeaderMap, HeaderName};
 use http_body::{Body as _, Frame};
 use larkwire::{Body, BoxError};
 use tokio::io::AsyncWrite;
@@ -42,6 +42,7 @@ pub(super) struct Writer {
     framing: Framing,
     /// Whether the body waits for `100 Continue`.
     is_held: bool,
+    written: usize,
 }
 
 pub(super) enum WriteError {
@@ -80,12 +81,9 @@ impl Writer {
         if expect != Expect::No {
             put(&[b"expect: 100-continue\r\n"]);
         }
-        // RFC 9110 section 8.6
-        let states_zero =
-            head.length.is_some() || matches!(head.method, Method::POST | Method::PUT | Method::PATCH);
         let length = body.size_hint().exact().or(head.length);
-        match length {
-            Some(0) if !states_zero => put(&[b"\r\n"]),
+        match head.length_to_state(&body) {
+            None if length.is_some() => put(&[b"\r\n"]),
             Some(length) => {
                 put(&[b"content-length: ", itoa::Buffer::new().format(length).as_bytes(), b"\r\n\r\n"])
             }
@@ -95,11 +93,15 @@ impl Writer {
         let body = (whole != Some(0)).then_some(body);
         // With no bytes to follow, the head is the whole request.
         let is_held = matches!(expect, Expect::Hold(_)) && length != Some(0);
-        Self { out, data: Bytes::new(), body, framing, is_held }
+        Self { out, data: Bytes::new(), body, framing, is_held, written: 0 }
     }
 
     pub(super) fn is_held(&self) -> bool {
         self.is_held
+    }
+
+    pub(super) fn written(&self) -> usize {
+        self.written
     }
 
     pub(super) fn release_body(&mut self) {
@@ -129,7 +131,10 @@ impl Writer {
                 return if self.body.is_none() { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
             match ready!(socket.as_mut().poll_write(cx, &self.out)) {
-                Ok(written @ 1..) => drop(self.out.drain(..written)),
+                Ok(written @ 1..) => {
+                    self.out.drain(..written);
+                    self.written += written;
+                }
                 _ => return Poll::Ready(Err(WriteError::Socket)),
             }
         }

@@ -13,7 +13,6 @@ use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::after_upload;
 use super::authority;
 use super::hedge::{Answer, Hedges};
 use super::link::Link;
@@ -26,12 +25,13 @@ use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Caution, Class, Detour, Need, Rank, Route, Routes};
+use super::success::{Streaming, Write};
 use super::upload::Upload;
 use crate::deadline::{SUSPENSION, after};
-use crate::delivery::Delivery;
 use crate::payment::{self, Drawn, Handle};
 use crate::stream_limit::StreamLimit;
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
+use crate::whole_writes::{FLAG, STREAM};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -41,6 +41,8 @@ pub(super) struct Call {
     head: Arc<Parts>,
     body: Upload,
     pub(super) handle: Option<Handle>,
+    /// `None` for a read.
+    pub(super) write: Option<Write>,
     /// The app has a copy of the handle, so its key and stamp can never change.
     prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
@@ -91,6 +93,7 @@ impl Call {
         call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
+        call.write = Write::of(&call.head, &body, call.accepted, call.timeouts.head);
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -108,6 +111,9 @@ impl Call {
         // The URI as the app wrote it says which machine to dial.
         let route = routes.select(&head.uri)?;
         head::settle(&mut head)?;
+        if head.extensions.get::<Streaming>().is_some() {
+            head.headers.insert(STREAM, FLAG);
+        }
         let timeouts = head.extensions.get().copied().or(routes.context().timeouts).unwrap_or_else(|| {
             head.extensions.insert(StreamLimit(super::timeouts::STREAM));
             super::timeouts::default_for(&head.headers)
@@ -119,6 +125,7 @@ impl Call {
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
+            write: None,
             prepared: None,
             key_is_drawn: false,
             awaits_shard: false,
@@ -155,7 +162,6 @@ impl Call {
         };
         self.past = Past::Answered;
         self.route.budget.earn();
-        self.route.context.deliveries.follow(&mut response, link.has_ledger());
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
@@ -321,15 +327,6 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
-        // An edge with a ledger reads a keyed request whole before it answers.
-        let meets_ledger = self.handle.as_ref().and_then(Handle::stamp).is_some();
-        let awaits_upload = !meets_ledger && after_upload::applies(&head, &body);
-        let may_be_answered_early = !meets_ledger
-            && Delivery::is_owed_for(&body)
-            && (self.route.context.has_edges || link.has_ledger());
-        if awaits_upload && self.handle.is_none() {
-            Arc::make_mut(&mut head).headers.insert(upload_mark::UPLOAD, upload_mark::TELL);
-        }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
@@ -350,11 +347,6 @@ impl Call {
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
         let mut attempt = Box::pin(async move {
             let mut response = own_link.send(&head, body, timeouts).await?;
-            if awaits_upload {
-                response = Box::pin(after_upload::wait(response)).await?;
-            } else if may_be_answered_early {
-                response = Box::pin(after_upload::wait_if_empty(response)).await?;
-            }
             untimed::lift_limit(&mut response);
             Ok(response)
         });
