@@ -10,6 +10,7 @@ It needs root for PostgreSQL, and prints its figures as a line of JSON.
 
 import argparse
 import http.client
+import itertools
 import json
 import secrets
 import shutil
@@ -153,7 +154,7 @@ def main() -> None:
         figures = {
             "command_s": round(took, 2),
             "pause_s": round(new.confirmed[0][0] - times[-1], 2),
-            "longest_wait_before_s": round(max(b - a for a, b in zip(times, times[1:], strict=False)), 2),
+            "longest_wait_before_s": round(max(b - a for a, b in itertools.pairwise(times)), 2),
             "confirmed": len(replays),
             "replayed": replays.count("replayed"),
         }
