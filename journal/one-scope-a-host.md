@@ -16,7 +16,7 @@ edge's checks, in `payments/terms.rs`, are no longer what keeps a key from runni
 | --- | --- | --- |
 | What does a route that disagrees answer? | 4xx `invalid`, or 503 `unavailable` | 503. The request is sound, and phones then try another edge, whose settings may be right. |
 | Does such an edge start? | Refuse, or serve the rest | It starts. The ledger may be out of reach at the start, so the check at each payment is needed anyway, and other hosts and tiles should go on. A *reload* that would begin to disagree is refused, since the old settings still work. |
-| Is a route with no `user` on a per-user host a fault? | Always, or once a payment comes | It is usually the route for tiles. It counts at once only if it has `require_key`, or if no route of the host has a `user`. |
+| Is a route with no `user` on a per-user host a fault? | Always, or once a payment comes | It is usually the route for tiles. It counts only if it has `require_key`, or if no route of the host has a `user`. At first a refusal there lowered the gauge too, which let anyone page the operator with a keyed POST. Now that only warns. |
 | Must a per-user route name its `issuer`? | Require it, or compare | Compare: the same `issuer`, or else the same `jwks` file. Tokens need not have `iss`. Two issuers within one file stay possible, and cost a 403, since the issuer is part of the lock. |
 | Should `/ready` fail while the ledger awaits its migration? | | No. An operator who upgraded every edge first would lose all traffic, and not only payments. |
 

@@ -132,9 +132,8 @@ fn multipart(parameters: &str, content: &[u8], is_form: bool, depth: usize) -> O
         };
         let disposition = lines.iter().find(|line| line.name.eq_ignore_ascii_case("content-disposition"));
         let name = if is_form { parameter(str::from_utf8(disposition?.value).ok()?, "name")? } else { "" };
-        // 0.2.0 took the parts of a form as they were written, and its records and notes must still match.
         let mut kinds = lines.iter().filter(|line| line.name.eq_ignore_ascii_case("content-type"));
-        let kind = kinds.next().filter(|_| kinds.next().is_none() && !is_form && depth < MAX_NESTING);
+        let kind = kinds.next().filter(|_| kinds.next().is_none() && depth < MAX_NESTING);
         let inner = kind.and_then(|kind| nested(kind.value, &part[length..], depth + 1));
         let lines = lines.iter().filter(|line| {
             let is = |name| line.name.eq_ignore_ascii_case(name);

@@ -22,6 +22,8 @@ pub(crate) struct Terms {
     routes: RwLock<Vec<RouteSettings>>,
     /// When each cause of refusals was last seen.
     causes: Mutex<BTreeMap<String, Instant>>,
+    /// When payments were last known to be stopped, for a cause that the ledger itself does not show.
+    stopped_at: Mutex<Option<Instant>>,
 }
 
 impl Terms {
@@ -29,7 +31,7 @@ impl Terms {
     pub(crate) fn new(ledger: Ledger, config: &Config) -> Result<Self, ConfigError> {
         let routes = routes_of(config);
         routes.iter().try_for_each(|route| check_stated(&ledger, route)).map_err(ConfigError)?;
-        Ok(Self { ledger, routes: routes.into(), causes: Mutex::default() })
+        Ok(Self { ledger, routes: routes.into(), causes: Mutex::default(), stopped_at: Mutex::default() })
     }
 
     /// Takes the routes of a reload, unless they would stop payments that work.
@@ -44,18 +46,25 @@ impl Terms {
         Ok(())
     }
 
-    /// Fails if `route` can take no payment for `host`.
+    /// Fails if `route` can take no payment for `host`. Anyone can send a key to a route that is not for payments, so
+    /// only a [review](Self::review) of the settings counts against [`is_paying`](Self::is_paying).
     pub(super) fn admit(&self, host: &str, route: &RouteSettings) -> Result<(), Refusal> {
         let checked = check_stated(&self.ledger, route)
             .and_then(|()| check_scope(&self.ledger, &self.routes.read(), host, route));
         checked.map_err(|cause| {
-            self.report(cause);
+            self.warn(cause);
             Refusal::LEDGER_SETTINGS
         })
     }
 
-    /// Warns once for as long as a cause lasts.
+    /// Notes why sound payments are refused.
     pub(super) fn report(&self, cause: String) {
+        *self.stopped_at.lock() = Some(Instant::now());
+        self.warn(cause);
+    }
+
+    /// Once for as long as a cause lasts.
+    fn warn(&self, cause: String) {
         if self.causes.lock().insert(cause.clone(), Instant::now()).is_none() {
             tracing::warn!("payments are refused: {cause}");
         }
@@ -70,7 +79,8 @@ impl Terms {
 
     /// Whether no payment is being refused for the ledger's sake.
     pub(crate) fn is_paying(&self) -> bool {
-        self.ledger.is_available() && !self.ledger.has_lost_commits() && self.causes.lock().is_empty()
+        let is_stopped = self.stopped_at.lock().is_some_and(|at| at.elapsed() < MEMORY);
+        self.ledger.is_available() && !self.ledger.has_lost_commits() && !is_stopped
     }
 }
 
@@ -78,7 +88,7 @@ fn routes_of(config: &Config) -> Vec<RouteSettings> {
     config.routes.iter().map(|route| route.settings.clone()).collect()
 }
 
-/// A route with neither `user` nor `require_key` may be one for tiles, so its scope counts only once a payment comes.
+/// A route with neither `user` nor `require_key` is one for other traffic, unless none of the host's has a `user`.
 fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
     let mut causes: Vec<_> = routes.iter().filter_map(|route| check_stated(ledger, route).err()).collect();
     for (host, _) in ledger.per_user_hosts() {

@@ -298,6 +298,24 @@ async fn a_multipart_body_within_a_part_may_get_a_new_boundary_too() {
 }
 
 #[tokio::test]
+async fn so_may_one_within_a_form() {
+    let site = paying_site("").await;
+    let form = |boundary: &str, kind: &str, content: &str| {
+        let head = format!("content-disposition: form-data; name=a\r\ncontent-type: {kind}");
+        let body = format!("--{boundary}\r\n{head}\r\n\r\n{content}\r\n--{boundary}--\r\n");
+        (format!("multipart/form-data; boundary={boundary}"), body)
+    };
+    let of = |boundary: &str, amount: &str| {
+        let (kind, inner) = form(&format!("inner-{boundary}"), "text/plain", amount);
+        let (kind, body) = form(&format!("outer-{boundary}"), &kind, &inner);
+        with(payment(), &[("content-type", &kind)]).map(|_| body.into())
+    };
+    for (amount, verdict) in [("1", Replayed), ("2", Mismatch)] {
+        assert_eq!(verdict_on(&site, of("a", "1"), of("b", amount)).await, Some(verdict));
+    }
+}
+
+#[tokio::test]
 async fn a_part_that_follows_a_bare_line_feed_is_no_preamble() {
     let site = paying_site("").await;
     for (kind, is_nested) in [("mixed", false), ("form-data", false), ("mixed", true)] {

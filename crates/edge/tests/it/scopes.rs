@@ -216,14 +216,13 @@ async fn an_edge_that_disagrees_with_a_per_user_host_takes_no_payment_there_and_
 }
 
 #[tokio::test]
-async fn a_route_for_other_traffic_is_no_fault_until_a_payment_comes_to_it() {
+async fn a_route_for_other_traffic_takes_no_payment_and_a_key_sent_there_raises_no_alarm() {
     let (issuer, backend) = (Issuer::new(), paying_backend());
     let routes = issuer.route(&backend, &format!("[[route]]\npath = '/pay'\n{SUB}"));
     let site = Site::start_in(per_user().await, &routes).await;
     assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
-    assert!(site.admin("/metrics").await.contains("larkwire_ledger_up 1"));
     assert_eq!(verdict(&site, to("/guest", issuer.payment_of("7"))).await, Some(Unavailable));
-    assert!(site.admin("/metrics").await.contains("larkwire_ledger_up 0"));
+    assert!(site.admin("/metrics").await.contains("larkwire_ledger_up 1"));
 }
 
 #[tokio::test]
