@@ -27,6 +27,16 @@ old test showed the flaw: keys that it took while cut off would fall short of th
 **One call for a gatherer's transaction.** It called `apply` once for each operation, and each call rewrote its sender's row. Now one call
 takes all senders and all operations. This has not been timed.
 
+**A claim costs about what it did.** PostgreSQL's CPU time for a claim and its result, each alone in its batch, in µs, on a busy machine:
+
+| | 0.3.0 | Format 2 |
+| --- | --- | --- |
+| The SQL alone, under `pgbench` with no sync, four runs | 297, 230, 200, 210 | 277, 273, 170, 213, and undated 197, 240, 223, 297 |
+| Through an edge, a drawn key, three runs | 1,007, 780, 927 | 1,207, 1,187, 1,087 |
+| The same, an undated key | 1,773, 1,040, 1,100 | 700, 1,153, 1,240 |
+
+The drawn keys were dearer in all three pairs, which the SQL alone does not explain. The noise is as large, so that needs a quiet machine.
+
 ## Kept addresses
 
 | Form | Bytes an address |
