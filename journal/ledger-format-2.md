@@ -44,9 +44,10 @@ The drawn keys were dearer in all three pairs, which the SQL alone does not expl
 | A row each, PostgreSQL | 84 |
 | Arrays of up to 96, vacuumed after every 250 additions, at 500,000 | 26.0 |
 | The same, filled at 45,000 a second, which outruns autovacuum: at 250,000 and at a million | 242 and 66, with the table steady at about 65 MB |
+| The same, 25 s into the expiry of 500,000 old rows in the order of their addresses, before any vacuum | 1,540 |
 | A row each, SQLite, at a million | 26.6 |
 
-An addition takes about 22 µs and 1.4 KB of WAL. A fixed number of buckets was not built: 2^20 would hold 36 KB each after a year at 100 a second, and
+An addition takes about 22 µs and 1.4 KB of WAL, and leaves a dead row of that size. So the table also holds what one period of autovacuum leaves. A fixed number of buckets was not built: 2^20 would hold 36 KB each after a year at 100 a second, and
 2^24 saves nothing below 10 million. Shortening the address to 12 bytes would save about a fifth, but a million users who each have the key `1`
 need its whole second half. A claim for a dated key skips the table.
 

@@ -28,7 +28,14 @@ rest is left. The first file's own tables are read through a view. `ADD COLUMN` 
 `bench/ledger/migrate.py`, from 0.3.0, with records of 160 bytes and one client paying at an edge of each release. One run each, in the dev profile, on a machine
 with a load of 60 to 100 on 20 cores. The pause is from the old edge's last payment to the new edge's first. Every confirmed payment was replayed.
 
-TABLE
+| Store | Shards | The command, s | Pause, s | Longest gap between the old edge's payments before, s |
+| --- | --- | --- | --- | --- |
+| SQLite | 1 | 0.06 | 0.33 | 0.05 |
+| SQLite | 3 | 149.7 | 0.43 | 0.24 |
+| PostgreSQL | 1 | 0.21 | 0.21 | 0.06 |
+| PostgreSQL | 3 | 1.74 | 0.47 | 1.04 |
+
+This backend answers at once. A slower one adds the wait for running payments, up to 10 s.
 
 ## Old rows
 
