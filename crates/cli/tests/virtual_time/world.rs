@@ -35,6 +35,7 @@ pub(crate) struct World {
     relay: Relay,
     executions: Arc<Mutex<u32>>,
     folder: TempDir,
+    _turn: tokio::sync::MutexGuard<'static, ()>,
 }
 
 impl World {
@@ -45,6 +46,9 @@ impl World {
     }
 
     pub(crate) async fn start_on(link: LinkSpec, work: Duration, settings: &str, rules: &str) -> Self {
+        // Each step of the clock looks at every thread, so worlds that share a process are quicker in turn.
+        static TURNS: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let _turn = TURNS.lock().await;
         clock::start();
         let executions = Arc::default();
         let backend = start_backend(work, Arc::clone(&executions)).await;
@@ -60,7 +64,7 @@ impl World {
         let edge = Edge::start(Config::parse(&file, folder.path()).unwrap()).await.unwrap();
         let relay =
             Relay::start(([127, 0, 0, 1], 0).into(), edge.local_addr(), link, NonZeroUsize::MIN).unwrap();
-        Self { edge, relay, executions, folder }
+        Self { edge, relay, executions, folder, _turn }
     }
 
     /// The whole client, at its defaults, and connected. The link carries no TCP.
