@@ -10,9 +10,9 @@ from rig import Rig
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Each module runs in one process, but for the QUIC cases, which are many and share nothing."""
+    """Each module runs in one process, but for those whose cases are many or long, and share nothing."""
     for item in items:
-        if item.path.stem != "test_quic":
+        if item.path.stem not in ("test_quic", "test_uploads"):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
