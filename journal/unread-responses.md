@@ -1,6 +1,6 @@
 # Credit that unread responses cannot hold
 
-**Built and taken out again.** It is the commit "Try giving each response credit that unread ones cannot hold".
+**Built and taken out again.** It is 684d593.
 
 **Problem.** A client gave each stream 2 MiB, and all of them together 32 MiB. Credit cannot be taken back, so sixteen large responses that the app
 left unread stopped every other. Five fixes had taught the sender to keep 32 KiB for what it guessed to be awaited
