@@ -45,6 +45,7 @@ pub(crate) async fn obey(root: &str, edges: &str) -> Result<(), BoxError> {
         let order: Order = serde_json::from_str(&line)?;
         let client = phones.entry(order.phone).or_insert_with(|| {
             let builder = Client::builder().root_pem(&root).server_name("localhost");
+            #[cfg(feature = "keyed")]
             let builder = builder.silence_limit(std::time::Duration::from_secs(10));
             // A few phones do without compact blocks and repair, as a stock client does.
             let builder = builder.standard(order.phone % 5 == 4);

@@ -98,8 +98,10 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     assert!(findings.violations.is_empty(), "{findings}");
     let payments = findings.payments;
     assert_eq!((payments.executed_twice, payments.replayed_in_audit > 0), (0, true), "{findings}");
-    // Every payment of the load has an answer by now, unless the fence caught it.
-    assert!(payments.sent - payments.confirmed < doubts.len() as u64, "{findings}\n{doubts:?}");
+    // A payment of the load may be refused, but one that ran or may have has an answer, unless it is listed as a doubt.
+    let doubts_of_the_load = doubts.len() as u64 - 1;
+    let unanswered = payments.unknown.max(payments.executed - payments.confirmed);
+    assert!(unanswered <= doubts_of_the_load, "{findings}\n{doubts:?}");
 }
 
 /// Kills it at ever later moments, until one is past its end.
