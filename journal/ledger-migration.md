@@ -42,8 +42,9 @@ This backend answers at once. A slower one adds the wait for running payments, u
 An old row bars its key's text, unless it is of 0.3.0 and shows another host or user. 0.3.0 read at most eight such rows, so a user whose claim had changed could be missed among
 others (F46). Now all are read, and an edge remembers a text whose many rows are all named by the host's claim.
 
-Once a row has expired, its address alone shows no user. On a shared host it bars its text. On a per-user host that would bar `1` for all users for good, so it bars
-only its own user, and the address with no user counts only if no other has that text. Otherwise it is 0.3.0's copy. What remains is a host whose claim was
-changed before the migration, and a retry that comes after the old row has expired.
+Once a row has expired, its address alone shows no user, so it bars its text. On a per-user host that bars `1` for all users for good. A first version
+let it bar only its own user there. That guessed that the host's claim had never changed, and a late retry under the new claim ran again. Only the operator knows. So
+`migrate --per-user` is now that word, and a host that is declared with `ledger scope` gets the refusal. Keeping each row's fingerprint of its claim was not built, since
+the rows of 0.1.0 and 0.2.0 have none. With the word, the address with no user still counts if no other has that text. Otherwise it is 0.3.0's copy.
 
 The rows of 0.1.0 and 0.2.0 do not say whether their keys were dated. So where those releases have run, every old row leaves its address.

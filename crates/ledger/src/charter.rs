@@ -60,6 +60,8 @@ pub(crate) struct PerUser {
     pub(crate) claim: String,
     /// It is not yet known that the host has had no key, so it takes none.
     pub(crate) is_pending: bool,
+    /// The operator has said that the rows of format 1 on this host are all of users that this claim names.
+    pub(crate) was_so: bool,
 }
 
 /// What a migrated ledger may hold of format 1.
@@ -103,10 +105,10 @@ impl Charter {
         charter
     }
 
-    /// Makes hosts per user in a charter that has yet to be written.
+    /// Makes hosts per user, as they have always been, in a charter that has yet to be written.
     pub(crate) fn with_per_user(mut self, hosts: &[(String, String)]) -> Result<Self, Error> {
         for (host, claim) in hosts {
-            let scope = PerUser { claim: claim.clone(), is_pending: false };
+            let scope = PerUser { claim: claim.clone(), is_pending: false, was_so: true };
             if self.per_user.insert(host_name(host, claim)?, scope).is_some_and(|other| other.claim != *claim)
             {
                 return Err(Error::Unusable(format!("{host} is named with two claims; a host has one")));
@@ -119,7 +121,7 @@ impl Charter {
     pub(crate) fn scope(&self, host: &str, claim: Option<&[u8]>) -> Result<Scope, Error> {
         match self.per_user.get(host) {
             None => Ok(Scope::Shared),
-            Some(PerUser { is_pending: true, claim }) if Safeguard::PendingScope.holds() => {
+            Some(PerUser { is_pending: true, claim, .. }) if Safeguard::PendingScope.holds() => {
                 Err(Error::Unavailable(format!(
                     "{host} is being made per user; if that was cut short, run `larkwire ledger scope --per-user {host}={claim}`"
                 )))
@@ -130,6 +132,10 @@ impl Charter {
                  with that claim"
             ))),
         }
+    }
+
+    pub(crate) fn was_per_user(&self, host: &str) -> bool {
+        self.per_user.get(host).is_some_and(|scope| scope.was_so)
     }
 
     pub(crate) fn per_user_hosts(&self) -> Vec<(String, String)> {

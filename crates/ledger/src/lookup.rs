@@ -191,10 +191,12 @@ impl<'a> Lookup<'a> {
         if let Some(old) = self.layout.charter().migration
             && format1::may_hold(old, self.attempt, origin)
         {
+            let was_per_user = self.layout.charter().was_per_user(self.key.host());
             let asker = Asker {
                 attempt: self.attempt,
                 payment,
                 scope: self.scope,
+                was_per_user,
                 old,
                 crowded: &self.shards.crowded,
             };

@@ -52,7 +52,7 @@ pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, 
 
     let mut stores = Stores::open_whole(location).await?;
     for (host, claim) in &migration.per_user {
-        stores.make_per_user(host, claim).await?;
+        stores.make_per_user(host, claim, true).await?;
     }
     Ok(Migrated {
         was_needed: stopped_at.is_some(),

@@ -60,6 +60,8 @@ pub(crate) struct Asker<'a> {
     pub(crate) attempt: &'a Attempt,
     pub(crate) payment: Option<&'a Payment>,
     pub(crate) scope: Scope,
+    /// The operator has said that the host's old rows are all under its present claim.
+    pub(crate) was_per_user: bool,
     pub(crate) old: OldRows,
     /// The texts, each on one host, that have many old rows, all of other hosts or of users that this host's claim names.
     /// A user's own row is then at its own address, and the rest need not be read again.
@@ -86,35 +88,38 @@ impl Asker<'_> {
         let all =
             Vec::from_iter(own.iter().cloned().chain(spellings.iter().map(|key| with_notes(key.text()))));
         let is_per_user = self.scope == Scope::PerUser;
-        let ranges = if is_per_user && self.crowded.contains(&text) { own } else { all.clone() };
+        let is_known = is_per_user && self.crowded.contains(&text);
+        let ranges = if is_known { own } else { all.clone() };
         let pages_of = |table, ranges: &[RangeInclusive<KeyId>]| {
             Vec::from_iter(
                 ranges.iter().map(|range| Page { rows: FIRST_ROWS, ..Page::new(table, range.clone()) }),
             )
         };
-        let mut pages = [Table::Unsettled, Table::Old].map(|table| pages_of(table, &ranges)).concat();
-        let kept = pages_of(Table::Kept, &all);
+        // Rows move on while they are read, so each page has the later tables read again after it.
+        let after = |table| match table {
+            Table::Unsettled => [pages_of(Table::Old, &ranges), pages_of(Table::Kept, &all)].concat(),
+            Table::Old => pages_of(Table::Kept, &all),
+            Table::Results | Table::Kept => Vec::new(),
+        };
+        let mut pages = [pages_of(Table::Unsettled, &ranges), after(Table::Unsettled)].concat();
         let mut is_crowded = false;
         loop {
-            // Rows move on while they are read, so each page of claims has old rows read again after it, and each of
-            // those the kept addresses.
-            let (rows, mut next) = read([&pages[..], &kept].concat()).await?;
+            let (rows, mut next) = read(pages).await?;
             if let Some(status) = self.judge_rows(rows, &spellings)? {
                 return Ok(Some(status));
             }
-            next.retain(|page| page.table != Table::Kept);
-            if next.is_empty() {
+            if self.was_per_user || is_known {
+                next.retain(|page| page.table != Table::Kept);
+            }
+            let Some(table) = next.first().map(|page| page.table) else {
                 if is_crowded && is_per_user {
                     self.crowded.insert(text);
                 }
                 return Ok(None);
-            }
+            };
             is_crowded = true;
-            if next.iter().any(|page| page.table == Table::Unsettled) {
-                next.retain(|page| page.table == Table::Unsettled);
-                next.extend(pages_of(Table::Old, &ranges));
-            }
-            pages = next.into_iter().map(|page| Page::new(page.table, page.range)).collect();
+            next.retain(|page| page.table == table);
+            pages = next.into_iter().map(|page| Page::new(table, page.range)).chain(after(table)).collect();
         }
     }
 
@@ -191,10 +196,10 @@ impl Asker<'_> {
         }))
     }
 
-    /// An address alone shows no user. On a shared host it bars its text. Where many users may have that, it bars only
-    /// its own user. The address with no user counts too, unless it is only 0.3.0's copy of some user's row.
+    /// An address alone shows no user, so it bars its text. Where the operator has said how users were named, it bars only
+    /// its own user. The address with no user counts even there, unless it is only 0.3.0's copy of some user's row.
     fn is_barred_by_addresses(&self, kept: &[KeyId], spellings: &[Key]) -> bool {
-        if self.scope == Scope::Shared {
+        if !self.was_per_user {
             return !kept.is_empty();
         }
         let is_of = |id: &KeyId, key: &Key| *id == key.id() || *id == note_of(key.id());
@@ -256,6 +261,15 @@ mod tests {
 
     /// The answer, and how many rows were read for it.
     fn ask(rows: &BTreeMap<KeyId, Row>, attempt: &Attempt, crowded: &Memo<KeyId>) -> (Option<Status>, usize) {
+        ask_at(true, rows, attempt, crowded)
+    }
+
+    fn ask_at(
+        was_per_user: bool,
+        rows: &BTreeMap<KeyId, Row>,
+        attempt: &Attempt,
+        crowded: &Memo<KeyId>,
+    ) -> (Option<Status>, usize) {
         let count = Cell::new(0);
         let read = |pages: Vec<Page>| {
             let mut answer = (Vec::new(), Vec::new());
@@ -272,7 +286,7 @@ mod tests {
             std::future::ready(Ok(answer))
         };
         let old = OldRows { until: 0, has_spellings: false };
-        let asker = Asker { attempt, payment: None, scope: Scope::PerUser, old, crowded };
+        let asker = Asker { attempt, payment: None, scope: Scope::PerUser, was_per_user, old, crowded };
         (asker.judge(read).now_or_never().unwrap().ok().unwrap(), count.get())
     }
 
@@ -289,6 +303,16 @@ mod tests {
         for user in ["ann", "bob"] {
             assert_eq!(ask(&rows, &attempt("sub", user), &crowded).0, Some(Status::Taken));
         }
+    }
+
+    #[test]
+    fn an_expired_row_under_a_former_claim_bars_the_key_unless_the_operator_said_that_there_is_none() {
+        let kept = |claim, user: &str, day| (attempt(claim, user).key.id(), Row::Kept(Day(day)));
+        let mut rows = BTreeMap::from_iter((0..1000).map(|user| kept("sub", &user.to_string(), 1)));
+        let status = |rows: &_, was_so| ask_at(was_so, rows, &attempt("sub", "ann"), &Memo::default()).0;
+        assert_eq!(status(&rows, false), None);
+        rows.extend([kept("email", "ann@example", -1)]);
+        assert_eq!([status(&rows, false), status(&rows, true)], [Some(Status::Forgotten), None]);
     }
 
     #[test]

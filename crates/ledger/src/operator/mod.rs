@@ -155,8 +155,9 @@ impl Operator {
     }
 
     /// Makes the keys of `host` belong to the users that `claim` names, for good. It fails once the host has had a key.
+    /// Unlike a [migration](crate::Migration::per_user), it says nothing of the past.
     pub async fn make_per_user(&mut self, host: &str, claim: &str) -> Result<(), Error> {
-        self.stores.make_per_user(host, claim).await
+        self.stores.make_per_user(host, claim, false).await
     }
 
     /// Gives the ledger a new identity, so that no retry of a payment that it may have forgotten can run.

@@ -19,7 +19,7 @@ pub async fn init(location: &str, per_user: &[(String, String)]) -> Result<bool,
         stores.publish().await?;
         stores.check_places_but(&[])?;
         for (host, claim) in per_user {
-            stores.make_per_user(host, claim).await?;
+            stores.make_per_user(host, claim, false).await?;
         }
         return Ok(is_new_file);
     }

@@ -192,17 +192,23 @@ impl Stores {
     }
 
     /// First the host stops taking keys, on every shard. Only then can the lack of a note show that it never had one.
-    pub(crate) async fn make_per_user(&mut self, host: &str, claim: &str) -> Result<(), Error> {
+    /// `was_so` is as in [`PerUser`].
+    pub(crate) async fn make_per_user(&mut self, host: &str, claim: &str, was_so: bool) -> Result<(), Error> {
         let host = host_name(host, claim)?;
         self.publish().await?;
         match self.charter()?.per_user.get(&host) {
-            Some(scope) if !scope.is_pending && scope.claim == claim => return Ok(()),
-            Some(PerUser { is_pending: false, claim }) => {
+            Some(scope) if !scope.is_pending && scope.claim == claim => {
+                if was_so && !scope.was_so {
+                    return self.set_scope(&host, Some(PerUser { was_so, ..scope.clone() })).await;
+                }
+                return Ok(());
+            }
+            Some(PerUser { is_pending: false, claim, .. }) => {
                 return Err(Error::Unusable(format!("{host} is per user by the claim `{claim}`, for good")));
             }
             _ => {}
         }
-        let scope = |is_pending| Some(PerUser { claim: claim.into(), is_pending });
+        let scope = |is_pending| Some(PerUser { claim: claim.into(), is_pending, was_so });
         // The first look only spares a host that is in use from a pause.
         if !self.has_had_a_key(&host).await? {
             self.set_scope(&host, scope(true)).await?;

@@ -123,6 +123,14 @@ async fn old_rows_bar_their_text_and_leave_their_addresses(store: fn() -> Store)
         assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
     }
     pay(&edge, &of("pay.example", "17", SECRET)).await;
+
+    // Only the migration's word says that the address is not this user's under another name.
+    Operator::open(&store.location()).await.unwrap().make_per_user("later.example", "sub").await.unwrap();
+    let retry = of("later.example", "paid------------", SECRET);
+    assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
+    let per_user = vec![("later.example".into(), "sub".into())];
+    migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
+    pay(&edge, &retry).await;
 }
 
 async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {
