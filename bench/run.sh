@@ -59,7 +59,7 @@ add_baseline() {
 
 pack() {
     mkdir -p "$1"
-    install --strip "$root/target/release/larkwire" "$root"/bench/target/release/{compare,quiche-peer} "$1/"
+    install --strip "$root/target/release/larkwire" "$root"/bench/target/release/{compare,quiche-peer,tquic-peer} "$1/"
     rm -rf "$1"/{nginx,caddy,baseline}
     [[ -z ${baseline:-} ]] || install --strip "$baseline" "$1/baseline"
     cp -a "$peers"/{nginx,caddy} "$1/"
@@ -68,7 +68,7 @@ pack() {
 dir=$(dirname "$(realpath "$0")")
 ulimit -n "$(ulimit -Hn)"
 [[ ! -e $dir/baseline || " $* " == *" --baseline"[\ =]* ]] || set -- --baseline "$dir/baseline" "$@"
-exec "$dir/compare" run --larkwire "$dir/larkwire" --quiche "$dir/quiche-peer" \
+exec "$dir/compare" run --larkwire "$dir/larkwire" --quiche "$dir/quiche-peer" --tquic "$dir/tquic-peer" \
     --nginx "$dir/nginx/bin/nginx" --caddy "$dir/caddy/bin/caddy" "$@"
 END
     chmod +x "$1/run"
@@ -81,7 +81,7 @@ build() {
 build "$root" --package larkwire-cli
 install_quiche_tools >&2
 build "$root/bench" --workspace
-programs+=(--quiche "$root/bench/target/release/quiche-peer")
+programs+=(--quiche "$root/bench/target/release/quiche-peer" --tquic "$root/bench/target/release/tquic-peer")
 add_nginx >&2
 add_caddy >&2
 if [[ ${1:-} == --pack ]]; then

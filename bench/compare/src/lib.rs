@@ -1,5 +1,6 @@
 //! The parts of the comparison that do not depend on the stack: replaying a workload, and reaching the backend.
 
+pub mod fields;
 mod hedge;
 pub mod replay;
 pub mod serve;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use bytes::Bytes;
-use compare::{connection_id, replay, urgency};
+use compare::{connection_id, fields, replay, urgency};
 use http::{Request, Response};
 use quiche::h3::{Header, NameValue};
 use tokio::net::UdpSocket;
@@ -107,13 +107,7 @@ impl replay::Client for Client {
         request: Request<Bytes>,
     ) -> anyhow::Result<Response<Vec<u8>>> {
         let (request, body) = request.into_parts();
-        let mut head = vec![
-            Header::new(b":method", request.method.as_str().as_bytes()),
-            Header::new(b":scheme", b"https"),
-            Header::new(b":authority", self.args.server_name.as_bytes()),
-            Header::new(b":path", request.uri.path_and_query().context("no path")?.as_str().as_bytes()),
-        ];
-        head.extend(request.headers.iter().map(|(name, value)| Header::new(name.as_ref(), value.as_bytes())));
+        let head = fields::of_request(&request, Header::new);
         let (reply, response) = oneshot::channel();
         let urgency = urgency(&request.headers);
         let message = Outgoing {
@@ -127,10 +121,9 @@ impl replay::Client for Client {
         session.send(Input::Send(message)).ok().context("the connection has closed")?;
 
         let response = response.await.context("the stream or the connection failed")?;
-        let head = response.head.iter().fold(Response::builder(), |head, header| match header.name() {
-            b":status" => head.status(header.value()),
-            name => head.header(name, header.value()),
-        });
-        Ok(head.body(response.body)?)
+        Ok(fields::to_response(
+            response.head.iter().map(|field| (field.name(), field.value())),
+            response.body,
+        )?)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use compare::serve::{self, Backend};
-use compare::urgency;
+use compare::{fields, urgency};
 use quiche::h3::{Header, NameValue};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
@@ -65,18 +65,12 @@ async fn respond(
     request: Message,
     session: mpsc::UnboundedSender<Input>,
 ) -> anyhow::Result<()> {
-    let head = request.head.iter().fold(http::Request::builder(), |head, header| match header.name() {
-        b":method" => head.method(header.value()),
-        b":path" => head.uri(header.value()),
-        [b':', ..] => head,
-        name => head.header(name, header.value()),
-    });
-    let request = head.body(request.body.into())?;
+    let request =
+        fields::to_request(request.head.iter().map(|field| (field.name(), field.value())), request.body)?;
     let urgency = urgency(request.headers());
 
     let (response, body) = backend.forward(request).await.into_parts();
-    let mut head = vec![Header::new(b":status", response.status.as_str().as_bytes())];
-    head.extend(response.headers.iter().map(|(name, value)| Header::new(name.as_ref(), value.as_bytes())));
+    let head = fields::of_response(&response, Header::new);
     let _closed = session.send(Input::Send(Outgoing {
         head: Some(head),
         body,

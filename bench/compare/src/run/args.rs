@@ -7,7 +7,7 @@ use larkwire_lab::workload::Apps;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Cases, or the groups trips, constant, recorded, generated, radio and transfers [default: all groups]
+    /// Cases, or the groups trips, pairs, constant, recorded, generated, radio and transfers [default: all groups]
     ///
     /// A case is starts, cold-start, download, upload, or a link's name. -no-loss or -radio may follow the name, and
     /// then -no-priority. Each link's floor is measured too. For whole trips, -trips, -trips-priority or
@@ -17,7 +17,7 @@ pub(crate) struct Args {
     /// A folder of recorded links in Mahimahi's format: NAME.up and NAME.down, plain or with .xz
     #[arg(long, value_name = "FOLDER")]
     pub(super) traces: Option<PathBuf>,
-    /// The stacks that bench/README.md lists, the names of --build, or the groups peers and hedged [default: all]
+    /// The stacks that bench/README.md lists, the names of --build, or the groups peers, hedged and multipath [default: all]
     ///
     /// Flags may follow after colons, as in larkwire:mint-ids or quinn:client.round-robin=false.
     #[arg(long, value_delimiter = ',')]
@@ -70,6 +70,9 @@ pub(crate) struct Args {
     /// The quiche-peer program
     #[arg(long)]
     pub(super) quiche: Option<PathBuf>,
+    /// The tquic-peer program
+    #[arg(long)]
+    pub(super) tquic: Option<PathBuf>,
     /// nginx with HTTP/3
     #[arg(long)]
     pub(super) nginx: Option<PathBuf>,

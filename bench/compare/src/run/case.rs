@@ -91,6 +91,8 @@ impl Case {
     fn group(&self) -> Option<&'static str> {
         match (self.traffic, self.link.capacity, self.link.faults) {
             (Traffic::Floor, ..) => None,
+            (Traffic::Trips { priority: false }, Capacity::Paired, Faults::Usual) => Some("pairs"),
+            (_, Capacity::Paired, _) => None,
             (Traffic::Trips { priority: false }, Capacity::Recorded, Faults::Usual) => Some("trips"),
             (Traffic::Trips { .. } | Traffic::Starts, ..) => (self.link.name == "city").then_some("trips"),
             (Traffic::ColdStart | Traffic::Download | Traffic::Upload, ..) => Some("transfers"),

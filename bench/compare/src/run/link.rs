@@ -1,12 +1,13 @@
 //! The links that stacks are compared on.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 const CONSTANT: [&str; 4] = ["city", "fading", "rural", "clean"];
+const PAIRS: &str = "pairs";
 const GENERATED: [&str; 6] = ["steady", "walking", "driving", "highway", "subway", "weak"];
 
 /// A radio's queue is deep enough to keep every packet of a stall.
@@ -30,6 +31,8 @@ pub(super) enum Capacity {
     Constant,
     /// A pair of traces.
     Recorded,
+    /// Two networks, each a pair of traces, that were recorded together.
+    Paired,
     /// Drawn from the run's seed by the lab's generator.
     Generated,
 }
@@ -48,6 +51,7 @@ pub(super) enum Faults {
 
 impl Link {
     /// The lab's links, and one for each `NAME.down` or `NAME.down.xz` in `traces`.
+    /// Those in its folder `pairs` are `NAME-a` for a phone's first network and `NAME-b` for its second.
     pub(super) fn all(traces: Option<&Path>) -> anyhow::Result<Vec<Self>> {
         let link = |name: &str, capacity| Self { name: name.into(), capacity, faults: Faults::Usual };
         let mut links = Vec::from(CONSTANT.map(|name| link(name, Capacity::Constant)));
@@ -59,6 +63,12 @@ impl Link {
             );
             links.push(link(&name, Capacity::Recorded));
         }
+        if let Some(pairs) = traces.map(|traces| traces.join(PAIRS)).filter(|pairs| pairs.is_dir()) {
+            let names = trace_names(&pairs)?;
+            links.extend(
+                names.iter().filter_map(|name| Some(link(name.strip_suffix("-a")?, Capacity::Paired))),
+            );
+        }
         Ok(links)
     }
 
@@ -68,10 +78,15 @@ impl Link {
 
     /// The flags of `larkwire link`.
     pub(super) fn flags(&self, traces: &Path) -> Vec<String> {
-        let trace = |direction| format!("--{direction}-trace={}", self.trace(traces, direction).display());
         let mut flags = match self.capacity {
             Capacity::Constant => vec![format!("--link={}", self.name)],
-            Capacity::Recorded => vec!["--link=city".into(), trace("up"), trace("down"), QUEUE.into()],
+            Capacity::Recorded => recorded(&traces.join(&self.name)),
+            Capacity::Paired => {
+                let network = |suffix| recorded(&traces.join(PAIRS).join(format!("{}-{suffix}", self.name)));
+                let second =
+                    shlex::try_join(network("b").iter().map(String::as_str)).expect("a path has no NUL");
+                [network("a"), vec![format!("--second-link={second}")]].concat()
+            }
             Capacity::Generated => {
                 let kind = self.name.trim_start_matches("generated-");
                 vec!["--link=city".into(), format!("--radio={kind}"), QUEUE.into()]
@@ -85,11 +100,16 @@ impl Link {
         }
         flags
     }
+}
 
-    fn trace(&self, folder: &Path, direction: &str) -> PathBuf {
-        let plain = folder.join(format!("{}.{direction}", self.name));
-        if plain.exists() { plain } else { plain.with_added_extension("xz") }
-    }
+/// The flags for the traces whose paths start with `stem`.
+fn recorded(stem: &Path) -> Vec<String> {
+    let trace = |direction| {
+        let plain = stem.with_added_extension(direction);
+        let file = if plain.exists() { plain } else { plain.with_added_extension("xz") };
+        format!("--{direction}-trace={}", file.display())
+    };
+    vec!["--link=city".into(), trace("up"), trace("down"), QUEUE.into()]
 }
 
 fn trace_names(folder: &Path) -> anyhow::Result<Vec<String>> {

@@ -10,6 +10,7 @@ use tokio::process::Command;
 
 use super::Args;
 use super::case::{Case, Traffic};
+use super::link::Capacity;
 
 /// No one setting of quiche is best at everything: a wide, unpaced window speeds up tiles and slows the rest.
 const WIDE_DOWN: &[&str] =
@@ -21,7 +22,7 @@ const UNPACED_UP: &[&str] = &["client.pacing=false", "client.min-window-packets=
 const HEDGE: &[&str] = &["client.copies=3"];
 
 /// Each stack's name, and the flags that it stands for.
-const ALL: [(&str, Kind, Role, &[&[&str]]); 13] = [
+const ALL: [(&str, Kind, Role, &[&[&str]]); 15] = [
     ("larkwire", Kind::Larkwire, Role::Build, &[]),
     ("larkwire-standard", Kind::Larkwire, Role::Reference, &[&["client.standard"]]),
     ("baseline", Kind::Baseline, Role::Reference, &[]),
@@ -35,6 +36,8 @@ const ALL: [(&str, Kind, Role, &[&[&str]]); 13] = [
     ("hedged-paced", Kind::Quiche, Role::Hedged, &[HEDGE]),
     ("hedged-wide-down", Kind::Quiche, Role::Hedged, &[HEDGE, WIDE_DOWN]),
     ("hedged-unpaced", Kind::Quiche, Role::Hedged, &[HEDGE, WIDE_DOWN, UNPACED_UP]),
+    ("tquic-redundant", Kind::Tquic, Role::Multipath, &[]),
+    ("tquic-min-rtt", Kind::Tquic, Role::Multipath, &[&["scheduler=minrtt"]]),
 ];
 
 /// A client and a server, with any flags that change them. One that starts with `client.` or `server.` is for
@@ -60,6 +63,8 @@ pub(super) enum Role {
     Peer,
     /// A peer whose app sends each small request several times.
     Hedged,
+    /// A peer that uses both of a phone's networks at once.
+    Multipath,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,6 +75,7 @@ enum Kind {
     StockClient,
     Quinn,
     Quiche,
+    Tquic,
     Nginx,
     Caddy,
 }
@@ -87,6 +93,7 @@ impl Stack {
             let stacks = match &**name {
                 "peers" => in_role(Role::Peer),
                 "hedged" => in_role(Role::Hedged),
+                "multipath" => in_role(Role::Multipath),
                 _ => vec![Self::with_flags(name, &all)?],
             };
             chosen.retain(|earlier| stacks.iter().all(|stack| stack.name != earlier.name));
@@ -103,6 +110,7 @@ impl Stack {
                 Kind::Baseline => args.baseline.clone(),
                 Kind::Quinn => Some(std::env::current_exe()?),
                 Kind::Quiche => args.quiche.clone(),
+                Kind::Tquic => args.tquic.clone(),
                 Kind::Nginx => args.nginx.clone(),
                 Kind::Caddy => args.caddy.clone(),
             };
@@ -137,8 +145,12 @@ impl Stack {
         Ok(stack)
     }
 
-    /// A floor is the better of Larkwire's and a bare QUIC stream's, so it needs no other stacks.
+    /// A floor is the better of Larkwire's and a bare QUIC stream's, so it needs no other stacks. A multipath peer
+    /// needs two networks.
     pub(super) fn runs_on(&self, case: &Case) -> bool {
+        if self.role == Role::Multipath {
+            return case.link.capacity == Capacity::Paired;
+        }
         case.traffic != Traffic::Floor || self.role == Role::Build || self.name == "quinn"
     }
 
@@ -150,7 +162,9 @@ impl Stack {
             Kind::Quinn => {
                 command.args(["serve-quinn", "--backend", &backend]).args(self.flags_for("server"))
             }
-            Kind::Quiche => command.args(["serve", "--backend", &backend]).args(self.flags_for("server")),
+            Kind::Quiche | Kind::Tquic => {
+                command.args(["serve", "--backend", &backend]).args(self.flags_for("server"))
+            }
             Kind::Nginx => command.args(["serve-nginx", "--backend", &backend, "--program"]).arg(program),
             Kind::Caddy => command.args(["serve-caddy", "--backend", &backend, "--program"]).arg(program),
             Kind::Larkwire | Kind::Baseline | Kind::StockClient => command
@@ -179,7 +193,7 @@ impl Stack {
         let (program, args): (_, &[&str]) = match self.kind {
             Kind::Larkwire | Kind::Baseline => (program, &["fleet"]),
             Kind::Quinn => (program, &["replay-quinn", &patience]),
-            Kind::Quiche => (program, &["replay", &patience]),
+            Kind::Quiche | Kind::Tquic => (program, &["replay", &patience]),
             Kind::StockClient | Kind::Nginx | Kind::Caddy => {
                 (std::env::current_exe()?, &["replay-stock", &patience])
             }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Args;
 use super::case::{Case, Traffic};
+use super::link::Capacity;
 use super::stack::{Role, Stack};
 
 #[derive(Clone, Copy)]
@@ -72,7 +73,9 @@ impl Trial<'_> {
         // An edge would wait for its phones to say goodbye. It is killed when it is dropped.
         let _ = tokio::time::timeout(Duration::from_secs(1), server.terminate()).await;
         let link: RelayStats = serde_json::from_str(&link.rest_of_output().await?)?;
-        report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes, second: None };
+        let second =
+            (case.link.capacity == Capacity::Paired).then_some(link.up.second_bytes + link.down.second_bytes);
+        report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes, second };
         Ok(Outcome { case: case.clone(), stack: stack.name.clone(), role: stack.role, seed, report, link })
     }
 }

@@ -9,7 +9,7 @@ use super::figures::{
     TRANSFER,
 };
 use super::table::Table;
-use super::trips::{CONNECTED_P99, EARLY, OPENINGS};
+use super::trips::{CONNECTED_P99, EARLY, OPENINGS, SECOND};
 use crate::run::case::Traffic;
 use crate::run::link::{Capacity, Faults};
 use crate::run::stack::Role;
@@ -37,7 +37,7 @@ impl Summary<'_> {
         match self.0.case.traffic {
             Traffic::Workload { .. } => vec![P50, P99, P999, TILE_P50, TILE_P99, MEGABYTES, FAILED],
             Traffic::Trips { .. } => {
-                vec![P50, P99, CONNECTED_P99, TILE_P50, TILE_P99, CANCELLED, MEGABYTES, FAILED, EARLY]
+                vec![P50, P99, CONNECTED_P99, TILE_P50, TILE_P99, CANCELLED, MEGABYTES, SECOND, FAILED, EARLY]
             }
             Traffic::Starts => OPENINGS.into_iter().chain([MEGABYTES, FAILED, EARLY]).collect(),
             Traffic::Floor | Traffic::ColdStart => vec![P50, P99, MEGABYTES, FAILED],

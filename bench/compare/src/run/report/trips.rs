@@ -31,6 +31,11 @@ pub(super) const EARLY: Measure = Measure::share("0-RTT", |r| {
     r.counters.get("connections_with_early_data").map_or(0.0, |&early| early as f64 / comebacks.max(1) as f64)
 });
 
+/// The share of link bytes that crossed the second network.
+pub(super) const SECOND: Measure = Measure::share("second network", |r| {
+    r.link_bytes.second.unwrap_or(0) as f64 / (r.link_bytes.up + r.link_bytes.down) as f64
+});
+
 pub(super) struct WholeTrips<'a>(pub(super) &'a [Figures<'a>]);
 
 impl Display for WholeTrips<'_> {
@@ -56,7 +61,11 @@ impl WholeTrips<'_> {
                     [build.stack.into()].into_iter().chain(measures.map(|it| build.cell(it))),
                 );
             }
-            for (name, role) in [("best peer", Role::Peer), ("hedging peer", Role::Hedged)] {
+            for (name, role) in [
+                ("best peer", Role::Peer),
+                ("hedging peer", Role::Hedged),
+                ("multipath peer", Role::Multipath),
+            ] {
                 let cells = measures.iter().map(|&it| case.best(role, it).map(|best| best.cell(it)));
                 if let Some(cells) = cells.collect::<Option<Vec<_>>>() {
                     table.push(case.case, [name.into()].into_iter().chain(cells));
