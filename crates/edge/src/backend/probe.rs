@@ -52,24 +52,36 @@ impl Probing {
     /// Sends the probe. Returns whether the connection may carry another request.
     pub(super) async fn clear(&self, connection: &mut Http1, probe: &Head) -> bool {
         let Some(status) = ask(connection, probe, Body::empty()).await else { return false };
-        if self.take_check() {
-            let Some(with_body) = ask(connection, probe, CHECK_BODY.into()).await else { return false };
-            let Some(after_it) = send(connection, probe, Body::empty()).await else { return false };
-            // A backend that finds fault with every probe would hide the one that a body has spoilt.
-            let has_passed = with_body == after_it && after_it != StatusCode::BAD_REQUEST;
-            self.usual.store(if has_passed { after_it.as_u16() } else { 0 }, Relaxed);
-            self.next_check.store(self.after(CHECK_EVERY), Relaxed);
-            if !has_passed || !read_to_end(connection).await {
-                return false;
-            }
+        if self.take_check() && !self.check(connection, probe).await {
+            return false;
         }
         status.as_u16() == self.usual.load(Relaxed)
     }
 
+    /// Until one has passed, every connection makes the check. That costs less than the handshakes of those that would
+    /// be closed while they waited for it.
     fn take_check(&self) -> bool {
         let due = self.next_check.load(Relaxed);
-        due <= self.after(Duration::ZERO)
-            && self.next_check.compare_exchange(due, self.after(CHECK_AGAIN), Relaxed, Relaxed).is_ok()
+        let is_taken =
+            || self.next_check.compare_exchange(due, self.after(CHECK_AGAIN), Relaxed, Relaxed).is_ok();
+        due <= self.after(Duration::ZERO) && (!self.skips_bodies() || is_taken())
+    }
+
+    /// Returns whether the backend has passed, and the connection can go on.
+    async fn check(&self, connection: &mut Http1, probe: &Head) -> bool {
+        let statuses = async {
+            let with_body = ask(connection, probe, CHECK_BODY.into()).await?;
+            Some((with_body, send(connection, probe, Body::empty()).await?))
+        };
+        let Some((with_body, after_it)) = statuses.await else {
+            self.next_check.fetch_max(self.after(CHECK_AGAIN), Relaxed);
+            return false;
+        };
+        // A backend that finds fault with every probe would hide the one that a body has spoilt.
+        let has_passed = with_body == after_it && after_it != StatusCode::BAD_REQUEST;
+        self.usual.store(if has_passed { after_it.as_u16() } else { 0 }, Relaxed);
+        self.next_check.store(self.after(CHECK_EVERY), Relaxed);
+        has_passed && read_to_end(connection).await
     }
 
     fn after(&self, wait: Duration) -> u64 {
