@@ -52,3 +52,34 @@ A payment's long response goes through the same spool when its phone has no room
 - An undeclared stream that answers a POST runs for `body_timeout` after its close, where it ran for 5 s. Past 8 MiB the edge reads it at under 2 MB a second.
 - With a server that is no edge, a write's response waits in the client's memory, and an undeclared one that never ends fails at the deadline.
 - Trailers no longer reach an HTTP/1.1 backend, unless the request is a stream.
+
+## Measurements
+
+On four cores of a busy machine, with one worker of an optimised debug build and a `memory_budget` of 512 MiB. 100 phones sent 200 ride updates a second.
+Beside them, 1,000 HTTP/1.1 connections each sent 400 kB over 18 s. Each row is one run, and no ride failed.
+
+| Uploads | Rides' p50 / p99, ms | Uploads that got 200 / 503 | Most disk, MB | Most resident, MB |
+| --- | --- | --- | --- | --- |
+| None | 4.4 / 5.9 | | 0 | 26 |
+| With room | 4.4 / 5.8 | 1,000 / 0 | 344 | 131 |
+| With a `spool_budget` of 100 MB | 4.4 / 5.9 | 334 / 666 | 99 | 145 |
+| On a disk of 40 MiB, which fills | 4.4 / 5.7 | 138 / 862 | all of it | 155 |
+
+The disk was a tmpfs, so this shows a full disk and not a slow one.
+
+Taking a body first costs a fast client time, since its two legs no longer overlap. These are seconds on loopback, on shared cores, against a release build of 0.3.0.
+The edge's resident size peaked at 39 MB.
+
+| Upload | 0.3.0 | Now |
+| --- | --- | --- |
+| 100 MB | 2.5, 0.6, 0.9 | 2.8, 1.2, 1.9 |
+| 1,000 MiB | 16.6, 5.6, 7.2 | 16.1, 8.5, 10.6 |
+
+## Wrong turns
+
+- The client first waited for a success's end inside each attempt. A PUT marked as safe to repeat was then sent again after its success had begun, which is
+  [F65](bugs/bug-F65-answered-write-runs-again.md). The wait now follows the attempts.
+- It first waited for payments too, unless the response said `over`. A slow receipt from an edge of 0.3.0 then ended as unknown. A ledger's stamp already says
+  that a payment is taken whole and never cancelled, so it counts as the announcement.
+- That wait's deadline had no grace, so an answer that came during a suspension failed on waking.
+- Following every upload showed that the watcher of an HTTP/3 delivery had never released its stream's slot.

@@ -1,5 +1,7 @@
 # F108: A small body that came late went in chunks, and Django read none of it
 
+Closed by [whole writes](../whole-writes.md). What follows is from before that.
+
 The reports tester found it. Ten bytes with no length came 300 ms after their head. Django answered 200 to an empty body.
 
 **Cause.** The edge waited 100 ms for a body to turn out small.

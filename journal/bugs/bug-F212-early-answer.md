@@ -1,5 +1,7 @@
 # F212: An upload that was answered early was cut
 
+Closed by [whole writes](../whole-writes.md). What follows is from before that.
+
 The second client tester found it. The app closed a 202, or OkHttp a 303, and the backend got a tenth of the upload.
 
 **Cause.** Closing a response released its stream, and with it the upload. Only a response's end showed that an upload had arrived.

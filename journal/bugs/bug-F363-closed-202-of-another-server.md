@@ -1,5 +1,7 @@
 # F363: Closing another server's 202 can lose a short upload
 
+Closed by [whole writes](../whole-writes.md). What follows is from before that.
+
 The third client tester found it. Node had been sent the body, and dropped it at the reset. Plain OkHttp loses it too. It is open.
 
 **Cause.** Only an edge reads on after a response is dropped (F326).

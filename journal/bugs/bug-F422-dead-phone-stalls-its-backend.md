@@ -1,5 +1,7 @@
 # F422: A dead phone stalls its payment's large response
 
+Closed by [whole writes](../whole-writes.md). What follows is from before that.
+
 The core tester, a model, found it. A phone was killed before a response of 1 MB. The edge read none of it for 60 s, the backend gave up its write after 20 s, and the
 charged payment was left in doubt. **It is open, and no fix was tried.**
 

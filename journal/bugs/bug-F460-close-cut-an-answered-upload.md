@@ -1,5 +1,7 @@
 # F460: `close()` cut an upload that an edge had answered
 
+Closed by [whole writes](../whole-writes.md). What follows is from before that.
+
 The fourth client tester found it. A backend answered at once with an empty 201. The app kept the response, `finish_uploads()` said Ok, and the backend got
 122,834 of 6,291,456 bytes. It is fixed for responses with `content-length: 0`, and open for any other that the app leaves unread.
 Two testers of the fix showed that this includes Node's empty response in chunks, and one showed that over TCP the client must also know the server for an edge.
