@@ -15,6 +15,9 @@ pub(super) enum Command {
     /// Create a ledger on empty stores. Nothing else creates one on PostgreSQL. It can be run again
     Init(Scopes),
     /// Bring a ledger of 0.3.0 or earlier to today's format, and shut out the edges of those releases. It can be run again
+    ///
+    /// Here --per-user also states that the routes of that host have had no other `user` within the retention and 30 days
+    /// more. If they have, leave the host out, and declare it afterwards with `scope`
     Migrate {
         #[command(flatten)]
         scopes: Scopes,
