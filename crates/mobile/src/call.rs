@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::message::{ChallengeSlot, headers};
 use crate::per_process::PerProcess;
+use crate::request_body::{Refused, Writer};
 use crate::{Cause, Challenge, Handle, Head, Header, Metrics, PeerCheck, RequestError, metrics, runtime};
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
@@ -24,6 +25,8 @@ pub struct Call {
     /// How much of the body the app has confirmed.
     taken: watch::Sender<i64>,
     task: PerProcess<AbortOnDropHandle<()>>,
+    /// Only a call from `open` has one.
+    writer: PerProcess<Option<Writer>>,
     sent: SentHandle,
     challenge: ChallengeSlot,
     /// Held here so that the app's thread drops it.
@@ -94,6 +97,46 @@ impl Call {
         .await?
     }
 
+    /// Sends more of the body of a call from `open`. It waits while the link or the server is behind.
+    ///
+    /// One that is cancelled has sent all of `bytes` or none. Once the call has ended, it fails.
+    pub async fn write(&self, bytes: Vec<u8>) -> Result<(), RequestError> {
+        let misuse = |reason: &str| RequestError::OutcomeUnknown {
+            kind: Cause::InvalidRequest,
+            reason: reason.into(),
+            handle: None,
+        };
+        let ended = self.wait_for(|progress| progress.end.clone());
+        let written = async {
+            let Some(Some(writer)) = self.writer.get() else {
+                return Err(misuse("only a call from `open` can be written to"));
+            };
+            match runtime::for_app(writer.write(bytes)).await {
+                Ok(()) => Ok(()),
+                Err(Refused::Finished) => Err(misuse("the request's body has been finished")),
+                Err(Refused::Abandoned) => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            end = ended => {
+                end??;
+                let reason = "the server has ended its response, and takes no more of the request".into();
+                Err(RequestError::OutcomeUnknown { kind: Cause::Server, reason, handle: None })
+            }
+            written = written => written,
+        }
+    }
+
+    /// Ends the body of a call from `open`. The response goes on.
+    pub fn finish(&self) {
+        // A cancelled request must not end as a whole one while its task stops.
+        let has_ended = self.progress.borrow().end.is_some();
+        if let (false, Some(Some(writer))) = (has_ended, self.writer.get()) {
+            writer.finish();
+        }
+    }
+
     /// The trailers, once the body has been read to its end.
     pub fn trailers(&self) -> Vec<Header> {
         self.progress.borrow().end.clone().and_then(Result::ok).unwrap_or_default()
@@ -118,7 +161,11 @@ impl Call {
 }
 
 impl Call {
-    pub(crate) fn start<F>(check: Option<Arc<dyn PeerCheck>>, send: impl FnOnce(Extensions) -> F) -> Self
+    pub(crate) fn start<F>(
+        check: Option<Arc<dyn PeerCheck>>,
+        writer: Option<Writer>,
+        send: impl FnOnce(Extensions) -> F,
+    ) -> Self
     where
         F: Future<Output = Result<http::Response<Body>, RequestError>> + Send + 'static,
     {
@@ -133,7 +180,15 @@ impl Call {
             let end = async { relay(response.await?, &report.0, wanted).await }.await;
             report.0.send_modify(|progress| _ = progress.end.get_or_insert(end));
         });
-        Self { progress, taken, task: PerProcess::of(task), sent, challenge, _check: check }
+        Self {
+            progress,
+            taken,
+            task: PerProcess::of(task),
+            writer: PerProcess::of(writer),
+            sent,
+            challenge,
+            _check: check,
+        }
     }
 
     async fn wait_for<T>(&self, mut answer: impl FnMut(&Progress) -> Option<T>) -> Result<T, RequestError> {

@@ -12,9 +12,12 @@ mod peer;
 mod per_process;
 mod proxy;
 mod python;
+mod reach;
+mod request_body;
 mod runtime;
 
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use http::Extensions;
 use larkwire::Timeouts;
@@ -30,6 +33,7 @@ pub use self::metrics::Metrics;
 pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
+use self::reach::Lookout;
 
 uniffi::setup_scaffolding!("larkwire");
 
@@ -62,6 +66,9 @@ pub struct Config {
     /// named nor listed is not processed.
     #[uniffi(default = [])]
     pub edge_hosts: Vec<String>,
+    /// Fails a request once nothing has answered for this long. By default it waits until its own deadline.
+    #[uniffi(default = None)]
+    pub silence_limit_ms: Option<i64>,
 }
 
 impl Config {
@@ -73,6 +80,12 @@ impl Config {
             self.pins.iter().fold(builder.bypass_proxy(self.bypass_proxy.0), |builder, pin| builder.pin(pin));
         builder = self.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
         builder = self.edge_hosts.iter().fold(builder, |builder, host| builder.edge_host(host));
+        if let Some(limit) = self.silence_limit_ms {
+            match u64::try_from(limit) {
+                Ok(limit @ 1..) => builder = builder.silence_limit(Duration::from_millis(limit)),
+                _ => return Err(InvalidInput::new("the silence limit must be above 0 ms, or be left out")),
+            }
+        }
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
         }
@@ -96,6 +109,7 @@ pub struct Client {
     inner: PerProcess<larkwire::Client>,
     config: Config,
     edges: Mutex<Vec<String>>,
+    lookout: PerProcess<Lookout>,
 }
 
 #[uniffi::export]
@@ -103,7 +117,12 @@ impl Client {
     /// Checks the settings. Nothing is sent until the client is used.
     #[uniffi::constructor]
     pub fn new(config: Config) -> Result<Self, InvalidInput> {
-        Ok(Self { inner: PerProcess::of(config.build()?), edges: Mutex::new(config.edges.clone()), config })
+        Ok(Self {
+            inner: PerProcess::of(config.build()?),
+            edges: Mutex::new(config.edges.clone()),
+            lookout: PerProcess::new(),
+            config,
+        })
     }
 
     /// The settings that it was made with, and its current edges.
@@ -128,13 +147,25 @@ impl Client {
 
     /// Sends a request and reads its whole response, of up to 64 MiB.
     pub async fn send(&self, request: Request) -> Result<Response, RequestError> {
-        let sent = request.send(self.for_request(), self.config.bypass_proxy, Extensions::new());
+        let sent = request.send(self.for_request(), self.config.bypass_proxy, Extensions::new(), None);
         runtime::run(async { Response::read(sent.await?).await }).await
     }
 
     /// Starts a request whose response is read as it comes, and which can be cancelled.
     pub fn start(&self, request: Request) -> Call {
-        Call::start(None, |extensions| request.send(self.for_request(), self.config.bypass_proxy, extensions))
+        self.begin(request, BodyShape::Whole, None, Extensions::new())
+    }
+
+    /// Starts a stream both ways. Its body goes on after `request.body` with each `write`, until `finish`.
+    ///
+    /// It is `streaming`, and has no time limit unless it sets one, since either side may rightly be quiet.
+    pub fn open(&self, request: Request) -> Call {
+        self.begin(request, BodyShape::Duplex, None, Extensions::new())
+    }
+
+    /// For the bindings' own use: waits for an edge that answers, and fails as soon as the client is offline.
+    pub async fn reach(&self) -> Result<(), RequestError> {
+        self.lookout.get_or_default().reach(self.for_request()?).await
     }
 
     /// For the bindings' own use: the server that `request` would go to now. It connects, and sends nothing.
@@ -174,16 +205,20 @@ impl Client {
         .await
     }
 
-    /// For the bindings' own use: `start`, but only to servers like `accepted` and to those that `others` accepts.
-    /// The caller times the reads of its body.
-    pub fn start_checked(&self, request: Request, accepted: Peer, others: Box<dyn PeerCheck>) -> Call {
+    /// For the bindings' own use: `start` or `open`, but only to servers like `accepted` and to those that `others`
+    /// accepts. The caller times the reads of its body.
+    pub fn start_checked(
+        &self,
+        request: Request,
+        shape: BodyShape,
+        accepted: Peer,
+        others: Box<dyn PeerCheck>,
+    ) -> Call {
         let others = Arc::from(others);
-        let check = peer::check(accepted, Arc::downgrade(&others));
-        Call::start(Some(others), |mut extensions| {
-            extensions.insert(check);
-            extensions.insert(UntimedBody);
-            request.send(self.for_request(), self.config.bypass_proxy, extensions)
-        })
+        let mut extensions = Extensions::new();
+        extensions.insert(peer::check(accepted, Arc::downgrade(&others)));
+        extensions.insert(UntimedBody);
+        self.begin(request, shape, Some(others), extensions)
     }
 
     /// Makes a new payment's handle, also if the request has an old one. Store it, then send the request with it.
@@ -225,6 +260,18 @@ impl Client {
         runtime::run(async move { Ok(client.connect().await?) }).await
     }
 
+    /// Whether requests are waiting and nothing has answered for some seconds. An idle client is never offline.
+    pub fn is_offline(&self) -> bool {
+        self.inner().is_offline()
+    }
+
+    /// Waits until `is_offline` gives `is_offline`, as for a banner.
+    pub async fn until_offline(&self, is_offline: bool) {
+        let mut state = self.inner().offline();
+        // The sender lives as long as this client.
+        runtime::run(async move { _ = state.wait_for(|now| *now == is_offline).await }).await;
+    }
+
     /// Call this when the default network changes. Open requests move to the new one.
     pub fn network_changed(&self) {
         self.inner().network_changed();
@@ -251,7 +298,38 @@ impl Client {
     }
 }
 
+/// For the bindings' own use: how a request's body is given.
+#[derive(Clone, Copy, uniffi::Enum)]
+pub enum BodyShape {
+    /// With the request.
+    Whole,
+    /// A piece at a time, while the response is read.
+    Duplex,
+}
+
 impl Client {
+    fn begin(
+        &self,
+        mut request: Request,
+        shape: BodyShape,
+        check: Option<Arc<dyn PeerCheck>>,
+        mut extensions: Extensions,
+    ) -> Call {
+        let (writer, body) = match shape {
+            BodyShape::Whole => (None, None),
+            BodyShape::Duplex => {
+                request.streaming = true;
+                request.timeout_ms.get_or_insert(0);
+                let (writer, body) = request_body::open(request.body.take().unwrap_or_default());
+                (Some(writer), Some(body))
+            }
+        };
+        Call::start(check, writer, |own| {
+            extensions.extend(own);
+            request.send(self.for_request(), self.config.bypass_proxy, extensions, body)
+        })
+    }
+
     fn try_inner(&self) -> Result<&larkwire::Client, InvalidInput> {
         self.inner.get_or_make(|| self.config().build())
     }

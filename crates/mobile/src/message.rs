@@ -122,12 +122,13 @@ pub enum PaymentStatus {
 }
 
 impl Request {
-    /// Checks the request on the caller's thread, and returns the work of sending it.
+    /// Checks the request on the caller's thread, and returns the work of sending it, with `body` if there is one.
     pub(crate) fn send(
         mut self,
         client: Result<larkwire::Client, RequestError>,
         proxy: BypassProxy,
         extensions: Extensions,
+        body: Option<Body>,
     ) -> impl Future<Output = Result<http::Response<Body>, RequestError>> + use<> {
         let handle = self.handle.take();
         let first_use = handle.as_ref().and_then(|handle| handle.begin_use());
@@ -135,6 +136,9 @@ impl Request {
         async move {
             let sent = async {
                 let (client, mut request) = ready?;
+                if let Some(body) = body {
+                    *request.body_mut() = body;
+                }
                 let slot = extensions.get::<ChallengeSlot>().cloned();
                 request.extensions_mut().extend(extensions);
                 let sent = match (&handle, first_use) {

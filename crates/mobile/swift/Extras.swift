@@ -15,6 +15,21 @@ extension Call {
         return Response(head: head, body: body, metrics: metrics()!)
     }
 
+    /// Writes each of `pieces` to a call from `open`, and finishes it. If they fail or the task is cancelled, so is the request.
+    public func writeAll<Pieces: AsyncSequence>(_ pieces: Pieces) async throws where Pieces.Element == Data {
+        try await withTaskCancellationHandler {
+            do {
+                for try await piece in pieces { try await write(bytes: piece) }
+                // A cancelled sequence may end as if it were whole.
+                try Task.checkCancellation()
+                finish()
+            } catch {
+                cancel()
+                throw error
+            }
+        } onCancel: { self.cancel() }
+    }
+
     /// The response's body, as it comes. Cancelling the task cancels the request.
     public func body() -> BodyChunks {
         BodyChunks(call: self)

@@ -68,6 +68,8 @@ private val suites = listOf(
     ::uploadsThroughOkHttp,
     ::declarationsThroughOkHttp,
     ::followUpsThroughOkHttp,
+    ::installationInOkHttp,
+    ::streams,
     ::stacksThroughOkHttp,
     ::paymentSample,
     ::renewalThroughOkHttp,

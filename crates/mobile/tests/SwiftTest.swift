@@ -24,6 +24,17 @@ struct SwiftTest {
             }
             return size == 3_000_000
         }
+        try await test("a stream goes both ways") { client, name in
+            let call = client.open(request: Request(url: "\(url)/open/echo/\(name)", method: "POST"))
+            let (pieces, outbox) = AsyncStream<Data>.makeStream()
+            async let writing: Void = call.writeAll(pieces)
+            outbox.yield(Data([0]))
+            for try await echo in call.body() {
+                if echo[0] < 49 { outbox.yield(Data([echo[0] + 1])) } else { outbox.finish() }
+            }
+            try await writing
+            return try await count(client, name) == 50
+        }
         try await test("a cancelled payment has its handle") { client, name in
             var payment = Request(url: "\(url)/held/\(name)", method: "POST", addKey: true)
             let call = client.start(request: payment)

@@ -60,6 +60,8 @@ class Backend(BaseHTTPRequestHandler):
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action == "upload":
             return self.take_upload()
+        if action.startswith("echo"):
+            return self.echo(action, name)
         if action.startswith("early"):
             return self.answer_early(action, name)
         body = self.rfile.read(int(self.headers["content-length"] or 0))
@@ -154,6 +156,27 @@ class Backend(BaseHTTPRequestHandler):
             size += len(self.rfile.read(part + 2)) - 2
         self.rfile.readline()
         return self.answer(str(size).encode())
+
+    def echo(self, action: str, name: str) -> None:
+        """Sends each chunk back as it comes. It counts their bytes, or -1 if the request is cut short."""
+        if action == "echo-unanswered":
+            return self.wait_for_release(name)
+        head = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\ntrailer: grpc-status\r\nconnection: close\r\n\r\n"
+        self.wfile.write(head.encode())
+        if action == "echo-later":
+            self.wait_for_release(name)
+        try:
+            size = 0
+            while part := int(self.rfile.readline(), 16):
+                self.wfile.write(b"%x\r\n%b" % (part, self.rfile.read(part + 2)))
+                size += part
+            self.rfile.readline()
+        except (ConnectionError, ValueError):
+            self.counts[name] = -1
+            return None
+        self.counts[name] = size
+        self.wfile.write(b"0\r\ngrpc-status: 0\r\n\r\n")
+        return None
 
     def answer_early(self, action: str, name: str) -> None:
         """Reads the upload a second after its answer has begun, and counts its bytes."""

@@ -4,6 +4,7 @@ import asyncio
 import copy
 import os
 import pickle
+import socket
 import subprocess
 import sys
 import unittest
@@ -221,6 +222,68 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         await call.head()
         reused = (first.reused_connection, call.metrics().reused_connection)
         self.assertEqual((reused, call.metrics().finished_ms), ((False, True), None))
+
+    async def test_a_stream_goes_both_ways(self):
+        call = self.client.open(Request(url=f"{URL}/open/echo/{self.name}", method="POST", body=b"0"))
+        for offset in range(9):
+            self.assertEqual(await call.read(offset), b"%d" % offset)
+            await call.write(b"%d" % (offset + 1))
+        call.finish()
+        with self.assertRaisesRegex(RequestError.OutcomeUnknown, "finished|ended"):
+            await call.write(b"late")
+        self.assertEqual([await call.read(9), await call.read(10), await self.count()], [b"9", None, 10])
+        with self.assertRaisesRegex(RequestError.OutcomeUnknown, "from `open`"):
+            await self.client.start(Request(url=f"{URL}/hang/on")).write(b"x")
+
+    async def test_a_writer_waits_for_its_server_and_loses_nothing_by_being_cancelled(self):
+        call = self.client.open(Request(url=f"{URL}/open/echo-later/{self.name}", method="POST"))
+        await call.head()
+        pieces = [bytes([n]) * 2**20 for n in range(80)]
+        written = 0
+        with self.assertRaises(TimeoutError):
+            for piece in pieces:
+                await asyncio.wait_for(call.write(piece), 2)
+                written += 1
+        self.assertLess(written, 64)
+
+        async def write_the_rest():
+            for piece in pieces[written:]:
+                await call.write(piece)
+            call.finish()
+
+        await self.get(f"/release/{self.name}")
+        writing, echo = asyncio.create_task(write_the_rest()), bytearray()
+        while (chunk := await call.read(len(echo))) is not None:
+            echo += chunk
+        await writing
+        self.assertTrue(echo == b"".join(pieces))
+
+    async def test_a_stream_that_is_released_or_cancelled_never_ends_as_a_whole_one(self):
+        for way in ("released", "cancelled"):
+            self.name = uuid.uuid4().hex
+            call = self.client.open(Request(url=f"{URL}/open/echo/{self.name}", method="POST", body=b"half"))
+            await call.read(0)
+            if way == "cancelled":
+                call.cancel()
+                call.finish()
+            del call
+            while not await self.count():
+                await asyncio.sleep(0.02)
+            self.assertEqual(await self.count(), -1)
+
+    async def test_a_client_is_offline_while_its_request_waits_unanswered(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as silent:
+            silent.bind(("127.0.0.1", 0))
+            settings = {"edges": [f"127.0.0.1:{silent.getsockname()[1]}"], "tcp_fallback": False}
+            with self.assertRaises(RequestError.NotProcessed):
+                await asyncio.wait_for(new_client(**settings, silence_limit_ms=300).send(Request(url=URL)), 30)
+            client = new_client(**settings)
+            waiting = asyncio.ensure_future(client.send(Request(url=f"{URL}/count/{self.name}")))
+            await client.until_offline(True)
+            self.assertTrue(client.is_offline())
+            client.set_edges([os.environ["EDGE"]])
+            await client.until_offline(False)
+            self.assertEqual((await waiting).body, b"0")
 
     async def test_a_post_is_a_payment_only_if_the_app_says_so(self):
         for path, add_key, status in [("open/pay", None, 200), ("open/pay", True, 200), ("pay", None, 400)]:

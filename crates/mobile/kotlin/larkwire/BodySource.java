@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import okhttp3.Headers;
 import okio.Buffer;
 import okio.ByteString;
@@ -26,7 +27,7 @@ final class BodySource implements Source {
     private final Buffer copy = new Buffer();
     private final AtomicBoolean ended = new AtomicBoolean();
     private final boolean isNeededWhole;
-    private final long readTimeoutMs;
+    private final LongSupplier readTimeoutMs;
     private volatile IOException failure;
     private volatile Headers trailers;
     private volatile long bodyBytes;
@@ -42,7 +43,8 @@ final class BodySource implements Source {
     }
 
     /** A body that {@code isNeededWhole} is read on for a moment after it has been closed. */
-    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole, long readTimeoutMs) {
+    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole,
+            LongSupplier readTimeoutMs) {
         this.call = call;
         this.cancellation = cancellation;
         this.listener = listener;
@@ -63,8 +65,7 @@ final class BodySource implements Source {
         reading.lock();
         try {
             if (failure == null && unread.exhausted() && !ended.get()) {
-                long patience = timeout.timeoutNanos() == 0 ? Long.MAX_VALUE : timeout.timeoutNanos();
-                fetch(timeout.hasDeadline() ? Math.min(patience, timeout.deadlineNanoTime() - System.nanoTime()) : patience);
+                fetch(patience(timeout));
             }
             if (failure != null) {
                 throw failure;
@@ -73,6 +74,12 @@ final class BodySource implements Source {
         } finally {
             reading.unlock();
         }
+    }
+
+    /** How many nanoseconds a read or a write may wait. */
+    static long patience(Timeout timeout) {
+        long limit = timeout.timeoutNanos() == 0 ? Long.MAX_VALUE : timeout.timeoutNanos();
+        return timeout.hasDeadline() ? Math.min(limit, timeout.deadlineNanoTime() - System.nanoTime()) : limit;
     }
 
     /** Gets the next chunk or the body's end, or else sets the failure. */
@@ -94,14 +101,14 @@ final class BodySource implements Source {
 
     /** As in OkHttp, the read timeout runs only while a read waits. */
     private byte[] next(long nanos) throws IOException {
-        long limit = TimeUnit.MILLISECONDS.toNanos(readTimeoutMs);
+        long limit = TimeUnit.MILLISECONDS.toNanos(readTimeoutMs.getAsLong());
         if (limit == 0 || nanos <= limit) {
             return call.read(nanos);
         }
         try {
             return call.read(limit);
         } catch (InterruptedIOException stalled) {
-            String reason = "the response's body made no progress for " + readTimeoutMs + " ms";
+            String reason = "the response's body made no progress for " + readTimeoutMs.getAsLong() + " ms";
             throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
         }
     }

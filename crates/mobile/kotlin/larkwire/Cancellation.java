@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 final class Cancellation {
     private final okhttp3.Call call;
     private final long startedAt = System.nanoTime();
+    private volatile boolean isTimeoutLifted;
 
     /** A wait that gives null if nothing has come in time. */
     interface Wait<T> {
@@ -21,11 +22,16 @@ final class Cancellation {
         return call.isCanceled() || isLate();
     }
 
+    /** As in OkHttp, the call timeout ends with the head of a duplex request's response. */
+    void liftTimeout() {
+        isTimeoutLifted = true;
+    }
+
     /** OkHttp stops its call timeout when it hands over a response that has no connection of its own. */
     boolean isLate() {
         long limit = call.timeout().timeoutNanos();
         // okhttp-sse lifts the timeout once its stream is open.
-        return limit != 0 && System.nanoTime() - startedAt > limit && !Internals.isSet(call, "timeoutEarlyExit");
+        return limit != 0 && !isTimeoutLifted && System.nanoTime() - startedAt > limit && !Internals.isSet(call, "timeoutEarlyExit");
     }
 
     <T> T await(Wait<T> wait) throws IOException {

@@ -95,9 +95,9 @@ final class EdgeConnection implements Connection {
     }
 
     /** A later attempt may meet an edge with other certificates. */
-    Call start(Request request) {
+    Call start(Request request, BodyShape shape) {
         boolean isBoundToFirst = wasInspected;
-        return larkwire.startChecked(request, first, other -> {
+        return larkwire.startChecked(request, shape, first, other -> {
             if (isBoundToFirst) {
                 return other.getName() + " has other certificates than the network interceptors have seen";
             }

@@ -64,9 +64,11 @@ final class Eligibility {
             throw Objection.foreign("its URL is not one that the interceptor takes. Send it with a client that lacks"
                     + " the interceptor, or have the filter pass it if the edges serve it");
         }
-        RequestBody body = request.body();
-        if (request.header("Upgrade") != null || request.header("TE") != null || body != null && isStreamed(body)) {
-            throw new Objection(Cause.INVALID_REQUEST, "it needs an upgrade, trailers or a streamed body");
+        if (request.header("Upgrade") != null) {
+            throw warnOnce("Upgrade", request.url(), new Objection(Cause.INVALID_REQUEST, "it needs an upgrade"));
+        }
+        if (request.body() != null && !isDuplex(request.body()) && request.body().contentLength() > MAX_BODY_BYTES) {
+            throw tooLong(request.url());
         }
         String setting = unhonouredSetting(chain, client, request.url());
         if (setting != null) {
@@ -82,9 +84,12 @@ final class Eligibility {
         return objection;
     }
 
-    private static boolean isStreamed(RequestBody body) throws IOException {
-        return body.contentLength() > MAX_BODY_BYTES
-                || Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isDuplex", null));
+    Objection tooLong(HttpUrl url) {
+        return warnOnce("length", url, new Objection(Cause.TOO_LARGE, "its body is over 8 MiB"));
+    }
+
+    static boolean isDuplex(RequestBody body) {
+        return body != null && Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isDuplex", null));
     }
 
     private String unhonouredSetting(Chain chain, OkHttpClient client, HttpUrl url) {

@@ -55,13 +55,16 @@ final class Events extends EventListener {
         }
     }
 
-    void requestSent(okhttp3.Request request, long bodyBytes) {
+    void requestBegan(okhttp3.Request request) {
         listener.requestHeadersStart(call);
         listener.requestHeadersEnd(call, request);
         if (request.body() != null) {
             listener.requestBodyStart(call);
-            listener.requestBodyEnd(call, bodyBytes);
         }
+    }
+
+    void requestBodyEnded(long bytes) {
+        listener.requestBodyEnd(call, bytes);
     }
 
     synchronized void headReceived(Connection connection, okhttp3.Response head) {

@@ -35,6 +35,8 @@ final class Exchange {
     private final Cancellation cancellation;
     private boolean wasKeyed;
     private Challenge challenge;
+    /** Null unless the request is duplex. */
+    private BodySink sink;
 
     /** A whole response, for an interceptor that sends its request again. */
     static final class Kept {
@@ -126,7 +128,8 @@ final class Exchange {
             throw Writes.refusal(request, "a network interceptor has changed its Host header. Put that host in its URL");
         }
         Payment payment = writes.check(request).isWrite ? writes.payment() : null;
-        ByteString content = payment != null ? payment.contentOf(request) : read(request.body());
+        boolean isDuplex = Eligibility.isDuplex(request.body());
+        ByteString content = payment != null ? payment.contentOf(request) : isDuplex ? null : read(request.body());
         Writes.Attempt attempt = writes.admit(request, Write.byLarkwire(request, appsBody, content), isFollowUp);
         if (attempt.replay != null) {
             okhttp3.Response again = attempt.replay.head.newBuilder().request(request).build();
@@ -134,16 +137,22 @@ final class Exchange {
         }
 
         long sentAt = System.currentTimeMillis();
-        events.requestSent(request, content.size());
-        Request converted = convert(withKey(request, attempt.key), attempt, content.toByteArray(), chain.readTimeoutMillis());
+        events.requestBegan(request);
+        if (request.body() != null && !isDuplex) {
+            events.requestBodyEnded(content.size());
+        }
+        okhttp3.Request keyed = withKey(request, attempt.key);
+        Request converted = isDuplex
+                ? convert(keyed, attempt, null, 0)
+                : convert(keyed, attempt, content.toByteArray(), chain.readTimeoutMillis());
         if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
             throw new LarkwireException(new RequestException.Cancelled());
         }
         attempt.leaves();
-        BlockingCall call = new BlockingCall(connection.start(converted), cancellation::isDue);
+        BlockingCall call = new BlockingCall(connection.start(converted, isDuplex ? BodyShape.DUPLEX : BodyShape.WHOLE), cancellation::isDue);
         Head received;
         try {
-            received = call.head();
+            received = isDuplex ? beginDuplex(chain, call) : call.head();
         } catch (LarkwireException failed) {
             attempt.failed(failed.getOutcome(), call.handle());
             challenge = call.challenge();
@@ -166,6 +175,24 @@ final class Exchange {
             call.close();
             throw failed;
         }
+    }
+
+    /** The body keeps the sink, and writes to it whenever it likes. */
+    private Head beginDuplex(Chain chain, BlockingCall call) throws IOException {
+        sink = new BodySink(call, chain.writeTimeoutMillis(), events::requestBodyEnded);
+        try {
+            chain.request().body().writeTo(Okio.buffer(sink));
+        } catch (IOException | RuntimeException failed) {
+            // A write fails once the call has ended, and its head or its failure says why.
+            if (!sink.hasFailed()) {
+                call.close();
+                throw failed;
+            }
+        }
+        long limit = chain.readTimeoutMillis();
+        Head head = call.head(() -> limit != 0 && sink.hasBeenClosedFor(limit));
+        cancellation.liftTimeout();
+        return head;
     }
 
     /** A server that is no edge can pass on the verdict of a call of its own. */
@@ -231,8 +258,9 @@ final class Exchange {
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
-        BodySource body = new BodySource(call, cancellation, listener, attempt.needsKeeping(), chain.readTimeoutMillis());
-        if (length == 0) {
+        BodySource body = new BodySource(call, cancellation, listener, sink == null && attempt.needsKeeping(),
+                () -> sink == null || sink.isClosed() ? chain.readTimeoutMillis() : 0);
+        if (length == 0 && sink == null) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);
         }

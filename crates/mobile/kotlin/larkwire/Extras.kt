@@ -73,6 +73,27 @@ fun Call.body(): Flow<ByteArray> = flow {
     }
 }
 
+/** Writes each of [pieces] to a call from [Client.open], and finishes it. If they fail or are cancelled, so is the request. */
+suspend fun Call.writeAll(pieces: Flow<ByteArray>) {
+    try {
+        pieces.collect { write(it) }
+        finish()
+    } catch (failure: Throwable) {
+        cancel()
+        throw failure
+    }
+}
+
+/** Whether the client is offline: now, and at each change. */
+fun Client.offline(): Flow<Boolean> = flow {
+    var state = isOffline()
+    while (true) {
+        emit(state)
+        state = !state
+        untilOffline(state)
+    }
+}
+
 /** How OkHttp and Retrofit see a failed request. [outcome] says whether it may have run. */
 class LarkwireException(val outcome: RequestException) : IOException(outcome.toString(), outcome)
 
@@ -91,6 +112,9 @@ private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
 @Throws(IOException::class)
 internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer? =
     unlessCancelled(isCancelled) { if (isLive) client.livePeer(request) else client.peer(request) }
+
+@Throws(IOException::class)
+internal fun reach(client: Client, isCancelled: BooleanSupplier) = unlessCancelled(isCancelled) { client.reach() }
 
 @Throws(IOException::class)
 internal fun forgetPeer(client: Client, request: Request, stale: Peer, isCancelled: BooleanSupplier) =
@@ -116,6 +140,17 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
     @Throws(IOException::class)
     fun head(): Head = await { call.head() }
 
+    /** The same, but it cancels the request once [isLate]. */
+    @Throws(IOException::class)
+    fun head(isLate: BooleanSupplier): Head = await {
+        var head: Head? = null
+        while (head == null) {
+            if (isLate.asBoolean) throw RequestException.OutcomeUnknown(Cause.TIMEOUT, "no response came within the read timeout", null)
+            head = withTimeoutOrNull(CANCEL_POLL_MS) { call.head() }
+        }
+        head
+    }
+
     /** The next part of the body, or null at its end. If none comes within [nanos], the request is cancelled. */
     @JvmOverloads
     @Throws(IOException::class)
@@ -123,6 +158,19 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
         await { withTimeout(nanos.nanoseconds) { call.read(offset) } }?.also { offset += it.size }
     } catch (_: TimeoutCancellationException) {
         throw InterruptedIOException("timeout")
+    }
+
+    /** If there is no room within [nanos], the request is cancelled. */
+    @Throws(IOException::class)
+    fun write(bytes: ByteArray, nanos: Long) = try {
+        await { withTimeout(nanos.nanoseconds) { call.write(bytes) } }
+    } catch (_: TimeoutCancellationException) {
+        throw InterruptedIOException("timeout")
+    }
+
+    @Synchronized
+    fun finish() {
+        if (!call.uniffiIsDestroyed) call.finish()
     }
 
     @Throws(IOException::class)

@@ -5,11 +5,13 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
+import okhttp3.Dispatcher;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
+import okhttp3.OkHttpClient;
 
 /**
- * Sends an OkHttp client's requests through Larkwire. Add it with {@code addInterceptor}.
+ * Sends an OkHttp client's requests through Larkwire. Add it with {@link #install}.
  *
  * <p>It takes the place of OkHttp's connections only. Redirects, cookies, the authenticator, the cache and all other
  * interceptors work as without it. A request whose settings Larkwire cannot honour, such as a proxy, is left to OkHttp.
@@ -29,7 +31,11 @@ public final class LarkwireInterceptor implements Interceptor {
         REPEATABLE,
     }
 
+    /** Above the calls that a phone has open. OkHttp's own limit is five a host, so a ride's call would queue behind tiles. */
+    private static final int CALLS_AT_ONCE = 256;
+
     private final Client client;
+    private final Fallback fallback;
     private final Eligibility eligibility;
     private final Map<okhttp3.Call, Metrics> metrics = Collections.synchronizedMap(new WeakHashMap<>());
     private final Map<okhttp3.Call, Handle> handles = Collections.synchronizedMap(new WeakHashMap<>());
@@ -41,8 +47,41 @@ public final class LarkwireInterceptor implements Interceptor {
 
     /** Takes the https requests whose URL passes {@code takes}. The edges get them whatever their certificates name. */
     public LarkwireInterceptor(Client client, Predicate<HttpUrl> takes) {
+        this(client, takes, null);
+    }
+
+    private LarkwireInterceptor(Client client, Predicate<HttpUrl> takes, Fallback fallback) {
         this.client = client;
+        this.fallback = fallback;
         this.eligibility = new Eligibility(client.config(), client::edges, takes);
+    }
+
+    /**
+     * Has {@code builder} send the requests for {@code host}, which is HOST or HOST:PORT, through Larkwire.
+     *
+     * <p>It puts the interceptor before all others, where it sees all that they do, and lets the builder's dispatcher run
+     * 256 calls at once. So call it after any {@code dispatcher(...)}, and once for each host.
+     */
+    public static LarkwireInterceptor install(OkHttpClient.Builder builder, Client client, String host) {
+        return install(builder, client, host, null);
+    }
+
+    /**
+     * The same, but while no edge can be reached OkHttp itself sends a request to {@code fallbackHost}, with its
+     * credentials. That is only ever one that no edge has been sent, and that has no key or handle.
+     */
+    public static LarkwireInterceptor install(OkHttpClient.Builder builder, Client client, String host, String fallbackHost) {
+        HttpUrl origin = Fallback.originOf(host);
+        if (fallbackHost != null && client.edges().isEmpty()) {
+            throw new IllegalArgumentException("a fallback host needs a client with edges");
+        }
+        Fallback fallback = fallbackHost == null ? null : new Fallback(fallbackHost);
+        LarkwireInterceptor interceptor = new LarkwireInterceptor(client, url -> Fallback.isAt(origin, url), fallback);
+        builder.interceptors().add(0, interceptor);
+        Dispatcher dispatcher = builder.build().dispatcher();
+        dispatcher.setMaxRequests(Math.max(dispatcher.getMaxRequests(), CALLS_AT_ONCE));
+        dispatcher.setMaxRequestsPerHost(Math.max(dispatcher.getMaxRequestsPerHost(), CALLS_AT_ONCE));
+        return interceptor;
     }
 
     /** The figures of the call's last response from Larkwire, or null if it had none. They are final in callEnd. */
@@ -65,6 +104,11 @@ public final class LarkwireInterceptor implements Interceptor {
 
     Client client() {
         return client;
+    }
+
+    /** Null if it has none. */
+    Fallback fallback() {
+        return fallback;
     }
 
     Eligibility eligibility() {

@@ -37,6 +37,9 @@ final class Payment {
     ByteString contentOf(okhttp3.Request write) throws IOException {
         checkTarget(write);
         RequestBody body = write.body();
+        if (Eligibility.isDuplex(body)) {
+            throw Writes.refusal(write, "a payment's body cannot be duplex. Send a stream with no key, tag or handle");
+        }
         if (Upload.sourceOf(body) == own.body()) {
             return fixedBy(body);
         }

@@ -32,12 +32,17 @@ final class Transport implements Interceptor {
     /** The body of the request in hand, from before the network interceptors. */
     private RequestBody body;
     private Upload upload;
+    private Way way;
+    /** Where the request goes while its way is {@link Way#FALLBACK}. */
+    private Fallback fallback;
     /** Where a payment has been redirected to. It is hidden from the follow-ups. */
     private String heldLocation;
     /** The last response of this pass was a 307 or 308. */
     private boolean isFollowUp;
     /** How many 401s have stood for a payment in doubt, so that the app could get a new token. */
     private int challenges;
+
+    private enum Way { EDGES_IF_REACHABLE, FALLBACK, EDGES }
 
     /** Carries a failure past OkHttp's own retries, which take a ProtocolException as final. */
     private static final class Final extends ProtocolException {
@@ -88,8 +93,7 @@ final class Transport implements Interceptor {
                 stages.add(index + 1, inner -> inner.proceed(transport.withUpload(inner.request())));
                 stages.add(stages.size() - 1, transport::sendByOkHttp);
                 int first = client.get().interceptors().size();
-                Interceptor followUps = stages.get(first);
-                stages.set(first, inner -> transport.follow(inner, followUps));
+                stages.add(first, transport::follow);
                 for (int apps = 0; apps < first; apps++) {
                     stages.set(apps, transport.watching(stages.get(apps)));
                 }
@@ -143,14 +147,12 @@ final class Transport implements Interceptor {
     }
 
     /** One pass through OkHttp's own stages. All of the app's interceptors see what this returns or throws. */
-    private okhttp3.Response follow(Chain chain, Interceptor followUps) throws IOException {
+    private okhttp3.Response follow(Chain chain) throws IOException {
         turn.lock();
         try {
             events.passBegins();
             writes.check(chain.request());
-            heldLocation = null;
-            isFollowUp = false;
-            okhttp3.Response response = followUps.intercept(chain);
+            okhttp3.Response response = byEdgesOrFallback(chain);
             events.passEnds();
             return heldLocation == null ? response : response.newBuilder().header("Location", heldLocation).build();
         } catch (Final carrier) {
@@ -168,16 +170,51 @@ final class Transport implements Interceptor {
         }
     }
 
+    /** If the fallback cannot be reached either, the phone is offline, and the request waits for an edge after all. */
+    private okhttp3.Response byEdgesOrFallback(Chain chain) throws IOException {
+        Fallback wanted;
+        try {
+            return proceed(chain, chain.request(), Way.EDGES_IF_REACHABLE);
+        } catch (Final carrier) {
+            if (!(carrier.getCause() instanceof Fallback.Wanted)) {
+                throw carrier;
+            }
+            wanted = ((Fallback.Wanted) carrier.getCause()).fallback;
+        }
+        int earlier = writes.mayHaveRun();
+        try {
+            fallback = wanted;
+            return proceed(chain, wanted.moved(chain.request()), Way.FALLBACK);
+        } catch (IOException failure) {
+            if (writes.mayHaveRun() > earlier || cancellation.isDue()) {
+                throw failure;
+            }
+        }
+        return proceed(chain, chain.request(), Way.EDGES);
+    }
+
+    private okhttp3.Response proceed(Chain chain, okhttp3.Request request, Way chosen) throws IOException {
+        way = chosen;
+        heldLocation = null;
+        isFollowUp = false;
+        return chain.proceed(request);
+    }
+
     @Override
     public okhttp3.Response intercept(Chain chain) throws IOException {
         body = chain.request().body();
         okhttp3.Response response = sendByEither(chain);
         isFollowUp = Writes.keepsMethod(response.code());
+        // Only a pass's first request can be made again at the fallback.
+        way = way == Way.EDGES_IF_REACHABLE ? Way.EDGES : way;
         return response;
     }
 
     private okhttp3.Response sendByEither(Chain chain) throws IOException {
         okhttp3.Request request = chain.request();
+        if (way == Way.FALLBACK && fallback.serves(request.url())) {
+            return connect.intercept(chain);
+        }
         try {
             Payment payment = writes.check(request).isWrite ? writes.payment() : null;
             if (payment != null) {
@@ -217,6 +254,9 @@ final class Transport implements Interceptor {
         okhttp3.Request request = chain.request();
         Writes.Attempt attempt;
         try {
+            if (way == Way.FALLBACK && new Marks(request).key != null) {
+                throw Writes.refusal(request, "its key holds only at its own host");
+            }
             attempt = writes.admit(request, Write.byOkHttp(request, body), isFollowUp);
         } catch (LarkwireException refusal) {
             throw new Final(refusal);
@@ -232,9 +272,12 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
+        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && new Marks(chain.request()).key == null) {
+            reachOrFallBack(owner);
+        }
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
         writes.becomeOurs();
-        if (body != null && body.contentLength() < 0) {
+        if (body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0) {
             if (upload == null || !upload.canStandFor(body)) {
                 if (upload != null) {
                     upload.abandon();
@@ -242,7 +285,7 @@ final class Transport implements Interceptor {
                 upload = new Upload(body, cancellation);
             }
             if (!upload.endsWithin(Eligibility.MAX_BODY_BYTES)) {
-                throw new Objection(Cause.TOO_LARGE, "its body is too long");
+                throw owner.eligibility().tooLong(chain.request().url());
             }
         }
         Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
@@ -254,6 +297,20 @@ final class Transport implements Interceptor {
             return response.newBuilder().removeHeader("Location").build();
         }
         return response;
+    }
+
+    /** An edge that is not trusted is no reason to go elsewhere. */
+    private void reachOrFallBack(LarkwireInterceptor owner) throws IOException {
+        try {
+            ExtrasKt.reach(owner.client(), cancellation::isDue);
+        } catch (LarkwireException failure) {
+            RequestException outcome = failure.getOutcome();
+            if (outcome instanceof RequestException.NotProcessed && ((RequestException.NotProcessed) outcome).getKind() == Cause.NETWORK) {
+                writes.becomeOurs();
+                throw new Fallback.Wanted(owner.fallback());
+            }
+            throw failure;
+        }
     }
 
     private okhttp3.Request withUpload(okhttp3.Request request) {

@@ -10,26 +10,29 @@ final class Write {
     private final HttpUrl url;
     /** From before the network interceptors, which often wrap it anew on each pass. */
     private final RequestBody body;
-    /** Of the body's bytes. Null if OkHttp sends it, since they are then unknown until they have left. */
+    /** Of the body's bytes. Null if they are unknown until they have left. */
     private final ByteString digest;
+    private final boolean isByLarkwire;
 
-    private Write(okhttp3.Request request, RequestBody body, ByteString digest) {
+    private Write(okhttp3.Request request, RequestBody body, ByteString digest, boolean isByLarkwire) {
         method = request.method();
         url = request.url();
         this.body = body;
         this.digest = digest;
+        this.isByLarkwire = isByLarkwire;
     }
 
+    /** A duplex body has no {@code content}. */
     static Write byLarkwire(okhttp3.Request request, RequestBody body, ByteString content) {
-        return new Write(request, body, content.sha256());
+        return new Write(request, body, content == null ? null : content.sha256(), true);
     }
 
     static Write byOkHttp(okhttp3.Request request, RequestBody body) {
-        return new Write(request, body, null);
+        return new Write(request, body, null, false);
     }
 
     boolean isByLarkwire() {
-        return digest != null;
+        return isByLarkwire;
     }
 
     boolean hasTargetOf(okhttp3.Request request) {
@@ -37,7 +40,7 @@ final class Write {
     }
 
     boolean repeats(Write other) {
-        boolean hasItsBody = isByLarkwire() && other.isByLarkwire() ? digest.equals(other.digest) : body == other.body;
+        boolean hasItsBody = digest != null && other.digest != null ? digest.equals(other.digest) : body == other.body;
         return hasItsBody && method.equals(other.method) && url.equals(other.url);
     }
 }

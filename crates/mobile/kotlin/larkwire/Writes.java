@@ -288,7 +288,7 @@ final class Writes {
                 if (kept != null) {
                     return new Attempt(write, true, null, null, kept);
                 }
-                if (handle == null || !write.isByLarkwire()) {
+                if (handle == null || !write.isByLarkwire() || Eligibility.isDuplex(request.body())) {
                     throw refusal(request, "its call has already sent it, and no ledger holds it to one run. Make it a"
                             + " payment before newCall, or tag it as REPEATABLE if it does no harm when it runs twice");
                 }
@@ -314,6 +314,15 @@ final class Writes {
             return null;
         }
         return moved != null ? moved : handle;
+    }
+
+    /** Whether any write of the call has a key, which holds only at its own host. */
+    synchronized boolean isKeyed() {
+        return payment != null || key != null;
+    }
+
+    synchronized int mayHaveRun() {
+        return mayHaveRun;
     }
 
     synchronized boolean isUnauthorized() {

@@ -98,13 +98,13 @@ private class App(edge: String, knowsExpiry: Boolean = false, private val tokenP
     }
 
     val api: Api = OkHttpClient.Builder().trustRoot().readTimeout(30, TimeUnit.SECONDS).eventListener(events)
-        .addInterceptor(LarkwireInterceptor(larkwire) { it.host == "api.test" })
         .addInterceptor(retrying)
         .addInterceptor(authorizing)
         .addNetworkInterceptor(logging)
         .authenticator { _, response ->
             if (response.priorResponse != null) null else response.request.newBuilder().header("Authorization", refreshToken()).build()
         }
+        .also { LarkwireInterceptor.install(it, larkwire, "api.test") }
         .let { Retrofit.Builder().baseUrl(API).client(it.build()).addConverterFactory(JacksonConverterFactory.create()) }
         .build()
         .create(Api::class.java)

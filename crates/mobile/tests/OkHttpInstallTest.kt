@@ -1,0 +1,128 @@
+// One call that sets up a builder, and its fallback host.
+import java.io.IOException
+import java.util.concurrent.CountDownLatch
+import java.util.concurrent.TimeUnit
+import java.util.concurrent.atomic.AtomicBoolean
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertIs
+import kotlin.test.assertTrue
+import kotlinx.coroutines.async
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.runBlocking
+import larkwire.Cause
+import larkwire.Client
+import larkwire.InvalidInput
+import larkwire.LarkwireInterceptor
+import larkwire.RequestException
+import larkwire.offline
+import okhttp3.*
+
+/** The backend itself, which is not behind the edge. */
+private val origin: String = System.getenv("NO_LEDGER")
+
+private fun installed(phone: Client, fallback: String? = origin, settings: Settings = {}) =
+    plain(settings).newBuilder().also { LarkwireInterceptor.install(it, phone, "api.test", fallback) }.build()
+
+private fun api(path: String) = post("/").url(URL + path)
+
+private fun OkHttpClient.hostOf(request: Request.Builder) = newCall(request.build()).execute().use { it.request().url().host() }
+
+/** A client whose only edge is silent while the flag is set. */
+private fun cutOff(block: suspend (Client, AtomicBoolean) -> Unit) {
+    val isCut = AtomicBoolean(true)
+    withoutTcp(isCut::get) { edge, _ -> runBlocking { block(Client(config.copy(edges = listOf(edge), tcpFallback = false)), isCut) } }
+}
+
+suspend fun installationInOkHttp() {
+    test("a ride's call does not wait behind 60 open ones") { name ->
+        val http = installed(client)
+        val ended = CountDownLatch(61)
+        val callback = object : Callback {
+            override fun onFailure(call: Call, e: IOException) = throw e
+
+            override fun onResponse(call: Call, response: Response) = response.close().also { ended.countDown() }
+        }
+        repeat(60) { http.newCall(api("/open/held/$name").build()).enqueue(callback) }
+        http.newCall(request("/release/$name").build()).enqueue(callback)
+        assertTrue(ended.await(30, TimeUnit.SECONDS))
+    }
+    test("the interceptor goes first, so the app's own can answer a resumed payment's 401") { name ->
+        val http = installed(client) { addInterceptor(refreshingInItsOwnCall) }
+        val handle = client.prepare(larkwire.Request("$URL/guarded/$name", "POST"))
+        assertEquals("200 paid 12.50", http.fetch(api("/guarded/$name").resuming(handle)))
+        assertEquals(Protocol.HTTP_2, http.newCall(get("/count/$name").build()).execute().use { it.protocol() })
+    }
+    test("a host is one host") {
+        for (bad in listOf("", "https://api.test", "api.test/v1", "*.api.test", "me@api.test", "api.test:port")) {
+            assertFailsWith<IllegalArgumentException>(bad) { LarkwireInterceptor.install(OkHttpClient.Builder(), client, bad) }
+            assertFailsWith<IllegalArgumentException>(bad) { installed(client, bad) }
+        }
+    }
+
+    // OkHttp 3 uses no edge that it cannot reach over TCP.
+    val returnsToEdge = !isOkHttp3
+    test("while no edge can be reached, reads and writes go to the fallback host, until one can") { name ->
+        cutOff { phone, isCut ->
+            val http = installed(phone) { readTimeout(if (returnsToEdge) 3 else 30, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
+            assertEquals("200 paid 12.50" to 1, http.fetch(api("/open/pay/$name")) to count(name))
+            assertEquals("127.0.0.1", http.hostOf(request("/count/$name")))
+            assertTrue(phone.isOffline())
+            isCut.set(false)
+            phone.offline().first { !it }
+            if (returnsToEdge) assertEquals("api.test", http.hostOf(request("/count/$name")))
+        }
+    }
+    test("nothing with a key or a handle goes there") { name ->
+        val handle = client.prepare(larkwire.Request("$URL/pay/$name", "POST"))
+        cutOff { phone, _ ->
+            val brief: Settings = { readTimeout(1, TimeUnit.SECONDS) }
+            val calls = listOf(
+                installed(phone, settings = brief) to api("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT),
+                installed(phone, settings = brief) to api("/pay/$name").header("Idempotency-Key", name),
+                installed(phone, settings = brief) to api("/pay/$name").tag(handle),
+                installed(phone) { brief(); addInterceptor(keying) } to api("/pay/$name"),
+                installed(phone) { brief(); addNetworkInterceptor(keying) } to api("/pay/$name"),
+            )
+            for ((http, request) in calls) assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(request) })
+        }
+        assertEquals(0, count(name))
+    }
+    test("nor does a write that an edge may have run, or a request whose edge is not trusted") { name ->
+        doubtOf { installed(client, settings = again { it }).fetch(api("/open/crash/$name")) }
+        val outcome = outcomeOf { installed(Client(config.copy(pins = listOf(WRONG_PIN)))).fetch(api("/open/pay/$name")) }
+        assertEquals(Cause.TLS to 1, assertIs<RequestException.NotProcessed>(outcome).kind to count(name))
+    }
+    test("a write that the fallback host may have run goes to no edge") { name ->
+        cutOff { phone, isCut ->
+            val reconnecting = again { it.also { isCut.set(false); runBlocking { phone.connect() } } }
+            assertFailsWith<IOException> { installed(phone) { reconnecting(); readTimeout(3, TimeUnit.SECONDS) }.fetch(api("/open/crash/$name")) }
+        }
+        assertEquals(1, count(name))
+    }
+    if (returnsToEdge) test("if the fallback host is out of reach too, a request waits out the tunnel") { name ->
+        val closed = java.net.ServerSocket(0, 0, java.net.InetAddress.getLoopbackAddress()).use { it.localPort }
+        cutOff { phone, isCut ->
+            val leaving = object : EventListener() {
+                override fun connectFailed(call: Call, at: java.net.InetSocketAddress, proxy: java.net.Proxy, protocol: Protocol?, e: IOException) = isCut.set(false)
+            }
+            val http = installed(phone, "127.0.0.1:$closed") { eventListener(leaving).readTimeout(5, TimeUnit.SECONDS) }
+            assertEquals("200 paid 12.50" to 1, http.fetch(api("/open/pay/$name")) to count(name))
+        }
+    }
+
+    test("a request waits while the client is offline, unless it has a silence limit") { name ->
+        cutOff { phone, isCut ->
+            val limited = Client(phone.config().copy(silenceLimitMs = 300))
+            assertEquals(Cause.NETWORK, assertFailsWith<RequestException.NotProcessed> { limited.send(larkwire.Request("$URL/count/$name")) }.kind)
+            coroutineScope {
+                val waiting = async { phone.send(larkwire.Request("$URL/count/$name")) }
+                phone.offline().first { it }
+                isCut.set(false)
+                assertEquals(200 to false, waiting.await().head.status to phone.offline().first { !it })
+            }
+        }
+        assertFailsWith<InvalidInput> { Client(config.copy(silenceLimitMs = 0)) }
+    }
+}
