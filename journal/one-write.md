@@ -45,6 +45,9 @@ Each fails at its first try with a message, except for the token, which fails wh
 | An interceptor may not change the key | The app's key wins. With only the tag, the first key that leaves holds | Interceptors that key every POST are common. To drop their key for a drawn one would break an app's own retries, and to refuse gains nothing. |
 | Every other call has one write | Not one that is all for other hosts | Larkwire promises nothing there, and OkHttp's retry on a stale connection is needed. |
 
+The rules also made a bug likelier. A token in a call of its own fails with its own outcome, and an interceptor that lets that through reported a resumed
+payment as not processed. Each failure that passes Larkwire's interceptor is now judged again, by its causes too. One that starts before it cannot be seen.
+
 ## What OkHttp's source showed
 
 - A network interceptor can turn a GET into a POST after the connect stage. So writes that are left to OkHttp are admitted just before its exchange.

@@ -1,4 +1,5 @@
 // Only the app's own request declares a payment, and no other write leaves its call.
+import java.io.IOException
 import java.util.concurrent.CyclicBarrier
 import java.util.concurrent.FutureTask
 import kotlin.test.assertContains
@@ -8,6 +9,7 @@ import kotlin.test.assertNotNull
 import kotlin.test.assertNull
 import kotlinx.coroutines.runBlocking
 import larkwire.Cause
+import larkwire.Client
 import larkwire.Handle
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
@@ -156,6 +158,24 @@ suspend fun declarationsThroughOkHttp() {
         }
         val handle = doubtOf { ours { addInterceptor(outbox) }.fetch(pay("/guarded-crash/$name").header("Authorization", "fresh")) }
         assertEquals(listOf(handle!!.key()) to 0, recordsOf(name).map { it.key } to count("queued-$name"))
+    }
+    test("the failure of a call that an interceptor makes does not pass for the payment's") { name ->
+        val cutOff = ours(LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))))
+        val innerCalls = listOf<() -> Unit>(
+            { cutOff.fetch(post("/open/token/valid")) },
+            { ours().fetch(pay("/crash/queued-$name")) },
+            { runCatching { cutOff.fetch(post("/open/token/valid")) }.onFailure { throw IOException("no token", it) } },
+        )
+        val handle = prepared("/guarded/$name")
+        for (inner in innerCalls) for (isFirst in listOf(true, false)) {
+            val interceptor = Interceptor { chain ->
+                if (!isFirst) chain.proceed(chain.request()).close()
+                inner()
+                chain.proceed(chain.request())
+            }
+            val http = ours().newBuilder().addInterceptor(interceptor).build()
+            assertEquals(handle.key(), doubtOf { http.fetch(post("/guarded/$name").resuming(handle)) }?.key())
+        }
     }
     test("a payment with the tag keeps a key that an interceptor gives it") { name ->
         val http = ours { addInterceptor(rewriting { it.newBuilder().header("Idempotency-Key", name).build() }) }

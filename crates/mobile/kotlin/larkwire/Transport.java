@@ -2,7 +2,10 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -133,7 +136,7 @@ final class Transport implements Interceptor {
         }
         boolean isUnauthorized = challenges > earlier && writes.isUnauthorized();
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
-            throw failure;
+            throw asOwn(failure);
         }
         if (!isUnauthorized && !(response.code() / 100 == 4 && response.networkResponse() != null && writes.owesAnswer())) {
             return response;
@@ -144,6 +147,26 @@ final class Transport implements Interceptor {
         throw writes.isUnauthorized() || response.code() == 401
                 ? writes.inDoubt(Cause.UNAUTHORIZED, "the payment may have run: resume it with a fresh token", failure)
                 : writes.inDoubt(Cause.REJECTED, "the payment may have run, and another request got " + response.code(), null);
+    }
+
+    /** An interceptor may pass on the failure of another call, such as a token request, whose outcome is not this one's. */
+    private IOException asOwn(IOException failure) {
+        if (failure instanceof LarkwireException) {
+            return writes.conclude(failure);
+        }
+        // Any other is the app's own, and stays so unless a search of its causes would mislead a payer.
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Throwable cause = failure; writes.payment() != null && cause != null && seen.add(cause); cause = cause.getCause()) {
+            if (cause instanceof LarkwireException) {
+                IOException concluded = writes.conclude((LarkwireException) cause);
+                if (concluded == cause) {
+                    break;
+                }
+                concluded.addSuppressed(failure);
+                return concluded;
+            }
+        }
+        return failure;
     }
 
     /** One pass through OkHttp's own stages. All of the app's interceptors see what this returns or throws. */
