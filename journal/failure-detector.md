@@ -1,5 +1,7 @@
 # A dead edge wants haste, and a stalled radio wants silence
 
+Superseded by [the navigator](navigator.md) in its structure and its silence limit. The rules that tell a dead edge from a stall still hold.
+
 The [first detector](failover.md) was tuned on links of constant rate. It dialled after RTT + 200 ms of silence, and again every
 0.35 to 1.1 s, its own edge included. That was both too slow and too loud. On `city` a dead edge cost small requests 0.95 s at p99,
 against a target of 0.6. And 8 s of silence drew 115 hellos, 141 kB that a stalled radio must deliver before any request.

@@ -13,3 +13,5 @@ So phones of earlier releases, and other clients, can still make a drain last.
 **Cost.** A phone keeps the old connection for two more steps of the drain, or for 10 s if the server never closes.
 
 **Test.** `lifecycle::a_short_loss_just_as_a_phone_is_done_holds_up_no_drain`. The drain went on for 59 s before.
+
+**Later.** A drain stops waiting for a response after 15 s of silence, and for a GOAWAY after 3 s: see [the navigator](../navigator.md#drains). `tunnels::a_drain_waits_for_a_vanished_phone_only_briefly` holds it shut.

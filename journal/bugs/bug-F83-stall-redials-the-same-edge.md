@@ -14,3 +14,5 @@ and a blocked port look the same, and the client must get past the port.
 
 **Left.** The tester's case still shows, with 9 more handshakes. Its TCP relay accepts at once, so the server's hello and the end of
 the stall reach the client together, as they would behind a carrier's TCP proxy.
+
+**Later.** A TCP dial whose first answer was held up now pauses for 200 ms before it finishes its handshake, so that the silent link is heard first.

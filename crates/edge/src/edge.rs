@@ -93,7 +93,7 @@ impl Edge {
             }
         };
         let key_rules = key_rules(&config);
-        let server = (bind(&config, count, [payments.settings(), key_rules.clone()].concat()))
+        let server = (bind(&config, count, &backends, [payments.settings(), key_rules.clone()].concat()))
             .and_then(|listener| listener.serve_each(make_proxy))
             .map_err(StartError::Serve)?;
 
@@ -178,7 +178,12 @@ fn ledger_options(config: &Config) -> larkwire_ledger::Options {
     larkwire_ledger::Options { retention, max_response_bytes: MAX_STORED_BYTES, ..Default::default() }
 }
 
-fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Result<Listener> {
+fn bind(
+    config: &Config,
+    workers: usize,
+    backends: &Backends,
+    announced: Vec<(u64, u64)>,
+) -> io::Result<Listener> {
     let settings = &config.settings;
     #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
     let mut protocol = settings.http3.protocol();
@@ -188,6 +193,7 @@ fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Resu
         .workers(workers)
         .tcp(settings.tcp)
         .protocol(protocol)
+        .ailments(backends.ailments.clone())
         .map_only(Head::is_looked_up)
         .extra_settings(announced);
     if let Some(bytes) = settings.http3.connection_memory() {

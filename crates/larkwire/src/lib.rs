@@ -4,6 +4,7 @@ pub mod client;
 
 mod connection;
 mod deadline;
+mod sick_notice;
 mod stream_limit;
 
 pub use larkwire_h3 as proto;

@@ -22,6 +22,8 @@ pub mod semantics;
 #[doc(hidden)]
 pub mod shedding;
 #[doc(hidden)]
+pub mod sickness;
+#[doc(hidden)]
 pub mod untimed;
 #[doc(hidden)]
 pub mod whole_writes;

@@ -26,12 +26,17 @@ pub struct Load(pub u8);
 impl Load {
     /// The edge takes no new connections.
     pub const DRAINING: Self = Self(u8::MAX);
-    /// It does, but can serve nothing. Clients that do not know this value take it for a high load.
-    pub const SICK: Self = Self(u8::MAX - 1);
+    const SICK: u8 = 128;
+
+    /// The same load, at an edge that cannot serve some requests. Clients that do not know the flag see a high load.
+    #[must_use]
+    pub fn with_sickness(self) -> Self {
+        Self(self.0 | Self::SICK)
+    }
 
     /// Whether a client had better go elsewhere.
     pub fn is_shut(self) -> bool {
-        self >= Self::SICK
+        self.0 >= Self::SICK
     }
 }
 

@@ -21,6 +21,7 @@ use tower_service::Service;
 
 use super::admission::Resources;
 use super::admitted::Exchange;
+use super::ailments::Ailments;
 use super::batching::Batching;
 use super::cid::EdgeIds;
 use super::heads::Mapped;
@@ -42,6 +43,7 @@ pub struct Builder {
     workers: NonZeroUsize,
     tcp: bool,
     memory_budget: Option<usize>,
+    ailments: Ailments,
     connection_memory: usize,
     mapped: Mapped,
     edge_id: Option<u16>,
@@ -65,6 +67,7 @@ impl Builder {
             workers,
             tcp: true,
             memory_budget: None,
+            ailments: Ailments::default(),
             connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
             mapped: |_| true,
             edge_id: None,
@@ -99,6 +102,11 @@ impl Builder {
     /// The default is three quarters of the machine's or the container's memory.
     pub fn memory_budget(self, bytes: usize) -> Self {
         Self { memory_budget: Some(bytes), ..self }
+    }
+
+    /// Has the server tell clients that probe it whether there are any of `ailments`.
+    pub fn ailments(self, ailments: Ailments) -> Self {
+        Self { ailments, ..self }
     }
 
     /// The most memory for one connection, with all of its requests: 128 MiB by default, and at least 2 MiB.
@@ -170,6 +178,7 @@ impl Builder {
             addr,
             settings: Mutex::new(settings.clone()),
             mapped: self.mapped,
+            ailments: self.ailments,
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),

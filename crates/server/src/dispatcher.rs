@@ -18,7 +18,6 @@ pub(super) struct Dispatcher<S, F> {
     resources: Arc<Resources>,
     /// By their handles.
     connections: Vec<Option<Connection>>,
-    count: usize,
     handshaking: usize,
     start: S,
     tasks: Tasks<F>,
@@ -36,7 +35,6 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         Self {
             resources,
             connections: Vec::new(),
-            count: 0,
             handshaking: 0,
             start,
             tasks: Tasks::new(),
@@ -54,15 +52,19 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         }
         self.resources.tally.register(&connection.session);
         self.connections[index] = Some(connection);
-        (self.count, self.handshaking) = (self.count + 1, self.handshaking + 1);
+        self.handshaking += 1;
     }
 
     pub(super) fn connections(&self) -> impl Iterator<Item = &Connection> {
         self.connections.iter().flatten()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.count == 0
+    /// Whether every connection has closed and is out of use. One may linger to repeat its close, which no drain needs.
+    pub(super) fn are_all_over(&self) -> bool {
+        self.connections().all(|connection| {
+            let state = connection.session.lock();
+            matches!(state.phase, Phase::Closed(_)) && !state.has_streams()
+        })
     }
 
     /// How many connections are in their handshake.
@@ -147,7 +149,6 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
                 resources.tally.retire(session, &state.h3.stats());
                 resources.tally.count(|stats| stats.panics += u64::from(state.wrecked));
                 self.connections[session.handle.0] = None;
-                self.count -= 1;
             }
         }
     }

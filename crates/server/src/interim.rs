@@ -2,9 +2,10 @@
 
 use std::sync::Weak;
 
-use http::Response;
+use http::{HeaderValue, Response, StatusCode};
 use larkwire_h3::StreamId;
 use larkwire_runtime::driver::Session;
+use larkwire_runtime::sickness::SICK;
 use tokio::sync::mpsc;
 
 use super::heads;
@@ -26,6 +27,18 @@ impl Interim {
 
     pub(super) fn http2(queue: mpsc::Sender<Response<()>>) -> Self {
         Self(Stream::Http2(queue))
+    }
+
+    /// Says that nothing behind the server answers, so that Larkwire's client tries a read at another edge too.
+    ///
+    /// It is sent only over HTTP/3, since some older clients of HTTP/2 take a 102 for the final response.
+    pub fn say_sick(&self) {
+        if matches!(self.0, Stream::Http3(..)) {
+            let mut notice = Response::new(());
+            *notice.status_mut() = StatusCode::PROCESSING;
+            notice.headers_mut().insert(SICK, HeaderValue::from_static("?1"));
+            self.send(notice);
+        }
     }
 
     /// Sends `response` if it is a 1xx, the final response has not begun, and the client is keeping up.

@@ -20,6 +20,7 @@
 
 mod admission;
 mod admitted;
+mod ailments;
 mod allowance;
 mod batching;
 mod builder;
@@ -59,6 +60,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::admission::Resources;
+pub use self::ailments::{Ailment, Ailments};
 pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
 pub use self::extensions::{Peer, Protocol, Rejected};
@@ -86,6 +88,7 @@ struct Common {
     addr: SocketAddr,
     settings: Mutex<Settings>,
     mapped: Mapped,
+    ailments: Ailments,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.
     closing: CancellationToken,

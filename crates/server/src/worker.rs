@@ -133,7 +133,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 return Poll::Ready(());
             }
             self.turn(cx);
-            if self.draining && self.dispatcher.is_empty() {
+            if self.draining && self.dispatcher.are_all_over() {
                 self.serving = None;
             }
             Poll::Pending
@@ -169,6 +169,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 if let Some(ids) = probe::read_request(payload) {
                     let load = if self.draining {
                         Load::DRAINING
+                    } else if self.common.ailments.any() {
+                        self.load.read(now, &self.resources.budget).with_sickness()
                     } else {
                         self.load.read(now, &self.resources.budget)
                     };

@@ -252,6 +252,8 @@ impl Call<'_> {
         let (mut was_late, mut was_out) = (false, false);
         let mut moved = attempt.slot.started();
         let mut looked = moved;
+        // A read stays, since no other edge may be better off.
+        let mut untold = self.delivery.harmless().and(self.head.interim.as_ref());
         loop {
             let now = Instant::now();
             // Time in which the edge itself did not run is not the backend's.
@@ -287,7 +289,11 @@ impl Call<'_> {
                 }
                 return if is_starved && limit == upload_limit { Waited::Starved } else { Waited::TimedOut };
             };
-            if is_out && attempt.sent.get().is_none() && !attempt.slot.is_trial() {
+            if let Some(interim) = untold.take_if(|_| self.pool.is_sick()) {
+                interim.say_sick();
+            }
+            let is_in_vain = is_out || (backend.is_mute() && self.delivery.harmless().is_none());
+            if is_in_vain && attempt.sent.get().is_none() && !attempt.slot.is_trial() {
                 return Waited::Unsent;
             }
             if !is_out && now - hedged_at > HEDGE_LIMIT {

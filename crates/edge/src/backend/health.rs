@@ -45,6 +45,10 @@ pub(crate) struct Backend {
     /// Which requests may take the one trial that an ejected backend is due.
     trial: AtomicU8,
     suspect: AtomicBool,
+    /// It took the connection of its last probe, and said nothing.
+    ignores_probes: AtomicBool,
+    /// It has said nothing to requests either.
+    is_mute: AtomicBool,
 }
 
 const NO_TRIAL: u8 = 0;
@@ -80,6 +84,8 @@ impl Backend {
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
             has_served: false.into(),
             suspect: AtomicBool::new(false),
+            ignores_probes: earlier.is_some_and(Self::ignores_probes).into(),
+            is_mute: earlier.is_some_and(Self::is_mute).into(),
             habit: Habit::default(),
             probing: Probing::new(),
             closing,
@@ -87,6 +93,27 @@ impl Backend {
             ejected: AtomicBool::new(false),
             trial: AtomicU8::new(NO_TRIAL),
         }
+    }
+
+    pub(super) fn ignores_probes(&self) -> bool {
+        self.ignores_probes.load(Relaxed)
+    }
+
+    /// Whether it takes connections and answers nothing. A write that went there could only end in doubt.
+    pub(super) fn is_mute(&self) -> bool {
+        self.is_mute.load(Relaxed)
+    }
+
+    pub(super) fn set_mute(&self, is_mute: bool) {
+        // Every worker reads this for every write, so it is written only when it changes.
+        if self.is_mute() != is_mute {
+            self.is_mute.store(is_mute, Relaxed);
+        }
+    }
+
+    /// Whether no answer at all is to be expected of it.
+    pub(super) fn is_gone(&self) -> bool {
+        self.is_mute() || self.liveness() == Health::Unreachable
     }
 
     pub(crate) fn health(&self) -> Health {
@@ -211,20 +238,23 @@ impl Backend {
     async fn ask(&self, mut connection: Connection) -> Result<(), String> {
         let path = self.settings.health_path.as_ref().map(|path| path.as_str());
         let head = self.probe_head(path);
-        Err(
-            match unless_stalled(PROBE_TIMEOUT, || false, connection.send(&head, Body::empty(), Expect::No))
-                .await
-            {
-                Some(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
-                Some(Ok(response)) => format!("its health path answered {}", response.status()),
-                Some(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
-                Some(Err(_)) => "it turned its probe down".into(),
-                None => "its probe got no answer".into(),
-            },
-        )
+        let answer =
+            unless_stalled(PROBE_TIMEOUT, || false, connection.send(&head, Body::empty(), Expect::No)).await;
+        self.ignores_probes.store(answer.is_none(), Relaxed);
+        Err(match answer {
+            Some(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
+            Some(Ok(response)) => format!("its health path answered {}", response.status()),
+            Some(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
+            Some(Err(_)) => "it turned its probe down".into(),
+            None => "its probe got no answer".into(),
+        })
     }
 
     fn set_health(&self, health: Health, cause: &dyn Display) {
+        if health != Health::Failing {
+            self.ignores_probes.store(false, Relaxed);
+            self.set_mute(false);
+        }
         if self.health.swap(health as u8, Relaxed) == health as u8 {
             return;
         }

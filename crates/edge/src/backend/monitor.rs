@@ -3,10 +3,11 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use larkwire::server::Ailments;
 use tokio::task::JoinHandle;
 
 use super::descriptors;
-use super::health::{Backend, Health};
+use super::health::{Backend, Health, PROBE_TIMEOUT};
 use super::outlier::{Cause, Outliers, Sample, Standing};
 use super::upstream::Upstream;
 
@@ -23,30 +24,36 @@ const SLOW_PROBE: Duration = Duration::from_millis(190);
 const TRIAL_OFFER: Duration = Duration::from_millis(300);
 /// How long a trial's result is waited for. Its client may have cancelled it.
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
+/// A mute backend at which no request has waited for so long is tried again. It may ignore only probes.
+const MUTE_MEMORY: Duration = Duration::from_secs(30);
 
 struct Monitored {
     backend: Arc<Backend>,
     upstreams: Vec<Weak<Upstream>>,
     /// Since when it has owed an answer and given none.
     silent_since: Option<Instant>,
+    /// When a request first waited that it has not been heard since, and when one last did.
+    unheard: Option<(Instant, Instant)>,
     /// The latest, and when it began.
     probe: Option<(JoinHandle<()>, Instant)>,
     trial_since: Option<Instant>,
 }
 
 /// Watches a pool's members, each an upstream for each worker, while one is in use.
-pub(super) fn start(members: &[Vec<Arc<Upstream>>]) {
+pub(super) fn start(members: &[Vec<Arc<Upstream>>], ailments: Ailments) {
     let monitored = |upstreams: &Vec<Arc<Upstream>>| Monitored {
         backend: upstreams[0].backend.clone(),
         upstreams: upstreams.iter().map(Arc::downgrade).collect(),
         silent_since: None,
+        unheard: None,
         probe: None,
         trial_since: None,
     };
-    tokio::spawn(watch(members.iter().map(monitored).collect()));
+    tokio::spawn(watch(members.iter().map(monitored).collect(), ailments));
 }
 
-async fn watch(mut pool: Vec<Monitored>) {
+async fn watch(mut pool: Vec<Monitored>, ailments: Ailments) {
+    let mut ailment = None;
     let mut outliers = Outliers::new(pool.len());
     let (mut now, mut looked) = (Instant::now(), Instant::now());
     for look in 0.. {
@@ -70,6 +77,10 @@ async fn watch(mut pool: Vec<Monitored>) {
         for (index, standing) in outliers.judge(now, &looks).into_iter().enumerate() {
             let has_peer = has_peer(&pool, index);
             pool[index].apply(now, standing, has_peer, &looks[index].0);
+        }
+        let is_sick = pool.iter().all(|it| it.backend.is_gone());
+        if is_sick != ailment.is_some() {
+            ailment = is_sick.then(|| ailments.report());
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -97,6 +108,7 @@ impl Monitored {
         if heard {
             self.backend.on_heard();
         }
+        self.judge_muteness(now, heard, waiting);
         let limit = if has_peer { SILENCE } else { PROBE_EVERY };
         let is_silent = self.silent_since.is_some_and(|since| now - since >= limit);
         let may_probe = !self.is_probing() && self.probe.as_ref().is_none_or(|it| now - it.1 >= PROBE_EVERY);
@@ -107,6 +119,20 @@ impl Monitored {
             self.backend.clear_suspicion();
         }
         sample
+    }
+
+    /// A probe that is ignored is too little, and so is a request that waits: it may be a long poll.
+    fn judge_muteness(&mut self, now: Instant, heard: bool, waiting: bool) {
+        if self.backend.is_mute() {
+            // It was so before a reload.
+            self.unheard.get_or_insert((now.checked_sub(PROBE_TIMEOUT).unwrap_or(now), now));
+        }
+        if waiting {
+            self.unheard.get_or_insert((now, now)).1 = now;
+        }
+        self.unheard.take_if(|(_, last)| heard || now - *last > MUTE_MEMORY);
+        let ignores_requests = self.unheard.is_some_and(|(first, _)| now - first >= PROBE_TIMEOUT);
+        self.backend.set_mute(ignores_requests && self.backend.ignores_probes());
     }
 
     fn apply(&mut self, now: Instant, standing: Standing, has_peer: bool, sample: &Sample) {

@@ -74,6 +74,7 @@ impl Pool {
         let usable = |upstream: &&Arc<Upstream>| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
             (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)
+                && (delivery.harmless().is_some() || !upstream.backend.is_mute())
                 && !is_among(upstream, &tried.unreachable)
         };
         let mut untried = self.upstreams.iter().filter(usable).filter(|it| !is_among(it, &tried.failed));
@@ -90,6 +91,11 @@ impl Pool {
 
     pub(super) fn pick_for_hedge(&self, head: &Head, first: &Arc<Backend>) -> Option<Slot> {
         self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend), &[])?.admit(|| is_background(head), None)
+    }
+
+    /// Whether none of its backends is expected to answer.
+    pub(super) fn is_sick(&self) -> bool {
+        self.upstreams.iter().all(|upstream| upstream.backend.is_gone())
     }
 
     pub(super) fn has_healthy_besides(&self, backend: &Arc<Backend>) -> bool {

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use larkwire::server::Ailments;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,6 +18,8 @@ pub(crate) struct Backends {
     /// Each with the name of its pool, the newest last.
     upstreams: Mutex<Vec<(String, Weak<Upstream>)>>,
     closing: Closing,
+    /// One for each pool that has no backend to answer.
+    pub(crate) ailments: Ailments,
 }
 
 impl Backends {
@@ -48,7 +51,7 @@ impl Backends {
             descriptors::register(upstream);
             known.push((name.to_owned(), Arc::downgrade(upstream)));
         }
-        monitor::start(&members);
+        monitor::start(&members, self.ailments.clone());
         members
     }
 

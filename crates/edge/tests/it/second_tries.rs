@@ -142,3 +142,19 @@ async fn a_payment_takes_no_open_connection_to_an_http2_backend_that_has_frozen(
     let next = with(payment(), &[("idempotency-key", "the-key-of-the-next-payment")]);
     assert_eq!(site.ask(next).await.gist(), (503, Some(Unavailable)));
 }
+
+#[tokio::test]
+async fn a_backend_that_answers_nothing_gets_no_write_until_it_answers_again() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let site = Site::start(&one_route(&[&url], "")).await;
+    let _waiting = site.open(get("/"));
+    site.backend_is(&url, false).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let refused = site.ask(request("POST", "/", &[], "x")).await;
+    assert!(refused.body.starts_with("backend_down"), "{}", refused.body);
+
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || "done")).into_future());
+    site.backend_is(&url, true).await;
+    assert_eq!(site.ask(request("POST", "/", &[], "x")).await.body, "done");
+}

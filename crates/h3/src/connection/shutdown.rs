@@ -17,6 +17,10 @@ const SHORTEST_STEP: Duration = Duration::from_millis(100);
 const LONGEST_STEP: Duration = Duration::from_secs(4);
 /// How long a client that has been told to go away leaves the close to its server.
 const LONGEST_LINGER: Duration = Duration::from_secs(10);
+/// For how long after a drain begins a client that has no request is waited for, to acknowledge its GOAWAY.
+const GOAWAY_PATIENCE: Duration = Duration::from_secs(3);
+/// For how long a peer may be silent while messages to it are unacknowledged. One that has closed unheard stays so.
+const DELIVERY_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How far a connection is on its way to closing.
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +39,8 @@ pub(super) enum Shutdown {
     Draining {
         first_refused: u64,
         linger: Instant,
+        /// Until when it also waits for its GOAWAY to be acknowledged.
+        tell_until: Instant,
     },
 }
 
@@ -54,7 +60,7 @@ impl Connection {
             self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
             Shutdown::Announced { until: now + self.step() }
         } else {
-            Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger: now }
+            Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger: now, tell_until: now }
         };
     }
 
@@ -105,22 +111,29 @@ impl Connection {
             // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
             // were lost, nobody would be left to answer the server, which would wait out its whole drain.
             let linger = now + self.config.silence_limit.min(LONGEST_LINGER);
-            self.shutdown = Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger };
-        } else if let Shutdown::Draining { first_refused, .. } = self.shutdown {
+            self.shutdown = Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger, tell_until: now };
+        } else if let Shutdown::Draining { first_refused, tell_until, .. } = self.shutdown {
             // Closing would discard responses, or uploads that were answered early, that are still on their way.
             // Only the last GOAWAY proves to a client that what it sends next has not run.
-            let unacknowledged = self.quic.sending_streams() > self.ours.open_streams()
-                || self.is_server() && !self.ours.is_control_acknowledged(&self.quic);
-            let silence = self.quic.unanswered_since().map(|since| now.saturating_duration_since(since));
-            if unacknowledged && silence.is_none_or(|silence| silence < self.config.silence_limit) {
-                self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP };
+            let silence = self
+                .quic
+                .unanswered_since()
+                .map_or(Duration::ZERO, |since| now.saturating_duration_since(since));
+            let is_delivering = self.quic.sending_streams() > self.ours.open_streams()
+                && silence < self.config.silence_limit.min(DELIVERY_PATIENCE);
+            let is_telling = now < tell_until && !self.ours.is_control_acknowledged(&self.quic);
+            if is_delivering || is_telling {
+                self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP, tell_until };
             } else {
                 self.close(now);
             }
         } else {
             self.ours.send_goaway(&mut self.quic, self.next_request);
-            self.shutdown =
-                Shutdown::Draining { first_refused: self.next_request, linger: now + self.step() };
+            self.shutdown = Shutdown::Draining {
+                first_refused: self.next_request,
+                linger: now + self.step(),
+                tell_until: now + GOAWAY_PATIENCE,
+            };
         }
     }
 

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Request, Response, Version};
-use larkwire::payment::Stamp;
+use larkwire::payment::{Stamp, Verdict};
 use larkwire::proto::Config;
+use larkwire::server::Interim;
 use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
 use larkwire_lab::link::LinkSpec;
 use tokio::time::Instant;
 
 use crate::network::Packet;
+use crate::payments::verdict;
 use crate::suspicion::enter_tunnel;
-use crate::world::{Phone, World, get, ok, pass, post, stamp, trickle, unkeyed_post};
+use crate::world::{Phone, Visit, World, get, ok, pass, post, stamp, trickle, unkeyed_post};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LARGE: usize = 100_000;
@@ -317,4 +319,114 @@ async fn a_fade_at_any_moment_of_the_handshake_loses_no_write() {
             assert_eq!(world.seen().len(), 1);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_leave_a_path_that_lets_udp_only_trickle() {
+    let mut world = world(1);
+    world.link.rates.up_kbit = 200;
+    let phone = world.connected_phone().await;
+    let mut times = Vec::new();
+    for _ in 0..3 {
+        let began = Instant::now();
+        assert_eq!(phone.fetch(upload(vec![7; 200_000])).await.unwrap().unwrap(), "200000");
+        times.push(began.elapsed());
+    }
+    assert!(times[0] > 7 * SECOND && times[1].max(times[2]) < 2 * SECOND, "{times:?}");
+    assert_eq!(world.seen().len(), 3);
+}
+
+/// The first `sick` of three edges act as an edge does whose backends answer nothing for 20 s.
+fn sick_world(sick: usize) -> World {
+    let recovery = Instant::now() + 20 * SECOND;
+    World::new(3, move |visit: Visit, request: Request<Body>| async move {
+        if visit.edge < sick && Instant::now() < recovery {
+            if !request.method().is_safe() {
+                return verdict(Verdict::Unavailable);
+            }
+            request.extensions().get::<Interim>().unwrap().say_sick();
+            tokio::time::sleep_until(recovery).await;
+        }
+        ok()
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_or_a_write_takes_its_phone_from_sick_edges_to_one_that_serves() {
+    for sick in [1, 2] {
+        for request in [get, unkeyed_post].repeat(5) {
+            let world = sick_world(sick);
+            let phone = world.phone_at(0).await;
+            let began = Instant::now();
+            assert_eq!(phone.fetch(request()).await.unwrap().unwrap(), "ok");
+            assert!(
+                began.elapsed() < 2 * SECOND && phone.edge() >= sick,
+                "{sick} sick: {:?}",
+                began.elapsed()
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_stays_and_loses_no_read_while_all_edges_are_sick() {
+    let world = sick_world(3);
+    let phone = world.phone_at(0).await;
+    let mut reads = Vec::new();
+    for _ in 0..10 {
+        reads.push(phone.fetch(get()));
+        let refused = phone.fetch(unkeyed_post());
+        pass(1000).await;
+        assert_eq!(phone.edge(), 0);
+        drop(refused);
+    }
+    assert_eq!(phone.fetch(unkeyed_post()).await.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+    assert!(phone.client.stats().dials <= 3, "{:?}", phone.client.stats());
+    assert!(join_all(reads).await.into_iter().all(|read| read.unwrap().is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_waits_for_a_vanished_phone_only_briefly() {
+    // With no request, with a response on its way, and with one that has been for long.
+    for (asks, wait_ms, limit) in [(false, 0, 4), (true, 0, 17), (true, 20_000, 4)] {
+        let world = world(1);
+        let phone = world.connected_phone().await;
+        let _open = asks.then(|| phone.fetch(get()));
+        pass(500).await;
+        phone.radio.set_in_tunnel(true);
+        pass(wait_ms).await;
+        let began = Instant::now();
+        world.drain(0).await;
+        assert!(began.elapsed() < limit * SECOND, "{asks}, {wait_ms}: {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tunnel_during_a_drain_loses_no_answer_and_no_later_write() {
+    let mut world = world(1);
+    let (busy, idle) = (world.connected_phone().await, world.connected_phone().await);
+    let caught = busy.fetch(unkeyed_post());
+    pass(300).await;
+    tokio::join!(world.drain(0), enter_tunnel(&busy, 0, 12_000), enter_tunnel(&idle, 0, 12_000));
+    assert_eq!(caught.await.unwrap().unwrap(), "ok");
+    world.start(0);
+    timed_write(&idle).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detour_returns_to_the_other_edge_after_that_has_restarted() {
+    let recovery = Instant::now() + 10 * SECOND;
+    let mut world = World::new(2, move |visit: Visit, _| async move {
+        if visit.edge == 1 && Instant::now() >= recovery { ok() } else { verdict(Verdict::Unavailable) }
+    });
+    let phone = world.phone_at(0).await;
+    for tick in 0..40 {
+        match tick {
+            10 => world.kill(1),
+            30 => world.start(1),
+            _ => drop(phone.fetch(post())),
+        }
+        pass(300).await;
+    }
+    assert_eq!(phone.fetch(post()).await.unwrap().unwrap(), "ok");
 }

@@ -21,7 +21,7 @@ use super::context::Context;
 use super::moment::Moment;
 use super::navigator::{Candidate, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
-use super::tcp::Tcp;
+use super::tcp::{FirstDial, Tcp};
 use crate::{Body, Connection, Error, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -97,7 +97,7 @@ impl Link {
                         tls.clone(),
                         &context.quic,
                         context.has_edges,
-                        on_reach,
+                        FirstDial { on_reach, follows_a_silence: is_urgent },
                     )
                     .await?,
                 ),

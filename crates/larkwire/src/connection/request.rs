@@ -12,6 +12,7 @@ use super::task::Shared;
 use super::waiting::Unsent;
 use crate::delivery::Delivery;
 use crate::driver::{self, Receiver};
+use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::UntimedBody;
 use crate::{Body, Error, ErrorKind, Outcome, message};
@@ -27,7 +28,18 @@ impl Shared {
         let is_untimed = head.extensions.get::<UntimedBody>().is_some();
         let stream_limit = head.extensions.get::<StreamLimit>();
         let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
-        let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
+        let sick_notice = head.extensions.get::<SickNotice>();
+        let head = poll_fn(|cx| {
+            let head = receiver.poll_head(cx);
+            if let Some(SickNotice(notice)) = sick_notice
+                && head.is_pending()
+                && receiver.take_sick_notice()
+            {
+                notice.notify_one();
+            }
+            head
+        })
+        .await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
         if let Some(timeouts) = stream_limit.and_then(|limit| limit.after(response.headers(), timeouts)) {
             receiver.set_timeouts(timeouts);

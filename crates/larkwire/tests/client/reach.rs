@@ -143,3 +143,26 @@ async fn a_dial_of_the_same_edge_is_dropped_when_the_stall_that_caused_it_ends()
     let closed = timeout(Duration::from_secs(5), dialled.read_to_end(&mut Vec::new())).await.is_ok();
     assert!(closed, "the handshake went on");
 }
+
+#[tokio::test]
+async fn over_http1_a_write_takes_no_connection_that_has_rested() {
+    let site = Site::new();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let behind = site.serve_http1_on(listener, site.acceptor(&[]), async |_| Response::new("right".into()));
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = site.over(Version::HTTP_11, relay.local_addr().unwrap()).build().unwrap();
+    // A connection that has rested is closed, and the client finds out only when it writes.
+    tokio::spawn(async move {
+        while let Ok((mut phone, _)) = relay.accept().await {
+            let mut server = tokio::net::TcpStream::connect(behind).await.unwrap();
+            tokio::spawn(async move {
+                _ = timeout(Duration::from_secs(3), tokio::io::copy_bidirectional(&mut phone, &mut server))
+                    .await;
+                _ = phone.read(&mut [0]).await;
+            });
+        }
+    });
+    assert_eq!(fetch(&client, post("/", "")).await.unwrap(), "right");
+    sleep(Duration::from_millis(3200)).await;
+    assert_eq!(fetch(&client, post("/", "")).await.unwrap(), "right");
+}

@@ -7,7 +7,7 @@ use crate::packet::SpaceId;
 use crate::recovery::Status;
 use crate::space::CryptoStream;
 use crate::stream::Streams;
-use crate::time::{Span, Time};
+use crate::time::{Span, Time, earliest};
 
 impl Quic {
     pub(super) fn on_ack(
@@ -49,6 +49,9 @@ impl Quic {
         })?;
         self.path.received.on_ack(ack);
         // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
+        if let Some(since) = earliest(self.path.contact.unanswered_since, largest_sent_at) {
+            self.path.rtt.on_silence_ended(self.now, self.now - since);
+        }
         self.path.contact.on_answer(self.now);
         // RFC 9001 section 4.1.2.
         self.confirm();
@@ -60,7 +63,9 @@ impl Quic {
             largest_sent_at.filter(|_| is_progress && ack.largest >= self.path.first_on_route)
         {
             self.path.contact.acked_sent_at = self.path.contact.acked_sent_at.max(sent_at);
-            self.path.rtt.update(now - sent_at, delay.min(self.path.peer_ack_delay));
+            if self.path.rtt.times(sent_at) {
+                self.path.rtt.update(now - sent_at, delay.min(self.path.peer_ack_delay));
+            }
         }
         self.path.contact.on_progress();
         if is_newest

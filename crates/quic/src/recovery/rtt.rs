@@ -1,10 +1,12 @@
 //! The round-trip time that the loss timers follow (RFC 9002 section 5).
 
 use crate::congestion::INITIAL_RTT;
-use crate::time::Span;
+use crate::time::{Span, Time};
 
 /// RFC 9002 section 6.1.2.
 const GRANULARITY: Span = Span::from_millis(1);
+/// A silence that is this much longer than a probe timeout is a pause of either end, or an outage.
+const OUTAGE: Span = Span::from_millis(1500);
 
 #[derive(Debug)]
 pub(crate) struct RttEstimator {
@@ -13,21 +15,49 @@ pub(crate) struct RttEstimator {
     variation: Span,
     /// `None` until there is a sample.
     min: Option<Span>,
+    /// When the last outage ended, unless a sample has been taken since.
+    outage_ended: Option<Time>,
 }
 
 impl Default for RttEstimator {
     fn default() -> Self {
-        Self { latest: INITIAL_RTT, smoothed: INITIAL_RTT, variation: INITIAL_RTT / 2, min: None }
+        Self {
+            latest: INITIAL_RTT,
+            smoothed: INITIAL_RTT,
+            variation: INITIAL_RTT / 2,
+            min: None,
+            outage_ended: None,
+        }
     }
 }
 
 impl RttEstimator {
+    /// One sample of 8 s would put the next probe timeout off by 9 s, so packets that waited out an outage give none.
+    /// Two in a row may be a path that has become that slow, and then the second is timed.
+    pub(crate) fn on_silence_ended(&mut self, now: Time, silence: Span) {
+        if self.min.is_some() && silence > self.probe_timeout() + OUTAGE {
+            self.outage_ended.get_or_insert(now);
+        }
+    }
+
+    /// Whether a packet that left at `sent_at` gives a sample.
+    pub(crate) fn times(&self, sent_at: Time) -> bool {
+        self.outage_ended.is_none_or(|ended| sent_at >= ended)
+    }
+
     /// RFC 9002 section 5.3.
     pub(crate) fn update(&mut self, sample: Span, ack_delay: Span) {
         let Some(min) = self.min.map(|min| min.min(sample)) else {
-            *self = Self { latest: sample, smoothed: sample, variation: sample / 2, min: Some(sample) };
+            *self = Self {
+                latest: sample,
+                smoothed: sample,
+                variation: sample / 2,
+                min: Some(sample),
+                outage_ended: None,
+            };
             return;
         };
+        self.outage_ended = None;
         let adjusted = if sample >= min + ack_delay { sample - ack_delay } else { sample };
         self.variation = (3 * self.variation + self.smoothed.abs_diff(adjusted)) / 4;
         self.smoothed = (7 * self.smoothed + adjusted) / 8;
@@ -50,5 +80,24 @@ impl RttEstimator {
     /// The probe timeout, without the peer's delay or any back-off (RFC 9002 section 6.2.1).
     pub(crate) fn probe_timeout(&self) -> Span {
         self.smoothed + (4 * self.variation).max(GRANULARITY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_that_waited_out_a_pause_are_not_timed_but_a_path_that_stays_slow_is() {
+        let mut rtt = RttEstimator::default();
+        rtt.update(Span::from_millis(120), Span::ZERO);
+        let pause = Span::from_secs(8);
+        let woke = Time::START + pause;
+        rtt.on_silence_ended(woke, Span::from_millis(900));
+        assert!(rtt.times(Time::START));
+        rtt.on_silence_ended(woke, pause);
+        assert!(!rtt.times(Time::START) && rtt.times(woke));
+        rtt.on_silence_ended(woke + pause, pause);
+        assert!(rtt.times(woke));
     }
 }

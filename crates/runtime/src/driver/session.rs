@@ -48,6 +48,8 @@ pub(super) struct Slot {
     pub(super) head: Option<Head>,
     pub(super) failure: Option<Error>,
     pub(super) send_stopped: bool,
+    /// An interim response has said that the server is sick.
+    pub(super) is_told_sick: bool,
     pub(super) reader: Option<Waker>,
     pub(super) writer: Option<Waker>,
     pub(super) halves: u8,
@@ -169,7 +171,14 @@ impl State {
                     });
                 }
                 Event::Refused => return Some(Notice::Refused),
-                Event::Interim { .. } => {}
+                Event::Interim { id, fields } => {
+                    if fields.iter().any(|field| field.name == crate::sickness::SICK.as_str()) {
+                        self.with_slot(id, |slot| {
+                            slot.is_told_sick = true;
+                            wake(&mut slot.reader);
+                        });
+                    }
+                }
                 Event::Readable(id) => self.with_slot(id, |slot| wake(&mut slot.reader)),
                 Event::Writable(id) => self.with_slot(id, |slot| wake(&mut slot.writer)),
                 Event::SendStopped(id) => self.with_slot(id, |slot| {

@@ -57,6 +57,11 @@ impl Receiver {
     }
 
     /// Waits for the final response.
+    /// Whether the server has said, since the last call, that nothing behind it answers. That wakes `poll_head`.
+    pub fn take_sick_notice(&mut self) -> bool {
+        std::mem::take(&mut self.stream.slot(&mut self.stream.session.lock()).is_told_sick)
+    }
+
     pub fn poll_head(&mut self, cx: &mut Context<'_>) -> Poll<Result<Head, Error>> {
         let mut state = self.stream.session.lock();
         let slot = self.stream.slot(&mut state);

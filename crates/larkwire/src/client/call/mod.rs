@@ -2,9 +2,11 @@
 
 mod head;
 mod ledger;
+mod sickness;
 mod silence;
 mod verdicts;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ use super::success::{Streaming, Write};
 use super::upload::Upload;
 use crate::deadline::{SUSPENSION, after};
 use crate::payment::{self, Drawn, Handle};
+use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::whole_writes::{FLAG, STREAM};
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed};
@@ -65,6 +68,8 @@ pub(super) struct Call {
     policy: RetryPolicy,
     /// The way to another edge, after a refusal.
     detour: Option<Arc<Detour>>,
+    /// Those at which an attempt waits, and which have said that it may be in vain.
+    sick_edges: Vec<SocketAddr>,
 }
 
 impl Call {
@@ -118,6 +123,9 @@ impl Call {
             head.extensions.insert(StreamLimit(super::timeouts::STREAM));
             super::timeouts::default_for(&head.headers)
         });
+        if routes.context().has_edges && head.method.is_safe() {
+            head.extensions.insert(SickNotice::default());
+        }
         let accepted = Instant::now();
         Ok(Self {
             route,
@@ -140,6 +148,7 @@ impl Call {
             meter: None,
             policy: RetryPolicy::default(),
             detour: None,
+            sick_edges: Vec::new(),
         })
     }
 
@@ -282,7 +291,7 @@ impl Call {
         Ok(link)
     }
 
-    async fn any_link(&mut self) -> Result<Link, Error> {
+    fn need(&self) -> Need {
         let caution = if Safeguard::of(&self.head, None).allows_attempt_after(Past::MayHaveRun) {
             Caution::Repeatable
         } else if self.handle.is_some() {
@@ -290,8 +299,11 @@ impl Call {
         } else {
             Caution::OnlyOnce
         };
-        let need =
-            Need { rank: Rank { class: self.class, since: self.accepted }, deadline: self.deadline, caution };
+        Need { rank: Rank { class: self.class, since: self.accepted }, deadline: self.deadline, caution }
+    }
+
+    async fn any_link(&mut self) -> Result<Link, Error> {
+        let need = self.need();
         if let Some(detour) = &self.detour {
             let deadline = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
             match detour.link(Need { deadline, ..need }).await {
@@ -371,6 +383,10 @@ impl Call {
             () = async { Box::pin(this.outlasts_a_silence(link)).await }, if this.waiting_since.is_some() => {
                 return Err(Failure { error: left_behind(), remedy: Remedy::None });
             }
+            way = this.way_round_sickness(link) => {
+                hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
+                return Err(self.go_round(link, way));
+            }
             () = leave => {
                 hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
                 Err(left_behind())
@@ -415,7 +431,12 @@ impl Call {
         tracing::debug!(%error, ?pause, "sending a request again");
         if matches!(remedy, Remedy::BackOff(_) | Remedy::Shed) {
             // Turns are taken, since the fault may be in either edge.
-            self.detour = self.detour.take().map_or_else(|| self.route.detour(&link.target), |_| None);
+            let was_on_detour = self.detour.take().is_some();
+            if !was_on_detour {
+                self.detour = self.route.detour(&link.target);
+            } else if remedy != Remedy::Shed {
+                self.route.redirect_detour(&link.target);
+            }
         } else if error.kind() == ErrorKind::Silent {
             self.detour = None;
         }

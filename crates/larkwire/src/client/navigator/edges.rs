@@ -177,6 +177,11 @@ impl Edges {
         self.all().any(|other| other.address != target.address)
     }
 
+    /// Whether any address has not failed of late.
+    pub(super) fn has_unavoided(&self, now: Instant) -> bool {
+        self.all().any(|target| !self.health(&target).is_avoided(now))
+    }
+
     /// How long the last probe that was answered took.
     pub(super) fn last_echo_rtt(&self) -> Duration {
         self.last_echo_rtt

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::action::LinkId;
 use super::echo::Echo;
-use super::edges::Edge;
+use super::edges::{Edge, Target};
 use super::vitals::Vitals;
 use crate::client::host::Host;
 
@@ -24,6 +24,8 @@ pub(in crate::client) enum Event {
     NetworkChanged,
     /// The detour's edge has served a request that the main one turned away.
     DetourServed,
+    /// This edge has turned a request away. The detour tries another, if it leads there.
+    DetourRefused(Target),
     DetourUnused,
     /// No more requests will come. The open ones are seen out.
     Ended,

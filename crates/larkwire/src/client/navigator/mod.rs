@@ -29,6 +29,8 @@ mod progress;
 mod search;
 mod survey;
 mod suspicion;
+#[cfg(test)]
+mod tests;
 mod vitals;
 
 use std::time::{Duration, Instant};
@@ -46,6 +48,10 @@ use super::saved_state::{SavedEdges, SavedState};
 
 /// How long a detour outlives its last request. Where every edge refuses, each refusal would otherwise cost a handshake.
 const DETOUR_LINGER: Duration = Duration::from_secs(10);
+/// If so many more edges refuse too, the fault is taken to lie behind all of them.
+const MOST_REDIRECTIONS: usize = 2;
+/// For how long.
+const REDIRECTION_MEMORY: Duration = Duration::from_secs(30);
 
 /// Which link a request asks for.
 ///
@@ -68,6 +74,8 @@ struct Detour {
     lane: Lane,
     /// When it ends, once no request is on it.
     ends: Option<Instant>,
+    /// When it was sent on to another edge, of late.
+    redirections: Vec<Instant>,
 }
 
 impl Navigator {
@@ -117,6 +125,7 @@ impl Navigator {
                     self.parting.extend(left.end(&mut self.board));
                 }
             }
+            Event::DetourRefused(refuser) => self.redirect_detour(&refuser),
             Event::DetourUnused => {
                 if let Some(detour) = &mut self.detour {
                     detour.ends.get_or_insert(now + DETOUR_LINGER);
@@ -143,7 +152,11 @@ impl Navigator {
             Some(detour) if !detour.lane.is_at(&self.board, refuser) => detour.ends = None,
             _ => {
                 self.end_detour();
-                self.detour = Some(Detour { lane: Lane::new(now, Some(refuser.clone())), ends: None });
+                self.detour = Some(Detour {
+                    lane: Lane::new(now, Some(refuser.clone())),
+                    ends: None,
+                    redirections: Vec::new(),
+                });
             }
         }
         true
@@ -225,6 +238,26 @@ impl Navigator {
         match (way, &self.detour) {
             (Way::Detour, Some(detour)) => &detour.lane,
             _ => &self.main,
+        }
+    }
+
+    fn redirect_detour(&mut self, refuser: &Target) {
+        let Some(detour) = &mut self.detour else { return };
+        if !detour.lane.is_at(&self.board, refuser) {
+            return;
+        }
+        let now = self.board.now;
+        self.board.edges.demote(now, refuser);
+        detour.redirections.retain(|time| now < *time + REDIRECTION_MEMORY);
+        let own = self.main.link().map(|link| self.board.target(link).clone());
+        // When its own edge failed, it may have come round to the very one that it was to avoid.
+        let is_no_detour = own.as_ref() == Some(refuser);
+        if is_no_detour
+            || (detour.redirections.len() < MOST_REDIRECTIONS && self.board.edges.has_unavoided(now))
+        {
+            detour.redirections.push(now);
+            let left = std::mem::replace(&mut detour.lane, Lane::new(now, own));
+            self.parting.extend(left.end(&mut self.board));
         }
     }
 

@@ -16,6 +16,7 @@ use super::edges::{Lookup, Target};
 use super::event::DialFailure;
 use crate::client::backoff::doubled;
 use crate::client::host::Host;
+use crate::probe::Load;
 
 /// How long QUIC races alone, unless UDP is known to be blocked.
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
@@ -355,7 +356,7 @@ impl Search {
     }
 
     fn on_echo(&mut self, board: &Board, echo: &Echo) {
-        if echo.sent < self.began || echo.is_shut() || board.now < self.content_until {
+        if echo.sent < self.began || echo.load == Some(Load::DRAINING) || board.now < self.content_until {
             return;
         }
         let is_dialling =

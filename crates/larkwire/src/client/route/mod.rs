@@ -166,6 +166,7 @@ impl Route {
     pub(super) fn detour(self: &Arc<Self>, refuser: &Target) -> Option<Arc<Detour>> {
         let mut open = self.detour.lock();
         if let Some(detour) = open.upgrade() {
+            self.redirect_detour(refuser);
             return Some(detour);
         }
         if !self.shared.state.lock().navigator.open_detour(Instant::now().into_std(), refuser) {
@@ -174,6 +175,11 @@ impl Route {
         let detour = Arc::new(Detour { route: self.clone(), is_promoted: AtomicBool::new(false) });
         *open = Arc::downgrade(&detour);
         Some(detour)
+    }
+
+    /// Has the detour lead to yet another edge, if it leads to `refuser`.
+    pub(super) fn redirect_detour(&self, refuser: &Target) {
+        self.tell(Event::DetourRefused(refuser.clone()));
     }
 
     /// Waits for the main link to be to some other address than `target`'s.

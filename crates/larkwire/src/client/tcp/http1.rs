@@ -55,7 +55,7 @@ impl Http1 {
         let (mut sender, waiter) = match reused {
             Some((reused, _)) => reused,
             None => {
-                handshake(dialer.dial(|| {}).await.inspect_err(|_| dialer.going_away.cancel())?, dialer)
+                handshake(dialer.dial(None).await.inspect_err(|_| dialer.going_away.cancel())?, dialer)
                     .await?
             }
         };

@@ -3,6 +3,7 @@
 mod errors;
 mod flushes;
 mod framing;
+mod hesitant;
 mod http1;
 mod http2;
 mod liveness;
@@ -26,6 +27,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use self::errors::unsent;
+use self::hesitant::Hesitant;
 use self::http1::Http1;
 use self::http2::Http2;
 use self::liveness::{Liveness, WatchedStream};
@@ -46,6 +48,13 @@ pub(super) struct Tcp {
     rtt: Duration,
     /// The app has named the server as an edge.
     pub(super) is_edge: bool,
+}
+
+/// The dial that the navigator has asked for. HTTP/1.1 makes others by itself.
+pub(super) struct FirstDial {
+    /// Told when TCP has connected.
+    pub(super) on_reach: oneshot::Sender<()>,
+    pub(super) follows_a_silence: bool,
 }
 
 enum Version {
@@ -78,7 +87,7 @@ impl Tcp {
         tls: Arc<rustls::ClientConfig>,
         options: &ConnectOptions,
         is_edge: bool,
-        on_reach: oneshot::Sender<()>,
+        first: FirstDial,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
         let (certificates, liveness, going_away, closing) = Default::default();
@@ -98,7 +107,7 @@ impl Tcp {
             closing,
         };
         let started = Instant::now();
-        let stream = dialer.dial(|| _ = on_reach.send(())).await?;
+        let stream = dialer.dial(Some(first)).await?;
         // TCP and TLS took a round trip each.
         let rtt = started.elapsed() / 2;
         let version = match stream.get_ref().1.alpn_protocol() {
@@ -186,10 +195,15 @@ impl Tcp {
 }
 
 impl Dialer {
-    async fn dial(&self, on_reach: impl FnOnce()) -> Result<Stream, Error> {
+    async fn dial(&self, first: Option<FirstDial>) -> Result<Stream, Error> {
         let dial = async {
-            let stream = self.network.connect(self.address).await?;
-            on_reach();
+            let mut stream = self.network.connect(self.address).await?;
+            if let Some(FirstDial { on_reach, follows_a_silence }) = first {
+                _ = on_reach.send(());
+                if follows_a_silence {
+                    stream = Hesitant::wrap(stream);
+                }
+            }
             self.tls.connect(self.name.clone(), WatchedStream::new(stream, self.liveness.clone())).await
         };
         let dialled = Deadline::after(self.limit).bound(dial).await;

@@ -1,0 +1,116 @@
+//! The navigator by itself, where nothing answers but what a test says.
+
+use super::*;
+use crate::client::host::Host;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Bench {
+    navigator: Navigator,
+    now: Instant,
+}
+
+impl Bench {
+    /// A request waits from the start.
+    fn new(edges: Edges, has_edges: bool, seed: u64) -> Self {
+        let now = Instant::now();
+        let settings = Settings { has_tcp: true, has_edges };
+        let mut navigator = Navigator::new(now, settings, edges, &SavedState::default(), seed);
+        navigator.set_wanted(Way::Main, true);
+        Self { navigator, now }
+    }
+
+    /// Gives each action with its time. `answer` may tell of what came of it.
+    fn run(
+        &mut self,
+        time: Duration,
+        mut answer: impl FnMut(&Action) -> Option<Event>,
+    ) -> Vec<(Duration, Action)> {
+        let began = self.now;
+        let mut actions = Vec::new();
+        while self.now < began + time {
+            self.navigator.advance(self.now);
+            let mut next = self.navigator.poll_timeout().unwrap_or(began + time);
+            while let Some(action) = self.navigator.poll_action() {
+                if let Some(event) = answer(&action) {
+                    self.navigator.handle_event(self.now, event);
+                    next = self.now;
+                }
+                actions.push((self.now - began, action));
+            }
+            self.now = next;
+        }
+        actions
+    }
+}
+
+fn edges(names: impl IntoIterator<Item = String>, seed: u64) -> Edges {
+    Edges::new(names.into_iter().map(|name| Edge::parse(&name).unwrap()).collect(), seed)
+}
+
+fn dialled(action: &Action) -> Option<&Candidate> {
+    if let Action::Dial { candidate, .. } = action { Some(candidate) } else { None }
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    let run = |seed| {
+        let list = (1..=40).map(|port| format!("192.0.2.1:{port}"));
+        Bench::new(edges(list, seed), true, seed).run(100 * SECOND, |_| None)
+    };
+    assert_eq!(run(1), run(1));
+    assert_ne!(run(1), run(2));
+}
+
+#[test]
+fn an_address_has_one_dial_at_a_time_for_each_transport_and_keeps_one_that_has_connected() {
+    let mut bench = Bench::new(Edges::direct(Host::parse("192.0.2.1").unwrap(), 1), false, 1);
+    let actions = bench.run(9 * SECOND, |action| match action {
+        Action::Dial { link, candidate, .. } if candidate.transport == Transport::Tcp => {
+            Some(Event::Reached(*link))
+        }
+        _ => None,
+    });
+    let dials = Vec::from_iter(actions.iter().filter_map(|(_, action)| Some(dialled(action)?.transport)));
+    assert_eq!(dials, [Transport::Quic, Transport::Tcp, Transport::Quic, Transport::Quic]);
+    assert_eq!(actions.iter().filter(|(_, action)| matches!(action, Action::Release(_))).count(), 2);
+}
+
+#[test]
+fn an_address_that_a_name_gains_while_nothing_answers_is_soon_dialled() {
+    for seed in 0..20 {
+        let mut bench =
+            Bench::new(edges((0..5).map(|number| format!("edge{number}.test")), seed), true, seed);
+        let resolve_to = |address: &'static str| {
+            move |action: &Action| match action {
+                Action::LookUp(host) => {
+                    Some(Event::LookedUp(host.clone(), Some(vec![address.parse().unwrap()])))
+                }
+                _ => None,
+            }
+        };
+        let before = bench.run(20 * SECOND, resolve_to("192.0.2.1:443"));
+        assert!(bench.navigator.is_offline());
+        assert!(before.iter().filter(|(_, action)| matches!(action, Action::LookUp(_))).count() < 35);
+
+        let after = bench.run(2 * SECOND, resolve_to("[64:ff9b::c000:201]:443"));
+        let is_tried = |action| match action {
+            &Action::Probe(address) => address.is_ipv6(),
+            action => dialled(action).is_some_and(|it| it.target.address.is_ipv6()),
+        };
+        assert!(after.iter().any(|(_, action)| is_tried(action)), "seed {seed}");
+    }
+}
+
+#[test]
+fn it_holds_nothing_and_sets_no_timer_once_no_request_waits() {
+    let mut bench = Bench::new(edges(["192.0.2.1".into(), "192.0.2.2".into()], 1), true, 1);
+    let mut actions = bench.run(30 * SECOND, |_| None);
+    bench.navigator.set_wanted(Way::Main, false);
+    let last = bench.run(3 * SECOND, |_| None);
+    assert!(last.iter().all(|(_, action)| matches!(action, Action::Release(_))));
+    actions.extend(last);
+    let dials = actions.iter().filter_map(|(_, action)| dialled(action)).count();
+    assert_eq!(actions.iter().filter(|(_, action)| matches!(action, Action::Release(_))).count(), dials);
+    assert_eq!((bench.navigator.poll_timeout(), bench.navigator.is_offline()), (None, false));
+}

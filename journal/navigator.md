@@ -1,0 +1,97 @@
+# One state machine decides where a phone is connected
+
+## The problem
+
+Ten files decided it: a supervisor, a race of dials, a failure detector, a balancer, a watcher of draining links and others. Each was a
+future, and they spoke through cancellation tokens, watches, shared locks and sleeps. Nothing could say what state a phone was in. A detour had a
+second supervisor, the end of a silence was found by polling every 5 to 50 ms, and each fault of the network that we met needed a new future
+and a new flag. Second networks and a directory of edges would have crossed all of them.
+
+## The design
+
+`client/navigator` has no I/O and no clock. Each turn it is given the *vitals* of every open link and any events, and it gives actions and
+one time to be called again. A task for each route (`client/route/driver.rs`) does the I/O.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| Vitals are a snapshot, read at each turn | An event for each change of a link | A link changes with every packet, and the navigator needs to look only when a timer is due. No event can be missed or come out of order |
+| A part asks `is_due(time)`, which also sets the next turn | A `poll_timeout` in each part | The condition and its timer cannot drift apart |
+| A link that no part lists is released | An explicit release at each transition | It is what dropping a future did. No transition can leak a dial |
+| One prober for a route | One for each search | An echo is news for all: it ends the offline state, and shows that a left edge lives |
+| A detour is a second lane, which lingers 10 s | A second supervisor that ends with its request | Where all edges refuse, each refusal cost a handshake |
+
+A candidate is an address, a network and a transport. There is one network at a time, with a record of what it does to UDP. A second
+network needs a record for each, and a directory needs only to feed `Edges`.
+
+The rules of [the detector](failure-detector.md) and of [the choice of edge](edge-choice.md) were carried over, not retuned. At the first run 147 of the
+148 tests of the client passed. In virtual time, where timers' jitter is not seeded (one run before, three after):
+
+| | Before | After |
+| --- | --- | --- |
+| Small requests' p99 at a killed edge, s | 0.53 | 0.53, 0.54, 0.53 |
+| At a paused one | 0.53 | 0.55, 0.54, 0.55 |
+| At a deaf one | 0.54 | 0.55, 0.54, 0.55 |
+| With a backend of 100 ms | 0.75 | 0.75, 0.74, 0.71 |
+| PUTs that end as unknown at a killed edge, of 4,463 | 330 | 235, 236, 225 |
+| Small requests' p99 on the generated `subway`, s | 3.40, 3.42 | 3.43 to 3.78 |
+
+The earlier figures of a paused or deaf edge ranged from 0.53 to 0.55. `subway` may be up to a tenth worse: a read that waits out a stall in
+the client needs a round trip more than one that waits in the radio's queue.
+
+## Offline
+
+A silence limit of 10 s failed requests whose deadlines were far off. But it was also the only end of a write at a dead edge. So it became two rules.
+While nothing answers, a request waits. Once others have answered for 10 s and its own link has not, it fails, as it did.
+
+What to send meanwhile, on `city`, with the wait for the first answer after 15 s (100 phones):
+
+| While offline | Packets a second | p50, s | Worst, s |
+| --- | --- | --- | --- |
+| 0.3.0: every request goes into the link | 18 | 0.30 | 0.64 |
+| Requests are held, and only QUIC's own pings leave | 12 | 0.51 | 1.33 |
+| The same, with a ping and one probe every 160 ms | 14 | 0.50 | 0.69 |
+| The same, and a new read goes ahead every 3 s | 16 | 0.32 | 0.56 |
+
+We guessed that QUIC's pings would do. But losses come in runs of packets, so the time to get through a run is set by the rate of packets. With one probe
+at a time the worst wait after all edges restart rose from 1.0 to 1.44 s, so probes went back to two every 200 ms, with one ping. The radio is
+therefore hardly quieter in packets than it was. They are all short, at about 1 kB a second whatever the app asks, and the tiles wait where they can be reordered.
+
+## Paths that pass a handshake
+
+| The path drops | How it shows | What happens | 100 kB arrive after, s |
+| --- | --- | --- | --- |
+| All after some bytes or packets | A link falls silent for good, while its edge answers another socket | Twice in a minute: TCP | 1.5 to 4.2 |
+| Long packets, up | Full packets are lost for 3 s, and none arrives | TCP | 4.7 |
+| Long packets, down | Numbers are skipped for 3 s, with no progress | TCP is measured beside it | 4.9 |
+| Marked packets | Silence for two probe timeouts | Marks stop at both ends | 1.4 to 4.3 when only TCP got round it |
+| All beyond a rate, up | A steady trickle | TCP is measured with padded queries | The next upload |
+
+Wrong guesses:
+
+- **Losses with little progress mean a stuck path.** With a few small packets a period, 8% loss met that rule by chance, and sent phones on `city` to TCP. Upwards
+  we know the size of what was lost. Downwards we do not, so TCP has to win a measurement.
+- **Marks stop at the third probe timeout.** The client's pings put that timeout off for ever. And a server that sends only acknowledgements has none, so it now follows its client.
+- **Eight lost links mean a request that kills edges.** The simulation failed a payment so at seed 18, among three edges. Silences now count once for each edge.
+- **A TCP link is silent only while requests are open.** When the last one timed out, a held payment was sent into the dead connection.
+
+## A sick edge
+
+| Option | Verdict |
+| --- | --- |
+| The edge fails reads once it knows | No. With one edge, or with all sick, reads fail that would have been answered |
+| It drains | No. With all sick, phones hop |
+| A phone probes its edge while an answer is late | No. Every long poll would cost about 20 packets |
+| **It refuses writes, and sends each waiting read a 102** | The read is also tried on a detour, and the phone moves only if that serves it |
+
+Only the first and last were weighed against tests, and none but the last was built. Probes carry a flag, or phones would return to the sick edge for its low load.
+
+## A write after a rest
+
+A ping goes first, and a reset then costs a handshake. A fixed rest of 2 s would double the wait of an app that reports every 4 s, so the rest is one
+and a half times the gap between its writes, from 2 to 10 s. An app that writes at a steady pace thus still loses one write to a crash.
+
+## Drains
+
+A phone that has closed unheard and one in a tunnel look the same, so any wait is a trade. An idle phone now has 3 s to acknowledge a GOAWAY. After a longer
+tunnel, a phone of this release holds its write behind a ping. One of an earlier release can get unknown for it, as in [F131](bugs/bug-F131-drain-in-a-tunnel.md). An unacknowledged
+response is waited for through 15 s of silence, so a longer tunnel during a drain loses it.
