@@ -115,7 +115,12 @@ so a p99 here rests on a handful of them. Peers' clients wait until 30 s after t
 
 - Unmarked, Larkwire's small requests take 0.36 to 0.59 of the best peer's p99 where nothing fails. The hedging peer marks its own, and beats ours on `airport`, and on `city` for small ones on a live connection.
 - Every peer starts sooner at the median: a return or restart by its early data, and quiche's launch by a round trip. Our p99s of first answers are 0.3 to 0.4 of theirs.
-- In tunnels and on `train-a`, Larkwire failed 1.6 and 3.8% of requests, and the peers almost none.
+- In tunnels and on `train-a`, Larkwire failed 1.6 and 3.8% of requests, and the peers almost none. The client that waits out a silence (b76481b, in a debug build) was then run on those two:
+
+| Case | Small p99 | Tile p99 | Cancelled | Failed | MB |
+| --- | --- | --- | --- | --- | --- |
+| city-tunnels-trips | 14,590 (16,261) | 10,985 (10,994) | 8.88% (9.42%) | 0 | 275.7 (284.0) |
+| train-a-trips | 29,704 (29,835) | 17,170 (19,399) | 24.55% (26.35%) | 0.02% (0.07%) | 223.7 (224.1) |
 
 With 300 phones, Larkwire alone (`--cases starts --phones 300 --trip-seconds 40 --seed 51`) gave steadier figures on real sockets:
 
