@@ -12,5 +12,7 @@ requests.
 
 **Cost.** The departure from RFC 9000 section 9.5 is back.
 
+**Since 0.3.0** the client ends the connection again, through HTTP/3, which `spare_ids` tests. See [R14](bug-R14-quic-security-departures.md).
+
 **Test.** `secrecy::a_client_with_no_spare_id_keeps_its_connection_on_a_new_network` and
 `a_server_with_no_spare_id_follows_a_client_that_changed_its_own`. They replace the two tests of the fix.

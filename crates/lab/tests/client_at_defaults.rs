@@ -22,6 +22,8 @@ mod rests;
 mod retries;
 #[path = "client/scope.rs"]
 mod scope;
+#[path = "client/spare_ids.rs"]
+mod spare_ids;
 #[path = "client/suspension.rs"]
 mod suspension;
 #[path = "client/suspicion.rs"]

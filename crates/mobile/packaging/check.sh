@@ -16,8 +16,8 @@ export CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 HOST_CC=gcc CARGO_TARGE
 arm=(env TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
     "CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER=qemu-aarch64 -L /usr/aarch64-linux-gnu"
     cargo test --quiet --locked --target aarch64-unknown-linux-gnu --package larkwire)
+"${arm[@]}" --package larkwire-runtime --lib
 # qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
-"${arm[@]}" --lib -- --skip server::
 # The threads of one emulated process hold each other up, so each of these gets a process of its own.
 "${arm[@]}" --test client -- --list --skip server:: --skip proxy:: --skip suspension:: | sed -n 's/: test$//p' |
     xargs --max-args=1 --max-procs=6 "${arm[@]}" --test client -- --exact

@@ -29,6 +29,10 @@ pub trait Node {
     fn transport(&mut self) -> &mut Quic;
     /// As [`Connection::handle_datagram`].
     fn on_datagram(&mut self, now: Instant, from: FourTuple, datagram: &mut [u8]);
+    /// As [`Connection::network_changed`].
+    fn on_new_network(&mut self, now: Instant) {
+        self.transport().network_changed(now);
+    }
     /// As [`Connection::handle_timeout`].
     fn on_timeout(&mut self, now: Instant);
     /// As [`Connection::poll_timeout`].
@@ -101,7 +105,7 @@ impl<C: Node, S: Node> Pair<C, S> {
     pub(super) fn move_to(&mut self, access: Access) {
         self.access = access;
         if let Some(client) = self.client.node() {
-            client.transport().network_changed(self.now);
+            client.on_new_network(self.now);
         }
     }
 
@@ -292,6 +296,10 @@ impl Node for Connection {
 
     fn transport(&mut self) -> &mut Quic {
         self.quic_mut()
+    }
+
+    fn on_new_network(&mut self, now: Instant) {
+        self.network_changed(now);
     }
 
     driving_methods!();

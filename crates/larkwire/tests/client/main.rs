@@ -7,8 +7,8 @@ mod oversight;
 mod policing;
 mod proxy;
 mod reach;
-#[cfg(unix)]
 mod successes;
+#[cfg(unix)]
 mod suspension;
 mod trust;
 mod uploads;
