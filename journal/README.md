@@ -72,3 +72,22 @@ F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor
 | [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |
+| [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
+| [ledger-format-2](ledger-format-2.md) | How does a key have one row, whatever the settings? |
+| [ledger-migration](ledger-migration.md) | How are earlier edges shut out, with a pause that does not depend on the ledger's size? |
+| [upgrade-order](upgrade-order.md) | In which order should a fleet take the migration? |
+| [one-scope-a-host](one-scope-a-host.md) | Who says whose key it is? |
+| [stated-refusals](stated-refusals.md) | Which statuses free a key? |
+| [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
+| [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
+| [one-write](one-write.md) | How does one OkHttp call pay once, without guessing which request is the payment? |
+| [edge-hosts](edge-hosts.md) | Which hosts may an edge speak for? |
+| [phone-streams](phone-streams.md) | How does an app stream a request, and where does it go when no edge answers? |
+| [whole-writes](whole-writes.md) | How does a write reach its backend whole? |
+| [reusing-connections](reusing-connections.md) | When may writes share a backend's connection? |
+| [path-state](path-state.md) | What belongs to a path, and what to its connection? |
+| [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
+| [whole-trips](whole-trips.md) | How are launches, returns and pans measured, and where does 0.3.0 stand on them? |
+| [second-network](second-network.md) | What must a client with two paths beat? |
+| [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
+| [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
