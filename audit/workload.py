@@ -244,8 +244,8 @@ class Workload:
         if plan.gap and self.chance(30):
             order = replace(order, cancel_after=draw.uniform(0.3, 1))
         order = replace(order, body=body, verb=style if style in ("keyed", "prepare") else "send")
-        # An edge of 0.1.0 does not record an `x-api-key`, so there only a handle can prove its owner.
-        provable = self.modern or "authorization" in dict(order.headers)
+        # What an edge of 0.1.0 has stored is replayed only to its handle.
+        provable = self.modern
         order = order if provable or not key else replace(order, verb="prepare")
         patient = replace(order, cancel_after=None, deadline=self.habits.deadline)
         payment = Payment(patient, key=key, modern=self.modern, provable=provable)
