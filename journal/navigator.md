@@ -95,3 +95,29 @@ and a half times the gap between its writes, from 2 to 10 s. An app that writes 
 A phone that has closed unheard and one in a tunnel look the same, so any wait is a trade. An idle phone now has 3 s to acknowledge a GOAWAY. After a longer
 tunnel, a phone of this release holds its write behind a ping. One of an earlier release can get unknown for it, as in [F131](bugs/bug-F131-drain-in-a-tunnel.md). An unacknowledged
 response is waited for through 15 s of silence, so a longer tunnel during a drain loses it.
+
+That alone left a drain after a pause at 30 s. Connections that had closed were still counted, for three probe timeouts that the pause had stretched. They no longer are, and
+together with the wider rule for samples below it took 7 to 8 s. We did not measure the two apart, nor find what takes the time beyond the 3 s.
+
+## A pause
+
+An acknowledgement that lay in the socket of a paused edge gave a round trip of 8 s, and so a probe timeout of 9 s. Of about 600 open writes, in seconds after it woke:
+
+| | p99 | Worst |
+| --- | --- | --- |
+| 0.3.0 | 9.6 | 19.1 |
+| The navigator alone | 8.9 | 19.2 |
+| No samples from packets that waited out a silence | 1.09 | 14.2 |
+| The same, where the sample itself can show the silence | 0.93, 0.80, 0.86 | 1.40, 1.32, 2.63 |
+
+The third row missed connections that had been answered just before the pause, with later packets still in flight. One further run is void: no write was open at the paused edge.
+
+## What is left
+
+- After a tunnel of 40 s, 1 or 2% of open writes are answered at 2.2 s, in both of two runs. That is when a waiting request next looks at the clock, so a call to it may be
+  missed. We have not confirmed that.
+- At a sick edge, one run of four had a request that waited 7.9 s.
+- With `bench/failover.py`, a paused edge cost 0.57 to 0.70 s at p99 in five runs, against 0.70 in one of 0.3.0, and a killed one 0.57 against 0.60. A sixth gave 0.20, so the fault cannot have caught its phones. In a seventh, 60
+  requests failed, and their errors were not kept. A frozen edge that holds SQLite's lock would explain it.
+- The simulation passed 800 seeds, and the first 200 of them four times. In a further 200 it stopped at seed 215, where a write over TCP ended truthfully, but 1.9 s past its deadline.
+- A first lookup that fails still ends its requests at once, as not processed: the resolver does not tell a tunnel from a wrong name.
