@@ -36,6 +36,8 @@ So builds need CPU and no quiet, and suites need quiet and mostly wait. The run 
 
 The old step for qlog filtered on the word `qlog`, which no test's name has, so it ran nothing. The new stage names its test, and nextest fails if a filter matches none.
 
+The whole run has not been timed here on an idle machine. From the table, we expect about 6 minutes of builds and 10 of suites.
+
 ## The failures by chance
 
 - **Chromium's third port.** We stalled its path for 1.5 s, and it moved to a new port of its own in three runs of three. That is its right, and the edge followed it correctly. The wire now drops
@@ -56,3 +58,6 @@ all 100 phones were silent for up to 275 ms at a time, and five requests ended u
 | --- | --- | --- | --- |
 | 5, PostgreSQL | a6ae674 | 4 | **Failed**, by those five late requests. 45 faults and 107,425 payments, none lost or run twice |
 | 1, SQLite | a6ae674 | 4 | Passed: 85 faults and 70,346 payments |
+| 5, PostgreSQL, with the ledger on three of the cores | 37e2781 | 4 | Passed: 45 faults and 105,302 payments. The rides' p99 during the ledger's faults fell from 2,332 ms to 293 |
+
+The other six parts were not run, and none of the full campaign has run on the ledger's format 2.
