@@ -69,8 +69,10 @@ pub(crate) struct PerUser {
 pub(crate) struct OldRows {
     /// No edge of that format gave a later stamp.
     pub(crate) until: i64,
-    /// Whether a key may be only under a spelling with quotes.
+    /// Whether 0.1.0 or 0.2.0 may have written a row, and so a key may be only under a spelling with quotes.
     pub(crate) has_spellings: bool,
+    /// What the stores of that format knew their ledger by. It tells a backup of one from another ledger's store.
+    pub(crate) name: i64,
 }
 
 /// What a key's address is made of, besides its text and its host.

@@ -16,7 +16,7 @@ pub enum Decision {
 pub enum Origin {
     /// Anywhere. It may have been used before, in any spelling.
     Caller,
-    /// It was drawn at random for this payment, and no attempt can have run.
+    /// It was drawn at random for this payment, and its client knows of no attempt that can have run.
     Drawn,
     /// The same, and the caller can draw another. So the claim fails once its shard is slow and another is not.
     Steerable,

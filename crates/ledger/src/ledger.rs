@@ -156,7 +156,7 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            Lookup::new(&self.shards, &layout, attempt).await?.claim(payment, origin, reclaim).await
+            Lookup::new(&self.shards, &layout, attempt).await?.claim(payment, reclaim).await
         });
         tokio::select! {
             biased;

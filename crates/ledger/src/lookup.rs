@@ -12,7 +12,7 @@ use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
 use crate::shards::{Halt, Layout, Shards};
 use crate::store::{KeyOp, Op, Outcome, Page, Row};
-use crate::{Attempt, Decision, Key, Origin, Payment, Reclaim, Stamp, Status, record};
+use crate::{Attempt, Decision, Key, Payment, Reclaim, Stamp, Status, record};
 
 /// One attempt, under one layout.
 pub(crate) struct Lookup<'a> {
@@ -60,7 +60,7 @@ impl<'a> Lookup<'a> {
     }
 
     pub(crate) async fn status(mut self) -> Result<Status, Halt> {
-        if let Some(status) = self.early_refusal(None, Origin::Caller).await? {
+        if let Some(status) = self.early_refusal(None).await? {
             return Ok(status);
         }
         Ok(match self.look().await? {
@@ -72,13 +72,8 @@ impl<'a> Lookup<'a> {
         })
     }
 
-    pub(crate) async fn claim(
-        mut self,
-        payment: &Payment,
-        origin: Origin,
-        reclaim: Reclaim,
-    ) -> Result<Decision, Halt> {
-        if let Some(status) = self.early_refusal(Some(payment), origin).await? {
+    pub(crate) async fn claim(mut self, payment: &Payment, reclaim: Reclaim) -> Result<Decision, Halt> {
+        if let Some(status) = self.early_refusal(Some(payment)).await? {
             return Ok(Decision::Refused(status));
         }
         let shard = self.route.home;
@@ -187,9 +182,9 @@ impl<'a> Lookup<'a> {
     }
 
     /// What keeps the attempt from its address: a row of format 1, or a key that is too short to share.
-    async fn early_refusal(&self, payment: Option<&Payment>, origin: Origin) -> Result<Option<Status>, Halt> {
+    async fn early_refusal(&self, payment: Option<&Payment>) -> Result<Option<Status>, Halt> {
         if let Some(old) = self.layout.charter().migration
-            && format1::may_hold(old, self.attempt, origin)
+            && format1::may_hold(old, self.attempt)
         {
             let was_per_user = self.layout.charter().was_per_user(self.key.host());
             let asker = Asker {

@@ -2,7 +2,7 @@
 //!
 //! Those rows hold only hashes, so they cannot be given new addresses, and their scopes followed settings that may have
 //! changed. But the first half of every address hashes the key's text alone. So an old row bars its text, unless it shows
-//! that it is another host's or another user's. It can only replay or refuse, and is never taken over.
+//! that it is another host's, or on a per-user host another user's. It can only replay or refuse, and is never taken over.
 
 mod migrate;
 mod postgres;
@@ -23,15 +23,15 @@ use crate::memo::Memo;
 use crate::record::{self, SettledRecord};
 use crate::shards::Halt;
 use crate::store::{Page, Row, Table};
-use crate::{Attempt, Error, Key, Origin, Payment, Status, rules};
+use crate::{Attempt, Error, Key, Payment, Status, rules};
 
 /// Most texts have a row or two. Any number of users may have a short one.
 const FIRST_ROWS: usize = 8;
 
-/// Whether an edge of format 1 can have met the attempt's key.
-pub(crate) fn may_hold(old: OldRows, attempt: &Attempt, origin: Origin) -> bool {
-    let is_newer = attempt.is_dated() && attempt.stamp.is_some_and(|stamp| stamp.millis() > old.until);
-    origin == Origin::Caller && !is_newer
+/// Whether an edge of format 1 can have met the attempt's key. Only a stamp can rule that out: a client that has just
+/// drawn a key does not know what has become of a stored copy of its handle.
+pub(crate) fn may_hold(old: OldRows, attempt: &Attempt) -> bool {
+    !(attempt.is_dated() && attempt.stamp.is_some_and(|stamp| stamp.millis() > old.until))
 }
 
 /// The bare text, and then the others under which 0.1.0, which took a key as it came, may have put it.
@@ -108,7 +108,7 @@ impl Asker<'_> {
             if let Some(status) = self.judge_rows(rows, &spellings)? {
                 return Ok(Some(status));
             }
-            if self.was_per_user || is_known {
+            if self.are_addresses_of_users() || is_known {
                 next.retain(|page| page.table != Table::Kept);
             }
             let Some(table) = next.first().map(|page| page.table) else {
@@ -167,9 +167,11 @@ impl Asker<'_> {
         result: Option<SettledRecord>,
         is_note: bool,
     ) -> Result<Option<Status>, Error> {
-        let caller = match lock.kin(&self.attempt.key) {
+        let caller = match lock.kin(&self.attempt.key, self.scope) {
             Kin::Stranger => return Ok(None),
             Kin::Same => self.attempt.caller.clone(),
+            // Another scope's row may be of another request, and a question has none to compare.
+            Kin::Maybe if self.payment.is_none() => self.attempt.caller.by_secret(),
             // The address does not keep users apart here. Only the proof can.
             Kin::Maybe => self.attempt.caller.in_person(),
             // Such a row has no trace of the headers that its release overlooked.
@@ -196,10 +198,16 @@ impl Asker<'_> {
         }))
     }
 
-    /// An address alone shows no user, so it bars its text. Where the operator has said how users were named, it bars only
+    /// Whether each user's old address can be worked out. 0.1.0 and 0.2.0 rounded numeric IDs, and put the note of a
+    /// redirect under a hash of its request, so where they ran the operator's word is not enough.
+    fn are_addresses_of_users(&self) -> bool {
+        self.was_per_user && !self.old.has_spellings
+    }
+
+    /// An address alone shows no user, so it bars its text. Where users' addresses are known, it bars only
     /// its own user. The address with no user counts even there, unless it is only 0.3.0's copy of some user's row.
     fn is_barred_by_addresses(&self, kept: &[KeyId], spellings: &[Key]) -> bool {
-        if !self.was_per_user {
+        if !self.are_addresses_of_users() {
             return !kept.is_empty();
         }
         let is_of = |id: &KeyId, key: &Key| *id == key.id() || *id == note_of(key.id());
@@ -243,7 +251,8 @@ mod tests {
 
     fn attempt(claim: &str, user: &str) -> Attempt {
         let key = Key::new("host", Some(user.as_bytes()), b"17").unwrap().named_by(claim);
-        Attempt { key, caller: Caller::new([], Some(user.as_bytes())), stamp: None, key_may_be_older: false }
+        let caller = Caller::new([("authorization", user.as_bytes())], Some(user.as_bytes()));
+        Attempt { key, caller, stamp: None, key_may_be_older: false }
     }
 
     /// The result that 0.3.0 stored for such an attempt.
@@ -254,18 +263,18 @@ mod tests {
         let of = |part: &str| hash("scope", [&b"17"[..], part.as_bytes()]);
         let short = |part| *of(part).first_chunk::<8>().unwrap();
         let user = Some((short(claim), *of(user).first_chunk::<16>().unwrap(), short("")));
-        let annex = (1_usize, None::<()>, None::<()>, [false; 4], short("host"), [0_u8; 4], user);
+        let annex = (2_usize, None::<()>, None::<()>, [false; 4], short("host"), [0_u8; 4], user);
         let record = record::encode(&(lock, digest, 201_u16, Stored::Nothing, digest, annex)).into();
         (key.id(), Row::Settled(Settled { record, at: 0, is_kept: true, is_old: true }))
     }
 
     /// The answer, and how many rows were read for it.
     fn ask(rows: &BTreeMap<KeyId, Row>, attempt: &Attempt, crowded: &Memo<KeyId>) -> (Option<Status>, usize) {
-        ask_at(true, rows, attempt, crowded)
+        ask_at(|_| (), rows, attempt, crowded)
     }
 
     fn ask_at(
-        was_per_user: bool,
+        adjust: impl Fn(&mut Asker<'_>),
         rows: &BTreeMap<KeyId, Row>,
         attempt: &Attempt,
         crowded: &Memo<KeyId>,
@@ -285,8 +294,10 @@ mod tests {
             }
             std::future::ready(Ok(answer))
         };
-        let old = OldRows { until: 0, has_spellings: false };
-        let asker = Asker { attempt, payment: None, scope: Scope::PerUser, was_per_user, old, crowded };
+        let old = OldRows { until: 0, has_spellings: false, name: 0 };
+        let mut asker =
+            Asker { attempt, payment: None, scope: Scope::PerUser, was_per_user: true, old, crowded };
+        adjust(&mut asker);
         (asker.judge(read).now_or_never().unwrap().ok().unwrap(), count.get())
     }
 
@@ -309,10 +320,40 @@ mod tests {
     fn an_expired_row_under_a_former_claim_bars_the_key_unless_the_operator_said_that_there_is_none() {
         let kept = |claim, user: &str, day| (attempt(claim, user).key.id(), Row::Kept(Day(day)));
         let mut rows = BTreeMap::from_iter((0..1000).map(|user| kept("sub", &user.to_string(), 1)));
-        let status = |rows: &_, was_so| ask_at(was_so, rows, &attempt("sub", "ann"), &Memo::default()).0;
+        let status = |rows: &_, was_so| {
+            ask_at(|it| it.was_per_user = was_so, rows, &attempt("sub", "ann"), &Memo::default()).0
+        };
         assert_eq!(status(&rows, false), None);
         rows.extend([kept("email", "ann@example", -1)]);
         assert_eq!([status(&rows, false), status(&rows, true)], [Some(Status::Forgotten), None]);
+    }
+
+    #[test]
+    fn where_an_earlier_release_ran_any_expired_row_bars_its_text() {
+        let rounded = attempt("sub", "1.122334455667789e+20").key.id();
+        for id in [rounded, note_of(rounded)] {
+            let rows = BTreeMap::from([(id, Row::Kept(Day(-1)))]);
+            let exact = attempt("sub", "112233445566778899001");
+            let (status, _) = ask_at(|it| it.old.has_spellings = true, &rows, &exact, &Memo::default());
+            assert_eq!(status, Some(Status::Forgotten));
+        }
+    }
+
+    #[test]
+    fn on_a_shared_host_any_users_row_bars_the_key_and_opens_to_its_secret() {
+        let rows = BTreeMap::from([row("sub", "ann")]);
+        let status = |attempt| ask_at(|it| it.scope = Scope::Shared, &rows, &attempt, &Memo::default()).0;
+        assert_eq!(status(attempt("sub", "bob")), Some(Status::Taken));
+        let renamed = Attempt { caller: attempt("sub", "ann").caller, ..attempt("sub", "u-4711") };
+        assert_eq!(status(renamed), Some(Status::Unstored { status: 201 }));
+    }
+
+    #[test]
+    fn a_question_opens_another_scopes_row_only_with_the_secret() {
+        let rows = BTreeMap::from([row("email", "ann")]);
+        let status = |caller| ask(&rows, &Attempt { caller, ..attempt("sub", "ann") }, &Memo::default()).0;
+        assert_eq!(status(Caller::new([("authorization", &b"ann"[..])], None)), Some(Status::Taken));
+        assert_eq!(status(Caller::new([], Some(b"ann"))), Some(Status::Unstored { status: 201 }));
     }
 
     #[test]

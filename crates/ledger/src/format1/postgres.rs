@@ -5,6 +5,7 @@ use tokio::time::Instant;
 use super::steps::{
     HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
 };
+use crate::charter::{Membership, OldRows};
 use crate::clock::SILENCE;
 use crate::key::KeyId;
 use crate::shards::Stores;
@@ -17,12 +18,12 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
     let mut shards = locations(location).into_iter().map(Statements::new).collect::<Result<Vec<_>, _>>()?;
     let mut surveys = Vec::new();
     let mut is_open = false;
+    let mut former_name = None;
     for shard in &mut shards {
         let survey = survey(shard).await?;
         if survey.format != 1 {
             check_format(survey.format)?;
-            let sql =
-                "SELECT version > 0, to_regclass('larkwire.migration') IS NOT NULL FROM larkwire.charter";
+            let sql = "SELECT version > 0, to_regclass('larkwire.migration') IS NOT NULL, record FROM larkwire.charter";
             let row = shard.query(sql).await?.pop().ok_or(Error::Damaged)?;
             let (has_charter, is_fenced): (bool, bool) = (row.get(0), row.get(1));
             if !has_charter && !is_fenced {
@@ -32,7 +33,10 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
                     surveys.len()
                 )));
             }
-            is_open |= has_charter;
+            if has_charter {
+                is_open = true;
+                former_name = record::read::<Membership>(row.get(2))?.charter.migration.map(|old| old.name);
+            }
         }
         surveys.push(survey);
     }
@@ -40,7 +44,17 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
     let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
     let stopped_at;
     if is_open {
-        // No store is opened before all are fenced. So one in format 1 is a backup from before the migration.
+        // No store is opened before all are fenced. So one in format 1 is a backup from before the migration, or a mistake.
+        for &shard in &old {
+            let (name, index) = former_seat(&mut shards[shard], &surveys[shard]).await?;
+            if Some(name) != former_name || index != shard {
+                return Err(Error::Unusable(format!(
+                    "the store that is listed as shard {shard} was not that shard when this ledger was migrated, so \
+                     nothing was changed; check the URL, or run `larkwire ledger join --replace {shard}` with an empty \
+                     store if the shard is lost"
+                )));
+            }
+        }
         stopped_at = Instant::now();
         for &shard in &old {
             let offset = surveys[shard].membership.as_ref().map_or(0, |own| own.offset());
@@ -104,7 +118,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
 /// Gives fenced stores their charter. Their maps are read again, since an old command may have changed them until now.
 async fn open(location: &str, shards: &mut [Statements], migration: &Migration) -> Result<(), Error> {
     let mut surveys = Vec::new();
-    for shard in shards {
+    for shard in &mut *shards {
         surveys.push(survey(shard).await?);
     }
     let map = OldMap::agreed(&surveys)?;
@@ -123,7 +137,18 @@ async fn open(location: &str, shards: &mut [Statements], migration: &Migration) 
     let views = stores.on_all(&[]).await?;
     let identities = Vec::from_iter(views.iter().map(|view| view.identity));
     let now = views.iter().map(|view| view.clock.now).max().unwrap_or(0);
-    stores.change(map.charter(&identities, now, has_spellings).with_per_user(&migration.per_user)?).await
+    let (name, _) = former_seat(&mut shards[0], &surveys[0]).await?;
+    let old = OldRows { until: now, has_spellings, name };
+    stores.change(map.charter(&identities, old).with_per_user(&migration.per_user)?).await
+}
+
+/// The name of a store's ledger in format 1, and its place there. A ledger of one store had only its identity.
+async fn former_seat(shard: &mut Statements, survey: &Survey) -> Result<(i64, usize), Error> {
+    if let Some(membership) = &survey.membership {
+        return Ok(membership.seat());
+    }
+    let row = shard.query("SELECT identity FROM larkwire.ledger").await?.pop().ok_or(Error::Damaged)?;
+    Ok((row.get(0), 0))
 }
 
 async fn survey(shard: &mut Statements) -> Result<Survey, Error> {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::charter::Scope;
 use crate::claimant::Claimant;
 use crate::hash::hash;
 use crate::key::KeyId;
@@ -40,9 +41,9 @@ pub(crate) struct OldLock {
 pub(super) enum Kin {
     /// It has the attempt's host and user.
     Same,
-    /// It has the attempt's host, and a user that is named in another way, or none.
+    /// It has the attempt's host, and a user that may be the same one, or none.
     Maybe,
-    /// It is another host's, or another user's.
+    /// It is another host's, or on a per-user host another user's.
     Stranger,
     /// It is of 0.1.0 or 0.2.0, and does not say.
     Unknown,
@@ -130,7 +131,7 @@ impl OldLock {
         self.annex.is_some()
     }
 
-    pub(super) fn kin(&self, key: &Key) -> Kin {
+    pub(super) fn kin(&self, key: &Key, scope: Scope) -> Kin {
         let Some(annex) = &self.annex else { return Kin::Unknown };
         let salt = Key::bare_text(key.text());
         let of = |part: &[u8]| hash("scope", [&salt[..], part]);
@@ -142,7 +143,9 @@ impl OldLock {
         match (&annex.user, &user) {
             _ if annex.host != start_of(of(key.host().as_bytes())) => Kin::Stranger,
             (theirs, ours) if theirs == ours => Kin::Same,
-            (Some(theirs), Some(ours)) if theirs.claim == ours.claim && theirs.name != ours.name => {
+            (Some(theirs), Some(ours))
+                if scope == Scope::PerUser && theirs.claim == ours.claim && theirs.name != ours.name =>
+            {
                 Kin::Stranger
             }
             _ => Kin::Maybe,

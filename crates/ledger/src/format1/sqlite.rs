@@ -242,7 +242,8 @@ fn open(db: &Connection, all: &[Fenced], map: &OldMap, mut charter: Charter, kee
     let most = |of: fn(&Fenced) -> i64| all.iter().map(of).max().unwrap_or(0);
     let now = most(|store| store.now);
     let claims = || all.iter().flat_map(|store| &store.claims);
-    let former = map.charter(&Vec::from_iter(all.iter().map(|store| store.identity)), now, false);
+    let old = OldRows { until: now, has_spellings: false, name: 0 };
+    let former = map.charter(&Vec::from_iter(all.iter().map(|store| store.identity)), old);
     // The stamps that were given out so far name these as their runs.
     let mut runs = vec![(former.identity(|_| None), now)];
     let mut forebears = db.prepare("SELECT identity, until * 1000 FROM forebears WHERE heir = ?")?;
@@ -291,7 +292,7 @@ fn open(db: &Connection, all: &[Fenced], map: &OldMap, mut charter: Charter, kee
         END"
     ))?;
     let has_spellings = keeps_all || has_quotes(claims().map(|(.., record)| &record[..]));
-    charter.migration = Some(OldRows { until: now, has_spellings });
+    charter.migration = Some(OldRows { has_spellings, ..old });
     open_ledger(db, charter)
 }
 

@@ -127,14 +127,14 @@ impl OldMap {
         self.shards.get(shard).map_or(0, |&(_, offset)| offset)
     }
 
-    /// The charter that goes on from this map, under the same identity. `now` is the latest of the shards' times.
-    pub(super) fn charter(&self, identities: &[i64], now: i64, has_spellings: bool) -> Charter {
+    /// The charter that goes on from this map, under the same identity.
+    pub(super) fn charter(&self, identities: &[i64], old: OldRows) -> Charter {
         let mut charter = Charter::new(identities);
         charter.slots.clone_from(&self.slots);
         charter.note_homes();
         charter.salt = self.salt;
         charter.horizon = self.horizon;
-        charter.migration = Some(OldRows { until: now, has_spellings });
+        charter.migration = Some(old);
         charter
     }
 }
@@ -147,6 +147,11 @@ pub(super) fn has_quotes<'a>(mut records: impl Iterator<Item = &'a [u8]>) -> boo
 }
 
 impl OldMembership {
+    /// Its ledger's name, and its place in that.
+    pub(super) fn seat(&self) -> (i64, usize) {
+        (self.map.name, self.index)
+    }
+
     pub(super) fn offset(&self) -> i64 {
         self.map.offset(self.index)
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Error, Key, Ledger, Migration, Options, Reclaim, Stamp, Status, migrate};
+use larkwire_ledger::{
+    Attempt, Error, Key, Ledger, Migration, Options, Origin, Reclaim, Stamp, Status, migrate,
+};
 
 use crate::support::*;
 
@@ -69,6 +71,14 @@ async fn an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows(stor
     until("the edge pays", async || edge.is_available()).await;
     assert_eq!(edge.is_migrated(), Some(true));
     assert_eq!(refusal(&edge, &Attempt { stamp: Some(old), ..attempt("paid") }).await, paid());
+    // Its client may have drawn it, and another process have paid it from the stored handle.
+    for origin in [Origin::Drawn, Origin::Steerable] {
+        let first = Attempt { stamp: Some(old), ..attempt("paid") };
+        assert_eq!(
+            refused(edge.claim_from(origin, &first, &payment(), Reclaim::Never).await.unwrap()),
+            paid()
+        );
+    }
     pay(&edge, &Attempt { stamp: Some(old), ..attempt("not run yet") }).await;
     assert_holds_the_dumped_keys(&location).await;
 }
@@ -124,13 +134,14 @@ async fn old_rows_bar_their_text_and_leave_their_addresses(store: fn() -> Store)
     }
     pay(&edge, &of("pay.example", "17", SECRET)).await;
 
-    // Only the migration's word says that the address is not this user's under another name.
+    // Nothing says that the address is not this user's under another name.
     Operator::open(&store.location()).await.unwrap().make_per_user("later.example", "sub").await.unwrap();
     let retry = of("later.example", "paid------------", SECRET);
     assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
     let per_user = vec![("later.example".into(), "sub".into())];
     migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
-    pay(&edge, &retry).await;
+    // Nor does that word, where 0.1.0 has run.
+    assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
 }
 
 async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {
@@ -146,4 +157,26 @@ async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store
     store.upkeep().await;
     assert_eq!(store.number("SELECT now - horizon FROM ledger").await, DAY + 2000);
     assert_eq!(refusal(&hasty, &attempt("new")).await, Status::MayBeLost);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn beside_migrated_shards_only_a_backup_of_that_very_shard_is_fenced() {
+    let [first, second, other, backup] = [(); 4].map(|()| Postgres::start(&[]));
+    for server in [&first, &other, &backup] {
+        server.admin().await.batch_execute(include_str!("format-1-postgres.sql")).await.unwrap();
+    }
+    other.admin().await.batch_execute("UPDATE larkwire.ledger SET identity = 7").await.unwrap();
+    let list = |servers: [&Postgres; 2]| servers.map(Postgres::url).join(" ");
+    migrate(&first.url(), &Migration::default()).await.unwrap();
+    larkwire_ledger::Growth::open(&list([&first, &second])).await.unwrap().join(None).await.unwrap();
+
+    for (wrong, servers) in
+        [(&other, [&other, &second]), (&other, [&first, &other]), (&backup, [&first, &backup])]
+    {
+        let error = migrate(&list(servers), &Migration::default()).await.unwrap_err();
+        assert!(error.to_string().contains("nothing was changed"), "{error}");
+        wrong.admin().await.batch_execute("SELECT FROM larkwire.claims").await.unwrap();
+    }
+    assert!(migrate(&list([&backup, &second]), &Migration::default()).await.unwrap().has_lost_commits);
 }
