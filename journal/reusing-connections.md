@@ -21,7 +21,7 @@ The first tries only one handler, and the second covers a handler that skips the
 
 - **A body with an empty line is not trusted either.** A server that reads up to an empty line and is lax about the rest needs no request line to answer twice.
 - **Each probe must get the backend's usual status,** and that must not be 400. Otherwise the complaint about a leftover line passes for the probe's answer.
-- **A refusal is probed on a `backend_reads_body_first` route too.** The setting speaks of handlers, and a 401 may come from in front of them.
+- **All but a write's 2xx is probed on a `backend_reads_body_first` route too.** The setting speaks of handlers, and a 401 or [a redirect](bugs/bug-F487-redirect-leaves-its-body.md) may come from in front of them.
 - **A write that finds only old connections closes one.** Writes take none that has been idle for a second, so rare ones would each leave one behind, as in
   [F226](bugs/bug-F226-spent-connections-fill-the-backend.md).
 

@@ -38,8 +38,8 @@ The third stays. A client has sent everything before a slow backend begins, so i
 | File calls | 32 at once on tokio's blocking threads, closes included | Those threads also look up backends' names, so a hung disk must not get them all |
 | `body_timeout` after the phone leaves | From the later of its leaving and the body's end | Counted from the leaving alone, it cuts a long body that is still moving, against the first half of the rule |
 | How a server announces the rules | A field on the response | A setting does not reach a client over TCP, and cannot differ by route |
-| `accept: text/event-stream` | Declares nothing about the request's body | Some clients send it with every JSON POST, and F108 would return for them. The response's type declares the stream |
-| An HTTP/1.1 backend answers a success and closes in mid-body | It has declined only if it said `connection: close` | 0.3.0 took any close for that, and so passed on the 202 of a backend that had crashed |
+| `accept: text/event-stream` | Declares nothing about the request's body | Some clients send it with every JSON POST, and F108 would return for them. The response's type first declared the stream, until [F488](bugs/bug-F488-event-stream-cancels-its-upload.md) |
+| An HTTP/1.1 backend answers a success and closes in mid-body | The outcome is unknown | 0.3.0 took any close for declining, and so passed on the 202 of a backend that had crashed. Asking for `connection: close` was [not enough](bugs/bug-F489-crash-passes-for-declining.md) |
 | A stream's response to an HTTP/1.1 client | Loses its length | Its last chunk then waits for the upload, which replaces the code that held back a last byte |
 | A stream past `max_body` | Fails, if the setting is there | The flag is the phone's, and must not lift an operator's limit. With no setting a long gRPC call has none |
 

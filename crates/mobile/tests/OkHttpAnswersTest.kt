@@ -56,8 +56,7 @@ suspend fun answersThroughOkHttp() {
     }
     for (action in listOf("events", "lines", "quiet-unsized")) {
         test("closing a POST's declared stream of $action ends it at the backend") { name ->
-            val request = upload("/open/$action/$name", 200_000)
-            if (action != "events") request.header("larkwire-stream", "?1")
+            val request = upload("/open/$action/$name", 200_000).header("larkwire-stream", "?1")
             val call = ours { readTimeout(0, TimeUnit.SECONDS) }.newCall(request.build())
             call.execute().use { it.body()!!.source().readUtf8Line() }
             assertNotNull(shared.metrics(call))

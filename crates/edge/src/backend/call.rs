@@ -196,7 +196,7 @@ impl Call<'_> {
             delivery: self.delivery,
             expect,
             leftover: if backend.dialer.url.http2 { Leftover::Nothing } else { upload.leftover() },
-            reads_body_first: self.rules.backend_reads_body_first,
+            reads_body_first: self.rules.backend_reads_body_first && !head.method.is_safe(),
         };
         let takes = if fresh || is_alone { Takes::New } else { terms.takes(backend.probing.skips_bodies()) };
         let sharing = match is_alone {

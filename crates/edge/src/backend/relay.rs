@@ -86,7 +86,7 @@ enum Length {
 enum Rest {
     /// The backend has refused the request (RFC 9112 section 9.5).
     Dropped,
-    /// It is a series of messages that the client may keep open.
+    /// It is a gRPC call, whose status says what arrived, and which the client may keep open.
     Sent,
     /// The response does not end before it.
     Awaited,
@@ -128,7 +128,7 @@ impl Answered<'_> {
     fn rest(&self, status: StatusCode) -> Rest {
         if !semantics::is_success(status) {
             Rest::Dropped
-        } else if self.content == Content::Stream && semantics::is_stream(&self.head.header_map()) {
+        } else if self.content == Content::Stream && semantics::is_grpc(&self.head.header_map()) {
             Rest::Sent
         } else {
             Rest::Awaited

@@ -10,7 +10,6 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use larkwire::semantics;
 
 use super::delivery::Delivery;
 use super::expect::{Expect, Reaction};
@@ -52,7 +51,7 @@ pub(super) struct Terms {
     pub(super) delivery: Delivery,
     pub(super) expect: Expect,
     pub(super) leftover: Leftover,
-    /// The route says that its handlers read a body before they act.
+    /// It is a write, and its route says that handlers read a body before they act.
     pub(super) reads_body_first: bool,
 }
 
@@ -98,8 +97,8 @@ impl Terms {
         }
         match self.leftover {
             Leftover::Nothing => Reuse::AtOnce,
-            // A refusal may come from a check in front of the handler.
-            Leftover::Garbage if self.reads_body_first && semantics::is_success(status) => Reuse::AtOnce,
+            // Only a 2xx says that a handler has acted. A refusal or a redirect may come from a check in front of it.
+            Leftover::Garbage if self.reads_body_first && status.is_success() => Reuse::AtOnce,
             Leftover::Garbage => Reuse::AfterProbe,
             Leftover::Anything => Reuse::Never,
         }

@@ -16,7 +16,7 @@ use http::Response;
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire::server::Allowance;
-use larkwire::{Body, Error, semantics};
+use larkwire::{Body, Error};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -69,7 +69,7 @@ impl Caretaker {
     }
 
     fn watch_response(self, response: Response<Body>) -> Response<Body> {
-        if response.body().as_bytes().is_some() || semantics::is_stream(response.headers()) {
+        if response.body().as_bytes().is_some() {
             return response;
         }
         response.map(|body| Body::new(Relaying { body, caretaker: Some(self) }))
@@ -121,9 +121,7 @@ impl Drop for Calling {
             && !std::thread::panicking()
         {
             caretaker.take_over(async move {
-                if let Ok(response) = call.await
-                    && !semantics::is_stream(response.headers())
-                {
+                if let Ok(response) = call.await {
                     discard(response.into_body()).await;
                 }
             });

@@ -166,9 +166,34 @@ async fn a_dropped_success_leaves_its_backend_the_body_timeout_and_is_then_cance
 }
 
 #[tokio::test]
+async fn a_responses_type_takes_none_of_that_time_away() {
+    let told = || with(upload(20_000), &[("larkwire-upload", "tell")]);
+    let cases =
+        ["text/event-stream", "application/grpc"].map(|kind| [(upload(20_000), kind), (told(), kind)]);
+    let times =
+        join_all(cases.into_iter().flatten().map(|(sent, kind)| time_left_to_read(sent, kind, ""))).await;
+    assert!(times.iter().all(|time| (TIME_TO_READ..2 * TIME_TO_READ).contains(time)), "{times:?}");
+}
+
+#[tokio::test]
+async fn an_event_stream_that_begins_after_its_phone_has_gone_is_read_on() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = site.open(upload(20_000));
+    let mut exchange = backend.next().await;
+    response.abort();
+    sleep(LATER).await;
+    exchange
+        .write("HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n")
+        .await;
+    sleep(LATER).await;
+    assert!(exchange.try_write("1\r\n.\r\n").await);
+    assert_eq!(exchange.body().await.len(), 20_000);
+}
+
+#[tokio::test]
 async fn dropping_a_declared_stream_cancels_it() {
     let cases = [
-        (upload(10), "text/event-stream", ""),
+        (upload(10), "text/event-stream", "streaming = true"),
         (upload(10), "text/plain", "streaming = true"),
         (with(upload(10), &[("larkwire-stream", "?1")]), "text/plain", ""),
         (with(upload(10), &[("content-type", "application/grpc")]), "text/plain", ""),

@@ -101,16 +101,30 @@ async fn a_backend_may_write_a_long_response_before_it_reads() {
 }
 
 #[tokio::test]
-async fn an_http1_backend_declines_the_rest_only_by_saying_that_it_will_close() {
-    for (field, gist) in [("connection: close\r\n", (202, None)), ("", (502, Some(Unknown)))] {
+async fn an_http1_backend_that_closes_in_mid_upload_takes_back_its_success() {
+    let framings = ["content-length: 0\r\n", "content-length: 2\r\n", "transfer-encoding: chunked\r\n", ""];
+    for (field, framing) in
+        ["", "connection: close\r\n"].into_iter().flat_map(|it| framings.map(|by| (it, by)))
+    {
         let (site, mut backend) = Site::with_mock("").await;
         let answer = site.send(request("PUT", "/", &[], vec![b'u'; LONG]));
         let mut exchange = backend.next().await;
-        exchange.write(format!("HTTP/1.1 202 \r\n{field}content-length: 0\r\n\r\n")).await;
+        exchange.write(format!("HTTP/1.1 202 \r\n{field}{framing}\r\n")).await;
         sleep(LATER).await;
         drop(exchange);
-        assert_eq!(answer.await.unwrap().gist(), gist);
+        assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)), "{field}{framing}");
     }
+}
+
+#[tokio::test]
+async fn an_upload_of_events_that_is_cut_fails_its_response() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = site.open(request("PUT", "/", &[("content-type", "text/event-stream")], vec![b'u'; LONG]));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\nok").await;
+    let response = response.await.unwrap().unwrap();
+    drop(exchange);
+    assert!(soon("the end", response.into_body().bytes(2)).await.is_err());
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 
 use crate::support::{Answer, Site, eventually, one_route, request};
 
-/// Answers with the request's target and its connection's number. It leaves the body unread under `/refuse`, and takes
-/// whatever comes next for a request. Under `/crash` it closes.
+/// Answers with the request's target and its connection's number. It leaves the body unread under `/refuse` and `/login`
+/// and for a GET, and takes whatever comes next for a request. Under `/crash` it closes.
 #[derive(Default)]
 struct Careless {
     skips_probes_bodies: bool,
@@ -55,13 +55,16 @@ impl Careless {
             self.lines.lock().push(line.into());
             let (status, target) = match line.split(' ').collect::<Vec<_>>()[..] {
                 [_, target, _] if target.starts_with("/refuse") => (401, target),
+                [_, target, _] if target.starts_with("/login/302") => (302, target),
+                [_, target, _] if target.starts_with("/login/303") => (303, target),
                 [_, target, _] => (200, target),
                 _ => (400, "?"),
             };
             if head.contains("expect: 100-continue") {
                 tcp.write_all(b"HTTP/1.1 100 \r\n\r\n").await.ok()?;
             }
-            if status == 200 && !(self.skips_probes_bodies && line.starts_with("OPTIONS")) {
+            let skips = line.starts_with("GET") || self.skips_probes_bodies && line.starts_with("OPTIONS");
+            if status == 200 && !skips {
                 let length =
                     head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
                 tcp.read_exact(&mut vec![0; length.unwrap_or(0)]).await.ok()?;
@@ -145,6 +148,19 @@ async fn a_backend_that_skips_the_body_of_a_refusal_gives_no_caller_anothers_ans
             }
         };
         join_all((0..4).map(call)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_redirect_or_a_read_that_skips_its_body_spoils_no_request_where_handlers_read_first() {
+    for rules in ["", "\npool.expect_continue = false"] {
+        let (site, _backend) =
+            Careless::default().start(&format!("backend_reads_body_first = true{rules}")).await;
+        for (method, target) in [("PUT", "/login/302"), ("PUT", "/login/303"), ("GET", "/search")] {
+            site.ask(request(method, target, &[], "{ \"at\": 1 }")).await;
+            let answer = put(&site, "/ride", "here").await;
+            assert_eq!(answer.body.split(' ').next(), Some("/ride"), "after {method} {target}");
+        }
     }
 }
 

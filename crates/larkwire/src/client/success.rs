@@ -2,16 +2,18 @@
 //!
 //! A server may answer first and read the body later, and nothing but the response's end shows that it has. So that
 //! end is waited for, unless the server says that the upload is over, or the exchange is declared a stream.
+//! A stream's head is handed over sooner, and its end waits for the upload.
 
 use std::future::pending;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
 use http::request::Parts;
 use http::{HeaderMap, Response};
-use http_body::Frame;
+use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
 use tokio::time::Instant;
 
@@ -36,6 +38,7 @@ pub struct Streaming;
 #[derive(Clone, Copy)]
 pub(super) struct Write {
     is_stream: bool,
+    is_grpc: bool,
     is_in_memory: bool,
     has_key: bool,
     began: Instant,
@@ -47,7 +50,24 @@ enum Wait {
     Nothing,
     /// The response may never end, but the upload will.
     Upload,
+    /// The head is handed over, and the response's end waits for the upload.
+    UploadAtEnd,
     End,
+}
+
+/// A stream's response, which ends only once its upload has arrived.
+struct Following {
+    /// It is kept after its end, since dropping it would cut the upload.
+    body: Body,
+    delivered: Delivered,
+    trailers: Option<Frame<Bytes>>,
+    stage: Stage,
+}
+
+enum Stage {
+    Reading,
+    Waiting,
+    Ended(Result<(), Error>),
 }
 
 /// A body whose start has been read.
@@ -64,6 +84,7 @@ impl Write {
     pub(super) fn of(head: &Parts, body: &Body, began: Instant, limit: Duration) -> Option<Self> {
         (!head.method.is_safe()).then(|| Self {
             is_stream: whole_writes::declares_stream(&head.headers),
+            is_grpc: semantics::is_grpc(&head.headers),
             is_in_memory: body.as_bytes().is_some(),
             has_key: head.headers.contains_key(KEY),
             began,
@@ -79,7 +100,15 @@ impl Write {
         let (head, rest) = response.into_parts();
         let mut held = Held { data: BytesMut::new(), trailers: None, rest, has_ended: false };
         let outcome = match (wait, delivered) {
-            (Wait::Nothing, _) | (Wait::Upload, None) => Ok(()),
+            (Wait::Nothing, _) | (Wait::Upload | Wait::UploadAtEnd, None) => Ok(()),
+            (Wait::UploadAtEnd, Some(delivered)) => {
+                // Its time starts at the response's end, when it is first polled.
+                let delivered =
+                    async move { Self { began: Instant::now(), ..self }.in_time(moved, delivered).await };
+                let delivered = Box::pin(delivered);
+                let body = Following { body: held.rest, delivered, trailers: None, stage: Stage::Reading };
+                return Ok(Response::from_parts(head, Body::new(body)));
+            }
             (Wait::Upload, Some(delivered)) => {
                 Box::pin(self.in_time(moved, held.read_until(delivered))).await
             }
@@ -96,8 +125,11 @@ impl Write {
             Wait::End
         } else if self.is_in_memory && (self.has_key || !self.is_stream) {
             Wait::Upload
-        } else {
+        } else if self.is_grpc {
+            // Its status says what arrived, and may come while the app keeps its side open.
             Wait::Nothing
+        } else {
+            Wait::UploadAtEnd
         }
     }
 
@@ -175,6 +207,32 @@ impl Held {
                 Body::new(Full::new(data).with_trailers(std::future::ready(Some(Ok(trailers)))))
             }
         }
+    }
+}
+
+impl HttpBody for Following {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        let Self { body, delivered, trailers, stage } = self.get_mut();
+        loop {
+            match stage {
+                Stage::Reading => match ready!(Pin::new(&mut *body).poll_frame(cx)).transpose()? {
+                    Some(frame) if frame.is_data() => return Poll::Ready(Some(Ok(frame))),
+                    Some(frame) => *trailers = Some(frame),
+                    None => *stage = Stage::Waiting,
+                },
+                Stage::Waiting => *stage = Stage::Ended(ready!(delivered.as_mut().poll(cx))),
+                Stage::Ended(outcome) => {
+                    return Poll::Ready(outcome.clone().map(|()| trailers.take()).transpose());
+                }
+            }
+        }
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
     }
 }
 

@@ -188,6 +188,52 @@ async fn an_event_stream_is_handed_over_only_after_its_upload() {
 }
 
 #[tokio::test]
+async fn a_streams_response_ends_only_after_its_upload() {
+    const LENGTH: usize = 40_000_000;
+    let over = async |wire, is_in_memory, answer: &'static str| {
+        let (uploads, mut unread) = mpsc::unbounded_channel();
+        let (client, _server) = serve(wire, move |request: Request<Body>| {
+            uploads.send(request.into_body()).unwrap();
+            std::future::ready(Response::new(answer.into()))
+        })
+        .await;
+        let pieces = BodyStream::new(endless(vec![0; LENGTH / 1000].into(), Duration::ZERO)).take(1000);
+        let body = if is_in_memory { vec![0; LENGTH].into() } else { Body::new(StreamBody::new(pieces)) };
+        let request = Request::post("https://api.test/").extension(Streaming).body(body).unwrap();
+        let response = timeout(PATIENCE, client.send(request)).await.unwrap().unwrap();
+        let mut read = Box::pin(response.into_body().bytes(9));
+        assert!(timeout(Duration::from_millis(500), &mut read).await.is_err(), "{wire:?}");
+        let leave = async {
+            assert_eq!(read.await.unwrap(), answer);
+            client.close().await;
+        };
+        let (upload, ()) = tokio::join!(unread.recv().await.unwrap().bytes(LENGTH), leave);
+        assert_eq!(upload.unwrap().len(), LENGTH, "{wire:?}");
+    };
+    join_all(WIRES.into_iter().flat_map(|wire| [over(wire, true, "accepted"), over(wire, false, "")])).await;
+}
+
+#[tokio::test]
+async fn a_streams_response_fails_if_its_upload_is_never_read() {
+    let over = async |wire| {
+        let (uploads, _unread) = mpsc::unbounded_channel();
+        let (client, _server) = serve(wire, move |request: Request<Body>| {
+            uploads.send(request.into_body()).unwrap();
+            std::future::ready(Response::new("accepted".into()))
+        })
+        .await;
+        let timeouts = Timeouts { head: Duration::from_secs(3), body_stall: Duration::from_secs(3600) };
+        let request = Request::post("https://api.test/").extension(Streaming).extension(timeouts);
+        let read = async {
+            client.send(request.body(vec![0; 40_000_000]).unwrap()).await?.into_body().bytes(9).await
+        };
+        let error = timeout(PATIENCE, read).await.unwrap().unwrap_err();
+        assert_eq!(error.outcome(), Outcome::OutcomeUnknown, "{wire:?}");
+    };
+    join_all(WIRES.map(over)).await;
+}
+
+#[tokio::test]
 async fn a_redirect_that_leaves_the_upload_unread_comes_at_once() {
     let (uploads, _unread) = mpsc::unbounded_channel();
     let (client, _server) = serve(Version::HTTP_3, move |request: Request<Body>| {

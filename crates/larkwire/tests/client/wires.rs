@@ -329,6 +329,10 @@ async fn dropping_a_streams_response_stops_its_upload_unless_it_has_ended() {
         let (client, (pieces, mut source)) = (site.client_over(wire, &server), mpsc::unbounded_channel());
         let mut request = post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))));
         request.extensions_mut().insert(larkwire::client::Streaming);
+        if has_ended {
+            // Any other stream's response ends only after its upload.
+            request.headers_mut().insert("content-type", "application/grpc".parse().unwrap());
+        }
         let response = client.send(request).await;
         if has_ended {
             assert_eq!(response.unwrap().into_body().bytes(5).await.unwrap(), "early");

@@ -288,10 +288,10 @@ impl Http1 {
         }
     }
 
-    /// A backend declines the rest of a body by saying that it will close (RFC 9112 section 9.5). Any other close
-    /// may be a crash.
+    /// HTTP/1.1 has no way to decline the rest of a body and still succeed. A close may be a crash, even after
+    /// `connection: close`, which some servers say with every response.
     fn check_written(&self) -> Result<(), BoxError> {
-        if self.is_cut && !self.reader.is_last() {
+        if self.is_cut {
             return Err("the backend answered, and broke off before it had been sent all of the body".into());
         }
         Ok(())

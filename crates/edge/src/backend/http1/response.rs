@@ -124,11 +124,6 @@ impl Reader {
         }
     }
 
-    /// Whether the backend has said or shown that this response ends the connection.
-    pub(super) fn is_last(&self) -> bool {
-        self.last
-    }
-
     /// Whether the response has ended exactly where the backend's bytes do, and another may follow.
     pub(super) fn is_reusable(&self) -> bool {
         self.next == Part::Nothing && self.unread.is_empty() && !self.last
