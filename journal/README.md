@@ -91,3 +91,4 @@ F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor
 | [second-network](second-network.md) | What must a client with two paths beat? |
 | [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
 | [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
+| [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |

@@ -9,3 +9,5 @@ The record tester found it. After a drain during a tunnel of 2 s, 14 to 20 of 40
 **Cost.** One phone that is out of reach makes a drain take all of `drain_timeout`, or the silence limit if that is less.
 
 **Test.** `drains::a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends`.
+
+**It is open again for longer tunnels,** as the price of [shorter drains](../navigator.md#drains).

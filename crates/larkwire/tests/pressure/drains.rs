@@ -21,8 +21,8 @@ fn answering(length: usize, handshake_limit: Duration) -> Edge {
     Edge::start(service, |builder| builder.protocol(config))
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends() {
+/// What becomes of a write that follows a tunnel, which began with a drain, and how long that drain takes.
+async fn write_after_a_drain_in_a_tunnel(tunnel: Duration) -> (Outcome, Duration) {
     let site = Site::new(echo());
     let phone = site.connect().await;
     fetch(&phone, get("/")).await.unwrap();
@@ -35,13 +35,26 @@ async fn a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends() {
             began.elapsed()
         },
         async {
-            sleep(2 * SECOND).await;
+            sleep(tunnel).await;
             site.wire.set_cut(false);
             phone.send(post("ride")).await
         }
     );
-    assert_eq!(sent.unwrap_err().outcome(), Outcome::NotProcessed);
+    (sent.unwrap_err().outcome(), drained)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends() {
+    let (outcome, drained) = write_after_a_drain_in_a_tunnel(2 * SECOND).await;
+    assert_eq!(outcome, Outcome::NotProcessed);
     assert!(drained < 10 * SECOND, "{drained:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F131")]
+async fn so_does_one_in_a_longer_tunnel() {
+    let (outcome, _) = write_after_a_drain_in_a_tunnel(6 * SECOND).await;
+    assert_eq!(outcome, Outcome::NotProcessed, "known bug F131");
 }
 
 #[tokio::test]
