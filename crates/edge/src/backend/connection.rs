@@ -17,7 +17,7 @@ use tokio_rustls::TlsConnector;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
-use super::transport::{Ending, Io, SendError, piece_bytes};
+use super::transport::{Ending, Io, SendError, Uploaded, piece_bytes};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
 use crate::progress::unless_stalled;
@@ -133,11 +133,11 @@ impl Connection {
     }
 
     /// Sends the rest of the request, or as much as the backend takes before it declines more.
-    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<Uploaded, BoxError>> {
         match self {
-            Self::Http1(connection) => connection.poll_upload(cx),
+            Self::Http1(connection) => connection.poll_upload(cx).map_ok(|()| Uploaded::Whole),
             Self::Http2(_, Some(stream)) => stream.poll_upload(cx),
-            Self::Http2(_, None) => Poll::Ready(Ok(())),
+            Self::Http2(_, None) => Poll::Ready(Ok(Uploaded::Whole)),
         }
     }
 

@@ -12,6 +12,7 @@ use http_body::Frame;
 use larkwire::BoxError;
 
 use super::connection::Connection;
+use super::transport::Uploaded;
 use crate::progress::Progress;
 use crate::refusal::Refusal;
 use crate::spool::{Share, Spooled, Tape};
@@ -22,8 +23,15 @@ pub(super) struct Early {
     pub(super) trailers: Option<HeaderMap>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    On,
+    NoRoom,
+    Ended,
+}
+
 enum Event {
-    Written,
+    Written(Uploaded),
     Read(Option<Frame<Bytes>>),
 }
 
@@ -45,21 +53,32 @@ pub(super) async fn write_to_end(
 
 async fn exchange(connection: &mut Connection, mut tape: Tape) -> Result<Early, BoxError> {
     let mut trailers = None;
-    let mut reads = true;
+    let mut reading = Reading::On;
+    let mut is_declined = false;
     loop {
-        let event = poll_fn(|cx| match connection.poll_upload(cx) {
-            Poll::Ready(written) => Poll::Ready(written.map(|()| Event::Written)),
-            Poll::Pending if reads => connection.poll_frame(cx, None).map_ok(Event::Read),
-            Poll::Pending => Poll::Pending,
-        });
+        match reading {
+            Reading::Ended if is_declined => break,
+            Reading::NoRoom if is_declined => return Err("no room to see the response's end".into()),
+            _ => {}
+        }
+        let event =
+            poll_fn(|cx| match if is_declined { Poll::Pending } else { connection.poll_upload(cx) } {
+                Poll::Ready(written) => Poll::Ready(written.map(Event::Written)),
+                Poll::Pending if reading == Reading::On => {
+                    connection.poll_frame(cx, None).map_ok(Event::Read)
+                }
+                Poll::Pending => Poll::Pending,
+            });
         match event.await? {
-            Event::Written => return Ok(Early { bytes: tape.take(), trailers }),
-            Event::Read(None) => reads = false,
+            Event::Written(Uploaded::Whole) => break,
+            Event::Written(Uploaded::Declined) => is_declined = true,
+            Event::Read(None) => reading = Reading::Ended,
             Event::Read(Some(frame)) => match frame.into_data() {
                 // Without room the rest waits at the backend, which may yet read the request.
-                Ok(data) => reads = tape.push(data).await.is_ok(),
+                Ok(data) => reading = tape.push(data).await.map_or(Reading::NoRoom, |()| Reading::On),
                 Err(frame) => trailers = frame.into_trailers().ok(),
             },
         }
     }
+    Ok(Early { bytes: tape.take(), trailers })
 }

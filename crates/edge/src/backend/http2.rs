@@ -25,7 +25,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
-use super::transport::{Io, SendError};
+use super::transport::{Io, SendError, Uploaded};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -76,7 +76,7 @@ pub(super) struct Stream {
     remaining: Option<u64>,
     is_bodiless: bool,
     /// The task that sends a body which did not go out at once. Dropping it resets the stream.
-    upload: Option<AbortOnDropHandle<Result<(), BoxError>>>,
+    upload: Option<AbortOnDropHandle<Result<Uploaded, BoxError>>>,
 }
 
 impl Http2 {
@@ -228,8 +228,8 @@ impl Stream {
         self.upload.is_some()
     }
 
-    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
-        let Some(task) = &mut self.upload else { return Poll::Ready(Ok(())) };
+    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<Uploaded, BoxError>> {
+        let Some(task) = &mut self.upload else { return Poll::Ready(Ok(Uploaded::Whole)) };
         let ended = ready!(Pin::new(task).poll(cx));
         self.upload = None;
         Poll::Ready(ended?)
@@ -269,13 +269,14 @@ impl http_body::Body for SmallTrailers {
 }
 
 /// Sends a body. Only a reset that reports no fault declines the rest of it (RFC 9113 section 8.1).
-async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<(), BoxError> {
+async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, BoxError> {
     send_http2_body(&mut stream, SmallTrailers(body), None).await?;
     match poll_fn(|cx| Poll::Ready(stream.poll_reset(cx))).await {
         Poll::Ready(Ok(reason)) if ![Reason::NO_ERROR, Reason::CANCEL].contains(&reason) => {
             Err(h2::Error::from(reason).into())
         }
-        _ => Ok(()),
+        Poll::Ready(Ok(_)) => Ok(Uploaded::Declined),
+        _ => Ok(Uploaded::Whole),
     }
 }
 

@@ -51,7 +51,8 @@ impl LateUpload {
         let tasks = link.0.1.backend().closing.tasks.clone();
         let task = tasks.spawn(async move {
             {
-                let mut sent = pin!(poll_fn(|cx| link.with(|connection| connection.poll_upload(cx))));
+                let mut sent =
+                    pin!(poll_fn(|cx| link.with(|connection| connection.poll_upload(cx)).map_ok(drop)));
                 tokio::select! {
                     biased;
                     told = told => {

@@ -45,3 +45,11 @@ impl<Proof> SendError<Proof> {
 pub(super) fn piece_bytes(allowance: Option<&Allowance>) -> usize {
     allowance.map_or(BLIND_READ_BYTES, Allowance::sendable).clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
 }
+
+/// How an upload ended, if not by a fault.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Uploaded {
+    Whole,
+    /// The backend reset the stream. That stands only if its response is complete (RFC 9113 section 8.1).
+    Declined,
+}

@@ -139,6 +139,20 @@ async fn a_reset_for_a_fault_takes_back_an_early_success() {
 }
 
 #[tokio::test]
+async fn a_reset_in_mid_response_declines_nothing() {
+    for reason in [h2::Reason::CANCEL, h2::Reason::NO_ERROR] {
+        let (site, mut backend) = Backend::with_site("").await;
+        let response = site.open(request("PUT", "/", &[], vec![b'u'; 3_000_000]));
+        let (_unread, mut respond) = backend.next().await;
+        let mut body = respond.send_response(Response::new(()), false).unwrap();
+        body.send_data("accepted".into(), false).unwrap();
+        sleep(LATER).await;
+        body.send_reset(reason);
+        assert_eq!(response.await.unwrap().unwrap().status(), 502, "{reason}");
+    }
+}
+
+#[tokio::test]
 async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
     let (site, mut backend) = Backend::with_site("body_timeout = '1h'").await;
     let answer = site.send(request("PUT", "/", &[], vec![b'u'; 3_000_000]));
