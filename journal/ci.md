@@ -48,7 +48,8 @@ The whole run has not been timed here on an idle machine. From the table, we exp
 
 ## The full campaign
 
-Its nodes had disks of 400 MB a shard, and `patroni.yml` told them to keep 4 GB of WAL, so they filled by themselves. The rig now scales every WAL setting to the disk. The fullest node
+Its nodes had disks of 400 MB a shard, and `patroni.yml` told them to keep 4 GB of WAL, so they filled by themselves. The full campaign now scales every WAL setting to the disk. (We first did so for every small disk. A second reader pointed out that
+an old disk might then be copied afresh where the short tests had it stream or be rewound, so those keep their 4 GB.) The fullest node
 then held 743 of its 1,200 MB after 45 faults, apart from the fault that fills it.
 
 A full part on PostgreSQL averages 3.3 cores, where it had two. The script now gives it eight, and parts take turns on a smaller machine. Our first run had only four. While three standbys took fresh copies,

@@ -21,10 +21,13 @@ small)
         "postgres --phones 10 --only primary-empty-disk,primary-empty-disk-late,replica-old-disk,replica-old-disk-late,replica-empty-disk-late"
     )
     cores_each=4
+    wal_flags=
     ;;
 full)
     campaigns=()
     cores_each=8
+    # A shard's disk has 400 MB. Over so many faults, the 4 GB of WAL that patroni.yml keeps would fill it.
+    wal_flags="--set=wal_keep_size=50MB --set=min_wal_size=50MB --set=max_slot_wal_keep_size=100MB --set=max_wal_size=100MB"
     for _ in 1 2 3 4; do campaigns+=("sqlite --phones 100 --faults 85"); done
     for _ in 1 2 3 4; do campaigns+=("postgres --phones 100 --faults 45"); done
     ;;
@@ -78,8 +81,11 @@ play() {
     else
         # The ledger stays off a quarter of the cores. Copying disks, its hundred processes would starve the phones.
         IFS=, read -ra cores <<<"$2"
-        printf '#!/usr/bin/env bash\nexec taskset --cpu-list %s %q "$@"\n' \
-            "$(IFS=, && echo "${cores[*]:${#cores[@]} / 4}")" "$PWD/crates/ledger/cluster/cluster" >"$out/launcher-$1"
+        cat >"$out/launcher-$1" <<END
+#!/usr/bin/env bash
+[ "\$2" != up ] || set -- "\$@" $wal_flags
+exec taskset --cpu-list $(IFS=, && echo "${cores[*]:${#cores[@]} / 4}") $(printf %q "$PWD")/crates/ledger/cluster/cluster "\$@"
+END
         chmod +x "$out/launcher-$1"
         command=("$LARKWIRE" faults --cluster "$out/launcher-$1")
     fi

@@ -308,7 +308,8 @@ class Member:
         etcd_hosts = [node.host] if settings.relayed else settings.hosts
         account = {"password": settings.password}
         parameters = {"unix_socket_directories": "", "dynamic_shared_memory_type": "mmap"}
-        shared = wal_limits(settings.disk_mb) | settings.parameters
+        if settings.disk_mb:
+            parameters |= {"max_wal_size": f"{settings.disk_mb // 4}MB"}
         # One shard is as well off on any machine.
         preferred = settings.shards > 1 and self == Shard(node.cluster, self.shard).preferred()
         return {
@@ -317,7 +318,7 @@ class Member:
             "tags": {"failover_priority": 2 if preferred else 1, **settings.tags},
             "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": settings.relayed},
             # Patroni takes some parameters only from here.
-            "bootstrap": {"dcs": {"postgresql": {"parameters": shared}}},
+            "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},
             "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},
             "postgresql": {
                 "listen": node.listen(POSTGRES + self.shard),
@@ -329,7 +330,7 @@ class Member:
                     "replication": {"username": "replicator", **account},
                 },
                 "pg_hba": [f"host {database} all all scram-sha-256" for database in ("all", "replication")],
-                "parameters": parameters | shared,
+                "parameters": parameters | settings.parameters,
             },
         }
 
@@ -338,15 +339,6 @@ def write_conf(folder: Path, release: Path, settings: dict[str, Any]) -> None:
     folder.mkdir(exist_ok=True)
     write_private(folder / "1-ledger.yml", (release / "patroni.yml").read_text())
     write_private(folder / "2-node.yml", json.dumps(settings, indent=2))
-
-
-def wal_limits(disk_mb: int | None) -> dict[str, str]:
-    """Those of patroni.yml are for disks of hundreds of gigabytes."""
-    if not disk_mb:
-        return {}
-    shares = {"wal_keep_size": 8, "min_wal_size": 8, "max_slot_wal_keep_size": 4, "max_wal_size": 4}
-    # PostgreSQL takes no less than two files.
-    return {name: f"{max(32, disk_mb // share)}MB" for name, share in shares.items()}
 
 
 def fetch(url: str, body: bytes | None = None, seconds: float = 1) -> dict[str, Any]:
