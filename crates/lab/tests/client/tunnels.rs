@@ -336,6 +336,22 @@ async fn uploads_leave_a_path_that_lets_udp_only_trickle() {
     assert_eq!(world.seen().len(), 3);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_app_that_itself_sends_only_a_trickle_stays_on_quic() {
+    for link in [LinkSpec::clean(), LinkSpec::city()] {
+        let mut world = world(1);
+        world.link = link;
+        let phone = world.connected_phone().await;
+        let mut reports = Vec::new();
+        for _ in 0..400 {
+            reports.push(phone.fetch(upload(vec![7; 1000])));
+            pass(50).await;
+        }
+        assert!(join_all(reports).await.into_iter().all(|sent| sent.unwrap().unwrap() == "1000"));
+        assert!(world.seen().iter().all(|(_, head)| head.version == Version::HTTP_3));
+    }
+}
+
 /// The first `sick` of three edges act as an edge does whose backends answer nothing for 20 s.
 fn sick_world(sick: usize) -> World {
     let recovery = Instant::now() + 20 * SECOND;

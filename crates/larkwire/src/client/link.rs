@@ -366,6 +366,7 @@ impl Link {
                     missed_packets: stats.missed_packets,
                     acknowledged_bytes: stats.acknowledged_bytes,
                     lost_bytes: stats.lost_bytes,
+                    backlog_bytes: connection.inspect(|h3| h3.quic().memory().unacked as u64),
                 };
                 (connection.open_requests(), traffic)
             }

@@ -62,6 +62,10 @@ impl Watch {
         } else {
             let up = after.acknowledged_bytes - before.acknowledged_bytes;
             self.up.note(up, after.lost_bytes >= before.lost_bytes + FULL_PACKET, length);
+            // With less than a period's worth waiting, the app sets the pace, and TCP would be no faster.
+            if after.backlog_bytes < up {
+                self.up.slow.clear();
+            }
             let down = after.received_bytes - before.received_bytes;
             self.down.note(down, after.missed_packets > before.missed_packets, length);
         }

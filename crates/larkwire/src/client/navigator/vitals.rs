@@ -65,6 +65,8 @@ pub(in crate::client) struct Traffic {
     pub(in crate::client) missed_packets: u64,
     pub(in crate::client) acknowledged_bytes: u64,
     pub(in crate::client) lost_bytes: u64,
+    /// What the app has written and the edge has yet to acknowledge. It is no count, and falls again.
+    pub(in crate::client) backlog_bytes: u64,
 }
 
 impl Hearing {
