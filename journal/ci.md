@@ -36,7 +36,8 @@ So builds need CPU and no quiet, and suites need quiet and mostly wait. The run 
 
 The old step for qlog filtered on the word `qlog`, which no test's name has, so it ran nothing. The new stage names its test, and nextest fails if a filter matches none.
 
-The whole run has not been timed here on an idle machine. From the table, we expect about 6 minutes of builds and 10 of suites.
+The first whole run, from a fresh clone of e940b12, took 1,012 s and 16,923 CPU seconds, with other builds still on the machine: 509 s of builds, and then 503 s of suites.
+One stage of 25 failed, by the last fault in the next list.
 
 ## The failures by chance
 
@@ -45,6 +46,9 @@ The whole run has not been timed here on an idle machine. From the table, we exp
 - **287 unanswered tiles.** We let the edge run for 5 ms in every 100 under that test's load. It shed 13 tiles with 503 and nothing else, which a stock client does not send again. So we infer that the
   edge was starved and shed bulk requests, as it should. The suite now has its own cores.
 - **A 503 during `spread`** is a fault of the product: an edge that could get no new connection to PostgreSQL stopped its payments unseen. It belongs to the ledger's redesign.
+- **A Kotlin test got HTTP/2 where it expected QUIC.** Its client was shared with earlier tests. With 1 kB posted every 50 ms on loopback, a client moved to TCP after 3.0 s: it took the app's own pace for a policer,
+  and TCP won the comparison. We infer that this is what the test met. An upward period now counts as slow only if at least as many bytes are still waiting. `an_app_that_itself_sends_only_a_trickle_stays_on_quic` failed before
+  that. An app's pace can still pass for the path's where a round trip is over half a second.
 
 ## The full campaign
 
