@@ -24,6 +24,8 @@ Bodies over 8 MiB that are not duplex are still left to OkHttp, now with a warni
 | Fall back as soon as the client is offline, and fail if that host does | In a real tunnel the request would fail at once, where without a fallback it waits. |
 | **Fall back when offline, and return to the edges if nothing has left** | Chosen. |
 
+A client with pins falls back only to a host with pins ([F522](bugs/bug-F522-fallback-past-the-pins.md)).
+
 An idle client is never offline, so each request would have to find the silence anew. One wait for an edge therefore goes on after its callers have left.
 
 `install` takes one host and not a filter, since one fallback for several hosts would answer for the wrong one. It leaves the timeouts alone: OkHttp's

@@ -4,6 +4,4 @@ The tester of [F89's fix](bug-F89-inherited-handle.md) found it. It always ended
 
 **Cause.** The app's key went only with a body that could be compared with the app's.
 
-**Fix.** That rule is undone.
-
-**Test.** `OkHttpLookalikesTest.kt`: "a payment from a stream keeps its key through a wrapper".
+**Fix.** That rule was undone. [One write a call](../one-write.md) compares bodies again, so such a payment is refused by design: see [F528](bug-F528-spent-body-gave-no-advice.md), which has the test.

@@ -99,40 +99,48 @@ impl Call {
 
     /// Sends more of the body of a call from `open`. It waits while the link or the server is behind.
     ///
-    /// One that is cancelled has sent all of `bytes` or none. Once the call has ended, it fails.
+    /// One that is cancelled has sent all of `bytes` or none. Once the call or its upload has ended, it fails, and
+    /// the body can no longer be finished.
     pub async fn write(&self, bytes: Vec<u8>) -> Result<(), RequestError> {
-        let misuse = |reason: &str| RequestError::OutcomeUnknown {
-            kind: Cause::InvalidRequest,
-            reason: reason.into(),
-            handle: None,
-        };
+        let refused =
+            |kind, reason: &str| RequestError::OutcomeUnknown { kind, reason: reason.into(), handle: None };
         let ended = self.wait_for(|progress| progress.end.clone());
         let written = async {
             let Some(Some(writer)) = self.writer.get() else {
-                return Err(misuse("only a call from `open` can be written to"));
+                return Err(refused(Cause::InvalidRequest, "only a call from `open` can be written to"));
             };
             match runtime::for_app(writer.write(bytes)).await {
                 Ok(()) => Ok(()),
-                Err(Refused::Finished) => Err(misuse("the request's body has been finished")),
-                Err(Refused::Abandoned) => std::future::pending().await,
+                Err(Refused::Finished) => {
+                    Err(refused(Cause::InvalidRequest, "the request's body has been finished"))
+                }
+                Err(Refused::Abandoned) => {
+                    // Only a failure that comes in place of the head can say that nothing ran.
+                    self.head().await?;
+                    Err(refused(
+                        Cause::Network,
+                        "the stream takes no more of the request: its response says why",
+                    ))
+                }
             }
         };
         tokio::select! {
             biased;
             end = ended => {
+                self.abandon_body();
                 end??;
-                let reason = "the server has ended its response, and takes no more of the request".into();
-                Err(RequestError::OutcomeUnknown { kind: Cause::Server, reason, handle: None })
+                Err(refused(Cause::Server, "the server has ended its response, and takes no more of the request"))
             }
             written = written => written,
         }
     }
 
-    /// Ends the body of a call from `open`. The response goes on.
+    /// Ends the body of a call from `open`. The response goes on, or may have ended already.
+    ///
+    /// It does nothing once the call or a write has failed, or the call has been cancelled.
     pub fn finish(&self) {
-        // A cancelled request must not end as a whole one while its task stops.
-        let has_ended = self.progress.borrow().end.is_some();
-        if let (false, Some(Some(writer))) = (has_ended, self.writer.get()) {
+        let has_failed = matches!(self.progress.borrow().end, Some(Err(_)));
+        if let (false, Some(Some(writer))) = (has_failed, self.writer.get()) {
             writer.finish();
         }
     }
@@ -157,6 +165,7 @@ impl Call {
         let Some(task) = self.task.get() else { return };
         task.abort();
         self.progress.send_modify(|progress| _ = progress.end.get_or_insert(Err(RequestError::Cancelled)));
+        self.abandon_body();
     }
 }
 
@@ -188,6 +197,13 @@ impl Call {
             sent,
             challenge,
             _check: check,
+        }
+    }
+
+    /// Keeps a part of the request's body from being finished as if it were the whole.
+    fn abandon_body(&self) {
+        if let Some(Some(writer)) = self.writer.get() {
+            writer.abandon();
         }
     }
 

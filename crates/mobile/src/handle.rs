@@ -81,7 +81,13 @@ impl Handle {
 
     /// Whether it is fresh from `prepare`, so that its payment cannot have run.
     pub fn is_unused(&self) -> bool {
-        self.origin.as_ref().is_some_and(|origin| origin.uses.load(Ordering::SeqCst) == 0)
+        !self.is_used_beyond(0)
+    }
+
+    /// For the bindings' own use: whether anything but the caller's own `sends` may have run the payment, or may yet.
+    pub fn is_used_beyond(&self, sends: i32) -> bool {
+        let own = usize::try_from(sends).unwrap_or(0);
+        self.origin.as_ref().is_none_or(|origin| origin.uses.load(Ordering::SeqCst) > own)
     }
 }
 
@@ -102,11 +108,6 @@ impl Handle {
     pub(crate) fn begin_use(&self) -> Option<Extensions> {
         let origin = self.origin.as_ref()?;
         (origin.uses.fetch_add(1, Ordering::SeqCst) == 0).then(|| origin.extensions.clone())
-    }
-
-    /// Whether anything but one send may have run the payment, or may yet.
-    pub(crate) fn has_other_uses(&self) -> bool {
-        self.origin.as_ref().is_none_or(|origin| origin.uses.load(Ordering::SeqCst) > 1)
     }
 
     pub(crate) fn inner(&self) -> &payment::Handle {

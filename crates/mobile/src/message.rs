@@ -158,7 +158,7 @@ impl Request {
                 Ok(sent?)
             };
             sent.await.map_err(|error| match &handle {
-                Some(handle) if handle.has_other_uses() => handle.in_doubt(error),
+                Some(handle) if handle.is_used_beyond(1) => handle.in_doubt(error),
                 _ => error,
             })
         }

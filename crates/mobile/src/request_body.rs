@@ -60,6 +60,11 @@ impl Writer {
             _ = open.finished.send(());
         }
     }
+
+    /// Fails the body, unless it has been finished.
+    pub(crate) fn abandon(&self) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take();
+    }
 }
 
 impl http_body::Body for Reader {
@@ -75,7 +80,7 @@ impl http_body::Body for Reader {
         }
         match self.finished.try_recv() {
             Ok(()) => Poll::Ready(None),
-            Err(_) => Poll::Ready(Some(Err("the call was released before its request was finished"))),
+            Err(_) => Poll::Ready(Some(Err("the request was given up before it was finished"))),
         }
     }
 }

@@ -50,6 +50,16 @@ private fun everywhere(interceptor: Interceptor) = listOf(
 )
 
 suspend fun declarationsThroughOkHttp() {
+    test("a wrapper around a payment's body that can be read only once is refused, with advice, on every pass") { name ->
+        for (length in listOf(5L, -1L)) for (retry in listOf<Settings>({}, again { it })) {
+            val stream = Buffer().writeUtf8("12.50")
+            val wrapping = rewriting { it.newBuilder().post(written(length, it.body()!!::writeTo)).build() }
+            val payment = get("/pay/$name").header("Idempotency-Key", name).post(written(length) { it.writeAll(stream) })
+            val outcome = outcomeOf { ours { retry(); addInterceptor(wrapping) }.fetch(payment) }
+            assertContains(assertIs<RequestException.NotProcessed>(outcome).reason, "a payment")
+        }
+        assertEquals(0, count(name))
+    }
     val marks = mapOf<String, Request.Builder.(name: String) -> Request.Builder>(
         "the tag" to { marked(Kind.PAYMENT) },
         "a key" to { header("Idempotency-Key", it) },

@@ -94,6 +94,18 @@ suspend fun installationInOkHttp() {
         val outcome = outcomeOf { installed(Client(config.copy(pins = listOf(WRONG_PIN)))).fetch(api("/open/pay/$name")) }
         assertEquals(Cause.TLS to 1, assertIs<RequestException.NotProcessed>(outcome).kind to count(name))
     }
+    test("a client with pins falls back only to a host with pins") { name ->
+        cutOff { unpinned, _ ->
+            val phone = Client(unpinned.config().copy(pins = listOf(PIN)))
+            fun pinning(host: String) = installed(phone) {
+                certificatePinner(CertificatePinner.Builder().add(host, PIN).build()).readTimeout(3, TimeUnit.SECONDS)
+            }
+            for (host in listOf("api.test", "backup.test")) {
+                assertIs<RequestException.NotProcessed>(outcomeOf { pinning(host).fetch(api("/open/pay/$name")) })
+            }
+            assertEquals("200 paid 12.50" to 1, pinning("127.0.0.1").fetch(api("/open/pay/$name")) to count(name))
+        }
+    }
     test("a write that the fallback host may have run goes to no edge") { name ->
         cutOff { phone, isCut ->
             val reconnecting = again { it.also { isCut.set(false); runBlocking { phone.connect() } } }

@@ -103,12 +103,17 @@ suspend fun repeatsThroughOkHttp() {
     test("a write in doubt stops a retry that has changed altogether") { name ->
         doubtOf { ours(settings = again { post("/open/v2/pay/$name", "12.50 at 2").build() }).fetch(post("/open/crash/$name")) }
         assertEquals(1, count(name))
+        doubtOf { ours(settings = again { post("/open/v2/pay/$name", "12.50 at 2").build() }).fetch(pay("/open/crash/$name")) }
+        assertEquals(2, count(name))
     }
     test("two interceptors share what one call has sent") { name ->
         val backup = LarkwireInterceptor(Client(config)) { it.host() == "backup.test" }
         val main = LarkwireInterceptor(client) { it.host() != "backup.test" }
-        doubtOf { ours(main) { again(changes.getValue("host"))(); addInterceptor(backup) }.fetch(post("/open/crash/$name")) }
+        val http = ours(main) { again(changes.getValue("host"))(); addInterceptor(backup) }
+        doubtOf { http.fetch(post("/open/crash/$name")) }
         assertEquals(1, count(name))
+        assertNotNull(doubtOf { http.fetch(pay("/open/crash/$name")) })
+        assertEquals(2, count(name))
     }
     test("a PUT is repeated only if it is tagged so") { name ->
         val put = get("/open/fail/$name").put(RequestBody.create(null, "here"))
@@ -220,6 +225,37 @@ suspend fun repeatsThroughOkHttp() {
             assertEquals(handle.key(), doubtOf { ours().newBuilder().addInterceptor(later).build().fetch(payment) }?.key())
         }
         assertEquals("200 paid 12.50", ours().newBuilder().addInterceptor(refreshingInItsOwnCall).build().fetch(payment))
+    }
+    test("a payment that was refused is in doubt once another call has had its handle") { name ->
+        val offline = ours(LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))) { true })
+        for (other in listOf("nobody", "same", "copy")) {
+            val path = "/guarded/$other-$name"
+            val handle = prepared(path)
+            val http = ours {
+                authenticator { _, _ ->
+                    val fresh = post(path).header("Authorization", "fresh")
+                    if (other != "nobody") ours().fetch(if (other == "same") fresh.tag(handle) else fresh.resuming(handle))
+                    offline.fetch(post("/open/token/valid")).run { null }
+                }
+            }
+            val outcome = outcomeOf { http.fetch(post(path).tag(handle)) }
+            val expected = if (other == "nobody") true to 0 else false to 1
+            assertEquals(expected, (outcome is RequestException.NotProcessed) to count("$other-$name"), other)
+        }
+    }
+    test("no response but its own ends a payment that is in doubt") { name ->
+        val standIns = listOf<(Interceptor.Chain) -> Response>(
+            { it.proceed(it.request().newBuilder().cacheControl(CacheControl.FORCE_CACHE).build()) },
+            { it.proceed(get("/count/$name").build()) },
+            { ours().newCall(get("/busy/$name").build()).execute() },
+        )
+        for ((index, standIn) in standIns.withIndex()) {
+            val whenOffline = Interceptor { try { it.proceed(it.request()) } catch (_: IOException) { standIn(it) } }
+            assertNotNull(doubtOf { ours().newBuilder().addInterceptor(whenOffline).build().fetch(pay("/crash/$index-$name")) })
+            assertEquals(1, count("$index-$name"))
+        }
+        val readFirst = first { get("/count/$name").build() }
+        assertEquals("200 paid 12.50", ours(settings = readFirst).fetch(post("/pay/$name").resuming(prepared("/pay/$name"))))
     }
     test("a POST that OkHttp has sent is never reported as not processed") { name ->
         val mistrustful = LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))) { it.host() == "backup.test" }

@@ -63,7 +63,8 @@ private data class Stack(
 ) {
     val all = parts + listOfNotNull(network)
     private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
-    val mustPay = mark != Mark.NONE && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
+    private val isKeyed = mark != Mark.NONE || Change.KEY in all && Change.TAG_PAYMENT !in all
+    val mustPay = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()
@@ -180,19 +181,19 @@ private class Purchase(val stack: Stack) {
                 records.count { it.kind == "charge" } > 1 -> "it charged twice"
                 charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
                 result.getOrNull() == "200 fresh" -> "it got the token's answer"
+                stack.mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
                 records.any { it != charge } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"
                 (handles.map(Handle::key) + listOfNotNull(appsKey, charge?.key)).distinct().size > 1 -> "it has the wrong key or handle"
                 charge != null && handles.size != (if (outcome is RequestException.OutcomeUnknown) 2 else 1) -> "it lacks its handle"
-                stack.mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
                 else -> null
             }
             if (flaw != null) return "$flaw: $stack: $result"
             stored = handles.firstOrNull()?.let { Handle.parse(it.stored()) } ?: stored
-            // A new call is a new purchase if its key comes from an interceptor, unless nothing ran.
-            val isKeyedByOthers = stack.mark == Mark.NONE && (Change.KEY in stack.all || Change.DRAWN_KEY in stack.all)
-            if (isKeyedByOthers && outcome !is RequestException.NotProcessed) return null
+            // A new call is a new purchase if an interceptor draws its key or takes it to another host, unless nothing ran.
+            val hasNewKey = stack.mark == Mark.NONE && (Change.DRAWN_KEY in stack.all || Flow.BACKUP_HOST in stack.all && Change.KEY in stack.all)
+            if (hasNewKey && outcome !is RequestException.NotProcessed) return null
         }
         return null
     }

@@ -108,6 +108,30 @@ suspend fun streams() {
         assertEquals(Cause.TIMEOUT, assertIs<RequestException.OutcomeUnknown>(outcome).kind)
         release(name)
     }
+    test("the read timeout reaches a read that began before the body was closed") { name ->
+        val body = Duplex()
+        val call = ours { readTimeout(1, TimeUnit.SECONDS) }.open("/open/echo-later/$name", body)
+        call.execute().use { response ->
+            response.body()!!.source().timeout().timeout(20, TimeUnit.SECONDS)
+            kotlin.concurrent.thread { Thread.sleep(1500).also { body.sink.close() } }
+            val outcome = outcomeOf { response.body()!!.source().readByte() }
+            assertEquals(Cause.TIMEOUT to false, assertIs<RequestException.OutcomeUnknown>(outcome).kind to body.sink.isOpen)
+        }
+        release(name)
+    }
+    test("another call's failure in a duplex body leaves the stream in doubt") { name ->
+        val copying = object : RequestBody() {
+            override fun contentType(): MediaType? = null
+
+            fun isDuplex() = true
+
+            override fun writeTo(sink: BufferedSink) {
+                sink.writeUtf8("half").flush()
+                throw larkwire.LarkwireException(RequestException.NotProcessed(Cause.NETWORK, "the source is offline"))
+            }
+        }
+        doubtOf { ours().fetch(get("/open/echo/$name").post(copying)) }
+    }
     test("a duplex body is the call's one write, is no payment, and gets its edge's refusal") { name ->
         val twice: Settings = { addInterceptor { it.proceed(it.request()).close().run { it.proceed(it.request()) } } }
         doubtOf { ours(settings = twice).open("/open/echo/$name", Duplex()).execute() }

@@ -161,8 +161,15 @@ class Backend(BaseHTTPRequestHandler):
         """Sends each chunk back as it comes. It counts their bytes, or -1 if the request is cut short."""
         if action == "echo-unanswered":
             return self.wait_for_release(name)
+        if action == "echo-nothing":
+            return self.accept_stream(name)
         head = "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\ntrailer: grpc-status\r\nconnection: close\r\n\r\n"
         self.wfile.write(head.encode())
+        if action == "echo-crash":
+            for _ in range(3):
+                self.wfile.write(b"3\r\nack\r\n")
+                time.sleep(0.2)
+            return None
         if action == "echo-later":
             self.wait_for_release(name)
         try:
@@ -177,6 +184,17 @@ class Backend(BaseHTTPRequestHandler):
         self.counts[name] = size
         self.wfile.write(b"0\r\ngrpc-status: 0\r\n\r\n")
         return None
+
+    def accept_stream(self, name: str) -> None:
+        """Ends its response at once, and then counts as `echo` does."""
+        self.wfile.write(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n")
+        size = 0
+        try:
+            while part := int(self.rfile.readline(), 16):
+                size += len(self.rfile.read(part + 2)) - 2
+        except (ConnectionError, ValueError):
+            size = -1
+        self.counts[name] = size
 
     def answer_early(self, action: str, name: str) -> None:
         """Reads the upload a second after its answer has begun, and counts its bytes."""

@@ -271,6 +271,33 @@ class Binding(unittest.IsolatedAsyncioTestCase):
                 await asyncio.sleep(0.02)
             self.assertEqual(await self.count(), -1)
 
+    async def test_a_stream_can_be_finished_after_its_response_has_ended_unless_it_has_a_gap(self):
+        direct = new_client(edges=[])
+        for way, expected in (("whole", 4), ("cancelled", -1), ("refused", -1)):
+            self.name = uuid.uuid4().hex
+            url = f"https://{os.environ['NO_LEDGER']}/echo-nothing/{self.name}"
+            call = direct.open(Request(url=url, method="POST", body=b"half"))
+            self.assertIsNone(await call.read(0))
+            if way == "cancelled":
+                call.cancel()
+            if way == "refused":
+                with self.assertRaises(RequestError.OutcomeUnknown):
+                    await call.write(b"more")
+            call.finish()
+            del call
+            async with asyncio.timeout(20):
+                while not await self.count():
+                    await asyncio.sleep(0.02)
+            self.assertEqual(await self.count(), expected, way)
+
+    async def test_a_writer_hears_of_its_streams_failure_although_nobody_reads_the_response(self):
+        call = self.client.open(Request(url=f"{URL}/open/echo-crash/{self.name}", method="POST"))
+        with self.assertRaises(RequestError.OutcomeUnknown):
+            async with asyncio.timeout(20):
+                while True:
+                    await call.write(b"here")
+                    await asyncio.sleep(0.02)
+
     async def test_a_client_is_offline_while_its_request_waits_unanswered(self):
         with socket.socket(type=socket.SOCK_DGRAM) as silent:
             silent.bind(("127.0.0.1", 0))

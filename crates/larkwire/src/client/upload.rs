@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures_util::stream;
 use http::HeaderMap;
 use http_body::{Body as _, Frame, SizeHint};
+use http_body_util::StreamBody;
 use parking_lot::Mutex;
 
 use super::metrics::Meter;
@@ -34,6 +36,8 @@ pub(super) struct Recording {
     ended: bool,
     /// Only the latest attempt may read, or two would each get a part of the stream.
     attempt: u32,
+    /// That attempt still has its body.
+    is_read: bool,
 }
 
 #[derive(Clone)]
@@ -56,6 +60,7 @@ impl Upload {
             meter: None,
             ended: false,
             attempt: 0,
+            is_read: false,
         };
         Self::Stream(Arc::new(Mutex::new(recording)))
     }
@@ -69,6 +74,14 @@ impl Upload {
                 recording.meter = Some(meter.clone());
                 recording.report();
             }
+        }
+    }
+
+    /// Says that no further attempt will come. A stream's source is then dropped as soon as the last has let go of it,
+    /// which tells whoever feeds it.
+    pub(super) fn end_replays(&self) {
+        if let Self::Stream(recording) = self {
+            Recording::update(recording, |recording| recording.kept = None);
         }
     }
 
@@ -95,6 +108,7 @@ impl Upload {
                 let mut recording = shared.lock();
                 let backlog = recording.kept.clone()?.into_iter();
                 recording.attempt += 1;
+                recording.is_read = true;
                 let (attempt, remaining) = (recording.attempt, recording.length);
                 drop(recording);
                 Some(Body::new(Replay { recording: shared.clone(), attempt, backlog, remaining }))
@@ -104,6 +118,20 @@ impl Upload {
 }
 
 impl Recording {
+    /// Makes `change`, and drops the source if nothing can read it any more.
+    fn update(shared: &Mutex<Self>, change: impl FnOnce(&mut Self)) {
+        let mut recording = shared.lock();
+        change(&mut recording);
+        if recording.kept.is_none() && !recording.is_read && !recording.has_ended() {
+            let closed =
+                Error::new(Outcome::OutcomeUnknown, ErrorKind::Body, "the request's body was cut short");
+            let closed = Body::new(StreamBody::new(stream::iter([Err::<Frame<Bytes>, _>(closed)])));
+            let source = std::mem::replace(&mut recording.source, closed);
+            drop(recording);
+            drop(source);
+        }
+    }
+
     fn report(&self) {
         if let Some(meter) = &self.meter {
             meter.update(|metrics| metrics.request_body_bytes = self.kept_bytes as u64);
@@ -161,6 +189,14 @@ impl Replay {
         let frame = ready!(Pin::new(&mut recording.source).poll_frame(cx));
         recording.keep(frame.as_ref());
         Poll::Ready(frame)
+    }
+}
+
+impl Drop for Replay {
+    fn drop(&mut self) {
+        Recording::update(&self.recording, |recording| {
+            recording.is_read &= recording.attempt != self.attempt
+        });
     }
 }
 

@@ -24,18 +24,14 @@ final class BodySink implements Sink {
         timeout.timeout(writeTimeoutMs, TimeUnit.MILLISECONDS);
     }
 
-    /** As in OkHttp, the read timeout runs only once the request has ended: until then a server may rightly wait. */
-    boolean isClosed() {
-        return closedAt != null;
-    }
-
     /** Whether a write has found the call at its end. */
     boolean hasFailed() {
         return hasFailed;
     }
 
-    boolean hasBeenClosedFor(long millis) {
-        return closedAt != null && System.nanoTime() - closedAt > TimeUnit.MILLISECONDS.toNanos(millis);
+    /** The read timeout runs only once the request has ended: until then a server may rightly wait. */
+    long closedForMillis() {
+        return closedAt == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedAt);
     }
 
     @Override

@@ -27,7 +27,9 @@ final class BodySource implements Source {
     private final Buffer copy = new Buffer();
     private final AtomicBoolean ended = new AtomicBoolean();
     private final boolean isNeededWhole;
-    private final LongSupplier readTimeoutMs;
+    private final long readTimeoutMs;
+    /** How long ago the request's body ended, or 0 if it has not. */
+    private final LongSupplier sentForMs;
     private volatile IOException failure;
     private volatile Headers trailers;
     private volatile long bodyBytes;
@@ -44,12 +46,13 @@ final class BodySource implements Source {
 
     /** A body that {@code isNeededWhole} is read on for a moment after it has been closed. */
     BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole,
-            LongSupplier readTimeoutMs) {
+            long readTimeoutMs, LongSupplier sentForMs) {
         this.call = call;
         this.cancellation = cancellation;
         this.listener = listener;
         this.isNeededWhole = isNeededWhole;
         this.readTimeoutMs = readTimeoutMs;
+        this.sentForMs = sentForMs;
     }
 
     /** Null until the body has been read to its end. */
@@ -101,16 +104,7 @@ final class BodySource implements Source {
 
     /** As in OkHttp, the read timeout runs only while a read waits. */
     private byte[] next(long nanos) throws IOException {
-        long limit = TimeUnit.MILLISECONDS.toNanos(readTimeoutMs.getAsLong());
-        if (limit == 0 || nanos <= limit) {
-            return call.read(nanos);
-        }
-        try {
-            return call.read(limit);
-        } catch (InterruptedIOException stalled) {
-            String reason = "the response's body made no progress for " + readTimeoutMs.getAsLong() + " ms";
-            throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
-        }
+        return readTimeoutMs == 0 ? call.read(nanos) : call.read(nanos, readTimeoutMs, sentForMs);
     }
 
     /** Returns false at the body's end. */

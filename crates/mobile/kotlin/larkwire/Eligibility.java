@@ -84,6 +84,20 @@ final class Eligibility {
         return objection;
     }
 
+    /** Whoever holds the network can silence the edges, so the fallback must be pinned if they are. */
+    boolean allowsFallback(Chain chain, OkHttpClient client, String host) {
+        if (pins.isEmpty()) {
+            return true;
+        }
+        List<?> required = pinsFor(setting(chain, CertificatePinner.class, client.certificatePinner()), host);
+        boolean isPinned = required != null && !required.isEmpty();
+        if (!isPinned && warned.add("fallback")) {
+            Logger.getLogger("larkwire").warning("The fallback host " + host + " is not used, since Config.pins is set"
+                    + " and the certificatePinner has no pins for that host. Add them");
+        }
+        return isPinned;
+    }
+
     Objection tooLong(HttpUrl url) {
         return warnOnce("length", url, new Objection(Cause.TOO_LARGE, "its body is over 8 MiB"));
     }
@@ -136,12 +150,17 @@ final class Eligibility {
 
     /** Pins are checked in the handshake, before anything is sent, so Larkwire's own must be at least as strict. */
     private boolean keepsPins(CertificatePinner pinner, String host) {
-        Class<?>[] types = {String.class};
-        List<?> required = (List<?>) Internals.call(pinner, CertificatePinner.class, "findMatchingPins", types, host);
+        List<?> required = pinsFor(pinner, host);
         if (required == null) {
             return false;
         }
         Set<String> allowed = required.stream().map(Object::toString).collect(Collectors.toSet());
         return allowed.isEmpty() || !pins.isEmpty() && allowed.containsAll(pins);
+    }
+
+    /** Null if this build of OkHttp does not say. */
+    private static List<?> pinsFor(CertificatePinner pinner, String host) {
+        Class<?>[] types = {String.class};
+        return (List<?>) Internals.call(pinner, CertificatePinner.class, "findMatchingPins", types, host);
     }
 }

@@ -150,9 +150,12 @@ final class Exchange {
         }
         attempt.leaves();
         BlockingCall call = new BlockingCall(connection.start(converted, isDuplex ? BodyShape.DUPLEX : BodyShape.WHOLE), cancellation::isDue);
+        if (isDuplex) {
+            beginDuplex(chain, call);
+        }
         Head received;
         try {
-            received = isDuplex ? beginDuplex(chain, call) : call.head();
+            received = isDuplex ? duplexHead(chain, call) : call.head();
         } catch (LarkwireException failed) {
             attempt.failed(failed.getOutcome(), call.handle());
             challenge = call.challenge();
@@ -177,8 +180,8 @@ final class Exchange {
         }
     }
 
-    /** The body keeps the sink, and writes to it whenever it likes. */
-    private Head beginDuplex(Chain chain, BlockingCall call) throws IOException {
+    /** The body keeps the sink, and writes to it whenever it likes. What it throws says nothing of this request. */
+    private void beginDuplex(Chain chain, BlockingCall call) throws IOException {
         sink = new BodySink(call, chain.writeTimeoutMillis(), events::requestBodyEnded);
         try {
             chain.request().body().writeTo(Okio.buffer(sink));
@@ -189,8 +192,11 @@ final class Exchange {
                 throw failed;
             }
         }
+    }
+
+    private Head duplexHead(Chain chain, BlockingCall call) throws IOException {
         long limit = chain.readTimeoutMillis();
-        Head head = call.head(() -> limit != 0 && sink.hasBeenClosedFor(limit));
+        Head head = call.head(() -> limit != 0 && sink.closedForMillis() > limit);
         cancellation.liftTimeout();
         return head;
     }
@@ -259,7 +265,7 @@ final class Exchange {
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
         BodySource body = new BodySource(call, cancellation, listener, sink == null && attempt.needsKeeping(),
-                () -> sink == null || sink.isClosed() ? chain.readTimeoutMillis() : 0);
+                chain.readTimeoutMillis(), () -> sink == null ? Long.MAX_VALUE : sink.closedForMillis());
         if (length == 0 && sink == null) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);

@@ -10,6 +10,7 @@ import java.net.URI
 import java.security.KeyStore
 import java.util.concurrent.ScheduledThreadPoolExecutor
 import java.util.function.BooleanSupplier
+import java.util.function.LongSupplier
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
 import kotlin.io.encoding.Base64
@@ -154,16 +155,35 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
     /** The next part of the body, or null at its end. If none comes within [nanos], the request is cancelled. */
     @JvmOverloads
     @Throws(IOException::class)
-    fun read(nanos: Long = Long.MAX_VALUE): ByteArray? = try {
-        await { withTimeout(nanos.nanoseconds) { call.read(offset) } }?.also { offset += it.size }
-    } catch (_: TimeoutCancellationException) {
-        throw InterruptedIOException("timeout")
+    fun read(nanos: Long = Long.MAX_VALUE): ByteArray? = within(nanos) { call.read(offset) }?.also { offset += it.size }
+
+    /** The same, but it also fails once it has waited for [limitMs] since the request ended, which was [sentForMs] ago. */
+    @Throws(IOException::class)
+    fun read(nanos: Long, limitMs: Long, sentForMs: LongSupplier): ByteArray? = within(nanos) {
+        var leftMs = limitMs
+        while (leftMs > 0) {
+            withTimeoutOrNull(leftMs) { listOf(call.read(offset)) }?.let { return@within it.single() }
+            leftMs = limitMs - sentForMs.asLong
+        }
+        throw RequestException.OutcomeUnknown(Cause.TIMEOUT, "the response's body made no progress for $limitMs ms", null)
+    }?.also { offset += it.size }
+
+    /** If there is no room within [nanos], the request is cancelled. If the write is refused, the response can still be read. */
+    @Throws(IOException::class)
+    fun write(bytes: ByteArray, nanos: Long) {
+        val refusal = within(nanos) {
+            try {
+                call.write(bytes)
+                null
+            } catch (refusal: RequestException) {
+                refusal
+            }
+        }
+        if (refusal != null) throw LarkwireException(refusal)
     }
 
-    /** If there is no room within [nanos], the request is cancelled. */
-    @Throws(IOException::class)
-    fun write(bytes: ByteArray, nanos: Long) = try {
-        await { withTimeout(nanos.nanoseconds) { call.write(bytes) } }
+    private fun <T> within(nanos: Long, step: suspend () -> T): T = try {
+        await { withTimeout(nanos.nanoseconds) { step() } }
     } catch (_: TimeoutCancellationException) {
         throw InterruptedIOException("timeout")
     }

@@ -33,6 +33,10 @@ final class Fallback {
         return url.isHttps() && url.host().equals(origin.host()) && url.port() == origin.port();
     }
 
+    String host() {
+        return origin.host();
+    }
+
     boolean serves(HttpUrl url) {
         return isAt(origin, url);
     }

@@ -1,6 +1,7 @@
 package larkwire;
 
 import java.io.IOException;
+import java.net.ProtocolException;
 import okhttp3.HttpUrl;
 import okhttp3.RequestBody;
 import okio.ByteString;
@@ -47,10 +48,16 @@ final class Payment {
             throw Writes.refusal(write, "an interceptor has replaced a payment's one-shot body, which cannot be read twice"
                     + " to compare them" + ADVICE);
         }
-        if (!Exchange.read(body).equals(fixedBy(own.body()))) {
-            throw Writes.refusal(write, "its call is a payment with another body" + ADVICE);
+        try {
+            // The app's goes first: were it spent by a wrapper, the payment would be fixed as an empty one.
+            if (fixedBy(own.body()).equals(Exchange.read(body))) {
+                return content;
+            }
+        } catch (ProtocolException spent) {
+            throw Writes.refusal(write, "an interceptor has replaced a payment's body, and the two cannot both be read ("
+                    + spent.getMessage() + "). Give the payment a body that can be read again, such as one of bytes");
         }
-        return content;
+        throw Writes.refusal(write, "its call is a payment with another body" + ADVICE);
     }
 
     private ByteString fixedBy(RequestBody body) throws IOException {

@@ -122,7 +122,7 @@ final class Transport implements Interceptor {
         }
     }
 
-    /** One pass through the interceptor. Those after it may answer a 401, but it must not end a payment in doubt. */
+    /** One pass through the interceptor. Those after it may answer a 401, but only its own answer ends a payment in doubt. */
     okhttp3.Response pass(Chain chain, LarkwireInterceptor owner) throws IOException {
         int earlier = challenges;
         okhttp3.Response response = null;
@@ -138,7 +138,7 @@ final class Transport implements Interceptor {
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
             throw asOwn(failure);
         }
-        if (!isUnauthorized && !(response.code() / 100 == 4 && response.networkResponse() != null && writes.owesAnswer())) {
+        if (!isUnauthorized && !(writes.owesAnswer() && couldPassForAnswer(chain.request(), response))) {
             return response;
         }
         if (response != null && response.body() != null) {
@@ -146,7 +146,13 @@ final class Transport implements Interceptor {
         }
         throw writes.isUnauthorized() || response.code() == 401
                 ? writes.inDoubt(Cause.UNAUTHORIZED, "the payment may have run: resume it with a fresh token", failure)
-                : writes.inDoubt(Cause.REJECTED, "the payment may have run, and another request got " + response.code(), null);
+                : writes.inDoubt(Cause.REJECTED, "the payment may have run, and the " + response.code() + " is not its answer", null);
+    }
+
+    /** An interceptor before Larkwire's may also make a read, which gets its response unless that is a refusal. */
+    private boolean couldPassForAnswer(okhttp3.Request request, okhttp3.Response response) {
+        boolean isPayment = writes.payment() != null && new Marks(request).isWrite;
+        return isPayment || response.code() / 100 == 4 && response.networkResponse() != null;
     }
 
     /** An interceptor may pass on the failure of another call, such as a token request, whose outcome is not this one's. */
@@ -295,7 +301,8 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
-        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && new Marks(chain.request()).key == null) {
+        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && new Marks(chain.request()).key == null
+                && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
             reachOrFallBack(owner);
         }
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);

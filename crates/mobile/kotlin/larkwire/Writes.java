@@ -51,7 +51,8 @@ final class Writes {
 
     /** How many attempts at any write are not known to be unprocessed. */
     private int mayHaveRun;
-    private boolean hasUsedLarkwire;
+    /** How many attempts have taken the place and left through Larkwire. Each is one use of the app's handle. */
+    private int sends;
     /** An interceptor has shown a handle that an earlier call may have paid with. */
     private boolean hasSeenUsedHandle;
 
@@ -91,7 +92,7 @@ final class Writes {
                     return;
                 }
                 mayHaveRun++;
-                hasUsedLarkwire |= write.isByLarkwire() && takesPlace;
+                sends += write.isByLarkwire() && takesPlace ? 1 : 0;
                 if (takesPlace) {
                     place = Place.TAKEN;
                     holder = write;
@@ -334,9 +335,9 @@ final class Writes {
         return place == Place.TAKEN && handle != null && status == 0;
     }
 
-    /** Whether the app's handle may have run in another call. Once this one has sent it, the client keeps that count. */
+    /** Whether the app's handle may have run, in this call or in another. */
     private boolean isResumed() {
-        return declared.handle != null && (place == Place.TAKEN || !hasUsedLarkwire && !declared.handle.isUnused());
+        return declared.handle != null && (place == Place.TAKEN || declared.handle.isUsedBeyond(sends));
     }
 
     /** Turns one request's failure into the call's: "not processed" holds only if it holds for every write. */
@@ -356,7 +357,7 @@ final class Writes {
             return isTrueOfAll ? failure : inDoubt(last.getKind(), earlier + last.getReason(), failure);
         }
         // OkHttp's own exceptions say nothing of a write that Larkwire has sent, and stay as they are for its own.
-        boolean hidesWrite = isResumed() || hasUsedLarkwire && mayHaveRun > 0;
+        boolean hidesWrite = isResumed() || sends > 0 && mayHaveRun > 0;
         return hidesWrite ? inDoubt(Cause.NETWORK, earlier + failure, failure) : failure;
     }
 

@@ -170,6 +170,9 @@ impl Call {
             Err(error) => hedges.last_chance().await.ok_or(error)?,
         };
         self.past = Past::Answered;
+        if !self.may_repeat() {
+            self.body.end_replays();
+        }
         self.route.budget.earn();
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
@@ -225,7 +228,7 @@ impl Call {
             let link = self.link().await?;
             match self.stamp_of(&link, true).await {
                 Ok(stamp) => {
-                    self.keep_detour();
+                    self.keep_detour(&link);
                     let key_is_drawn = key.is_none();
                     let handle = match key {
                         Some(key) => Handle::with_key(key, stamp),
@@ -276,7 +279,7 @@ impl Call {
             self.first_link.get_or_insert_with(|| (Instant::now(), link.connected_at <= self.accepted));
             match self.attempt(&link, hedges).await {
                 Ok(response) => {
-                    self.keep_detour();
+                    self.keep_detour(&link);
                     return Ok((response, link));
                 }
                 Err(failure) => Box::pin(self.recover(&link, failure)).await?,
@@ -314,9 +317,9 @@ impl Call {
         self.route.link(need).await.map_err(|error| self.fail(error.with_outcome(Outcome::NotProcessed)))
     }
 
-    fn keep_detour(&mut self) {
+    fn keep_detour(&mut self, link: &Link) {
         if let Some(detour) = self.detour.take() {
-            detour.promote();
+            detour.promote(link);
         }
     }
 

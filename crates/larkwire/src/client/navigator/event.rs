@@ -22,8 +22,8 @@ pub(in crate::client) enum Event {
     NewList(Vec<Edge>),
     /// The app says that the device is on another network.
     NetworkChanged,
-    /// The detour's edge has served a request that the main one turned away.
-    DetourServed,
+    /// This link has served a request that the main one turned away. It becomes the main one, if the detour still has it.
+    DetourServed(LinkId),
     /// This edge has turned a request away. The detour tries another, if it leads there.
     DetourRefused(Target),
     DetourUnused,

@@ -119,8 +119,9 @@ impl Navigator {
                 }
                 self.parting.iter().for_each(|parting| self.board.take_along(parting.link));
             }
-            Event::DetourServed => {
-                if let Some(detour) = self.detour.take() {
+            Event::DetourServed(link) => {
+                // A lane with no link may still be avoiding an edge, which the main one must never do.
+                if let Some(detour) = self.detour.take_if(|detour| detour.lane.link() == Some(link)) {
                     let left = std::mem::replace(&mut self.main, detour.lane);
                     self.parting.extend(left.end(&mut self.board));
                 }

@@ -114,3 +114,69 @@ fn it_holds_nothing_and_sets_no_timer_once_no_request_waits() {
     assert_eq!(actions.iter().filter(|(_, action)| matches!(action, Action::Release(_))).count(), dials);
     assert_eq!((bench.navigator.poll_timeout(), bench.navigator.is_offline()), (None, false));
 }
+
+/// Those of a QUIC link that has just been answered.
+fn healthy(now: Instant) -> Vitals {
+    let hearing = Hearing {
+        transport: Transport::Quic,
+        rtt: SECOND / 20,
+        owed_since: None,
+        listening_since: now,
+        answered_at: now,
+        answered_sent_at: now,
+        longest_stall: Duration::ZERO,
+        is_erratic: false,
+        is_busy: false,
+    };
+    Vitals {
+        hearing,
+        traffic: Traffic::default(),
+        takes_requests: true,
+        is_closed: false,
+        can_move: true,
+        has_idled_out: false,
+        requests: 0,
+        open_requests: 0,
+        is_delivering: false,
+        has_open_reads: false,
+        is_watched_for_death: false,
+        has_served: true,
+    }
+}
+
+#[test]
+fn a_late_answer_on_a_link_that_the_detour_has_left_does_not_cost_the_only_live_edge() {
+    for seed in 0..20 {
+        let mut bench = Bench::new(edges(["192.0.2.1".into(), "192.0.2.2".into()], seed), true, seed);
+        let vitals = healthy(bench.now);
+        let answer_at = |live: Option<Target>| {
+            move |action: &Action| match action {
+                Action::Dial { link, candidate, .. }
+                    if candidate.transport == Transport::Quic
+                        && live.as_ref().is_none_or(|live| *live == candidate.target) =>
+                {
+                    Some(Event::Dialled(*link, Ok(vitals)))
+                }
+                _ => None,
+            }
+        };
+        bench.run(SECOND, answer_at(None));
+        let main = bench.navigator.link(Way::Main).unwrap();
+        let live = bench.navigator.board.target(main).clone();
+
+        // The detour's edge dies, and the detour comes round to the one that it was to avoid.
+        assert!(bench.navigator.open_detour(bench.now, &live));
+        bench.navigator.set_wanted(Way::Detour, true);
+        bench.run(SECOND, answer_at(None));
+        let dead = bench.navigator.link(Way::Detour).unwrap();
+        bench.navigator.observe(dead, Vitals { takes_requests: false, is_closed: true, ..vitals });
+        bench.run(20 * SECOND, answer_at(Some(live.clone())));
+        let served = bench.navigator.link(Way::Detour).unwrap();
+
+        bench.navigator.handle_event(bench.now, Event::DetourRefused(live.clone()));
+        bench.navigator.handle_event(bench.now, Event::DetourServed(served));
+        bench.navigator.set_wanted(Way::Main, true);
+        bench.run(60 * SECOND, answer_at(Some(live)));
+        assert_eq!(bench.navigator.link(Way::Main), Some(main), "seed {seed}");
+    }
+}

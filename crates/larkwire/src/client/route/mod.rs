@@ -222,14 +222,16 @@ impl Detour {
             .await
     }
 
-    /// Makes its link, which has served a request, the main one.
-    pub(super) fn promote(&self) {
+    /// Makes `link`, which has served a request, the main one, unless the detour has left it since.
+    pub(super) fn promote(&self, link: &Link) {
         let Route { shared, detour, promoted, .. } = &*self.route;
         let mut open = detour.lock();
         let mut state = shared.state.lock();
-        if !self.is_promoted.swap(true, Relaxed) {
+        if let Some(served) = state.navigator.link(Way::Detour).filter(|id| state.links[id] == *link)
+            && !self.is_promoted.swap(true, Relaxed)
+        {
             *open = Weak::new();
-            shared.tell(&mut state, Event::DetourServed);
+            shared.tell(&mut state, Event::DetourServed(served));
             shared.queue.call_all(Order::AsAsked);
             promoted.notify_waiters();
         }
