@@ -167,7 +167,7 @@ private class Purchase(val stack: Stack) {
     fun flaw(): String? {
         var stored = if (stack.mark >= Mark.HANDLE) prepare() else null
         if (stack.mark == Mark.STORED_HANDLE) stored = Handle.parse(stored!!.stored())
-        repeat(2) {
+        repeat(2) { round ->
             val call = http.newCall(newRequest(stored))
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
@@ -176,12 +176,14 @@ private class Purchase(val stack: Stack) {
             val charge = records.firstOrNull { it.kind == "charge" }
             val appsKey = stored?.key() ?: order.takeIf { stack.mark == Mark.KEY }
             hasCharged = charge != null
+            // With no handle, a second call under an expired token is told that another caller has the key.
+            val mustPay = stack.mustPay && !(round > 0 && stack.mark == Mark.NONE && stack.isExpired)
             val flaw = when {
                 result.exceptionOrNull().let { it != null && it !is IOException } -> "it threw"
                 records.count { it.kind == "charge" } > 1 -> "it charged twice"
                 charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
                 result.getOrNull() == "200 fresh" -> "it got the token's answer"
-                stack.mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
+                mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
                 records.any { it != charge } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"

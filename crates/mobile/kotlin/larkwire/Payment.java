@@ -15,6 +15,8 @@ final class Payment {
     /** It is not the app's only under a stored handle that has a {@link Handle#location}. */
     private final HttpUrl url;
     private ByteString content;
+    /** The app's body states no length, and may have been used up before it was first read here. */
+    private boolean mayBeSpent;
 
     Payment(okhttp3.Request own, Handle handle) {
         String location = handle == null ? null : handle.location(own.url().toString());
@@ -41,6 +43,9 @@ final class Payment {
         if (Eligibility.isDuplex(body)) {
             throw Writes.refusal(write, "a payment's body cannot be duplex. Send a stream with no key, tag or handle");
         }
+        if (mayBeSpent) {
+            throw Writes.refusal(write, "an interceptor has replaced a payment's body, and may have used it up" + ADVICE);
+        }
         if (Upload.sourceOf(body) == own.body()) {
             return fixedBy(body);
         }
@@ -48,8 +53,8 @@ final class Payment {
             throw Writes.refusal(write, "an interceptor has replaced a payment's one-shot body, which cannot be read twice"
                     + " to compare them" + ADVICE);
         }
+        boolean isFirstReading = content == null;
         try {
-            // The app's goes first: were it spent by a wrapper, the payment would be fixed as an empty one.
             if (fixedBy(own.body()).equals(Exchange.read(body))) {
                 return content;
             }
@@ -57,6 +62,7 @@ final class Payment {
             throw Writes.refusal(write, "an interceptor has replaced a payment's body, and the two cannot both be read ("
                     + spent.getMessage() + "). Give the payment a body that can be read again, such as one of bytes");
         }
+        mayBeSpent = isFirstReading && own.body() != null && own.body().contentLength() < 0;
         throw Writes.refusal(write, "its call is a payment with another body" + ADVICE);
     }
 
