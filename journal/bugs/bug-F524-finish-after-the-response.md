@@ -1,6 +1,6 @@
 # F524: A stream could not be finished once its response had ended
 
-A second reading found it. Each write had succeeded, and yet the server saw the upload cut.
+A second reading found it. Each write had succeeded, and yet the server saw the upload cut. Since [F490](bug-F490-stream-ends-before-its-upload.md) only a gRPC response can end so early.
 
 **Cause.** `finish` did nothing after any end of the call, a good one too.
 

@@ -272,12 +272,13 @@ class Binding(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(await self.count(), -1)
 
     async def test_a_stream_can_be_finished_after_its_response_has_ended_unless_it_has_a_gap(self):
-        direct = new_client(edges=[])
+        # Any other stream's response ends only after its upload.
+        direct, grpc = new_client(edges=[]), [Header(name="content-type", value="application/grpc")]
         for way, expected in (("whole", 4), ("cancelled", -1), ("refused", -1)):
             self.name = uuid.uuid4().hex
             url = f"https://{os.environ['NO_LEDGER']}/echo-nothing/{self.name}"
-            call = direct.open(Request(url=url, method="POST", body=b"half"))
-            self.assertIsNone(await call.read(0))
+            call = direct.open(Request(url=url, method="POST", headers=grpc, body=b"half"))
+            self.assertIsNone(await asyncio.wait_for(call.read(0), 20))
             if way == "cancelled":
                 call.cancel()
             if way == "refused":
