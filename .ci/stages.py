@@ -9,6 +9,8 @@ RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWI
 
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
+# A cluster under Patroni keeps most of a core busy.
+SERVICES = f"NEXTEST_TEST_THREADS=$(nproc) crates/ledger/cluster/test.sh {WORKSPACE}"
 # The feature slows every packet, so its one test has a build apart.
 QLOG = (
     f"cargo nextest run --locked --package larkwire-cli --features qlog --test it --target-dir {TARGET}/ci/qlog"
@@ -50,8 +52,7 @@ STAGES = [
     # The longest come first, since they get their cores in this order.
     Stage(
         "services",
-        # A cluster under Patroni keeps most of a core busy.
-        f"NEXTEST_TEST_THREADS=$(nproc) crates/ledger/cluster/test.sh {WORKSPACE}",
+        SERVICES,
         ("install", "build", "build-released"),
         own_cores=11,
     ),
@@ -73,6 +74,12 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
+    Stage(
+        "upgrades",
+        f"{SERVICES} --ignore-default-filter --filterset 'test(/^upgrades::release/)'",
+        ("install", "build"),
+        own_cores=8,
+    ),
     Stage(
         "known-bugs",
         f"LARKWIRE_AUDIT={TARGET}/debug/larkwire-audit known-bugs/run.py --steady",

@@ -235,7 +235,7 @@ mod release {
     macro_rules! crashes {
         ($($name:ident: $release:ident, $step:ident, $disk:ident;)*) => {
             $(#[tokio::test]
-            #[ignore = "needs Patroni; run .ci/release"]
+            #[ignore = "needs Patroni; run `.ci/run upgrades`"]
             async fn $name() {
                 crash_at($release, $step, Disk::$disk).await;
             })*
