@@ -16,8 +16,8 @@ pub(super) enum Command {
     Init(Scopes),
     /// Bring a ledger of 0.3.0 or earlier to today's format, and shut out the edges of those releases. It can be run again
     ///
-    /// Here --per-user also states that the routes of that host have had no other `user` within the retention and 30 days
-    /// more. If they have, leave the host out, and declare it afterwards with `scope`
+    /// Here --per-user also states that every payment at that host, within the retention and 30 days more, came by a
+    /// route with that `user`. If any came with another or with none, leave the host out, and declare it afterwards with `scope`
     Migrate {
         #[command(flatten)]
         scopes: Scopes,

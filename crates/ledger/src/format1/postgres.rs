@@ -50,8 +50,8 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
             if Some(name) != former_name || index != shard {
                 return Err(Error::Unusable(format!(
                     "the store that is listed as shard {shard} was not that shard when this ledger was migrated, so \
-                     nothing was changed; check the URL, or run `larkwire ledger join --replace {shard}` with an empty \
-                     store if the shard is lost"
+                     nothing was changed; check the URL; if it is a backup from before the store joined, restore \
+                     a later one, or every shard's"
                 )));
             }
         }

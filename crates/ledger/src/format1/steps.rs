@@ -21,7 +21,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(20);
 pub struct Migration {
     /// The hosts whose keys belong to users, each with the claim that names those. All others are shared.
     ///
-    /// It is the operator's word that no route of such a host has named its users in another way, for as long as the ledger
+    /// It is the operator's word that every payment at such a host has had a user by that claim, for as long as the ledger
     /// has records. Without that word, a key from before the migration stays barred for all of a host's users.
     pub per_user: Vec<(String, String)>,
     /// How long running payments get to end, once new ones have stopped: 10 s by default. The rest are left in doubt.

@@ -106,7 +106,7 @@ impl Layout {
     }
 
     pub(crate) fn stamp(&self) -> Stamp {
-        Stamp::new(self.charter().identity(|shard| Some(self.view(shard)?.identity)), self.now())
+        Stamp::new(self.charter().identity(|shard| self.identity_of(shard)), self.now())
     }
 
     /// The stamp of a SQLite ledger: this process's run, and its last heartbeat.
@@ -117,8 +117,7 @@ impl Layout {
 
     /// What a shard that has just given `view` can answer for.
     pub(crate) fn memory(&self, shard: usize, view: &View) -> Memory {
-        let identity =
-            |other| if other == shard { Some(view.identity) } else { Some(self.view(other)?.identity) };
+        let identity = |other| if other == shard { Some(view.identity) } else { self.identity_of(other) };
         Memory {
             identity: self.charter().identity(identity),
             now: self.now().max(view.clock.now),
@@ -127,7 +126,35 @@ impl Layout {
         }
     }
 
+    /// A store's identity, unless the charter has been written since it was seen, and so knows better.
+    fn identity_of(&self, shard: usize) -> Option<i64> {
+        let view = self.view(shard)?;
+        if view.version == self.charter().version { Some(view.identity) } else { None }
+    }
+
     pub(crate) fn lost_shards(&self) -> Vec<usize> {
         (0..self.stores.len()).filter(|&shard| self.view(shard).is_some_and(|view| view.is_lost)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An edge is cut off from shard 1, which then loses commits, and whose slots move.
+    #[test]
+    fn a_view_from_before_the_newest_charter_does_not_hide_a_loss() {
+        let former = Charter { version: 1, ..Charter::new(&[1, 2]) };
+        let mut newest = Charter { version: 2, ..former.clone() };
+        newest.shards[1].identity = 4;
+        let seen = |index, identity, charter: &Charter| Seen {
+            view: View { identity, version: charter.version, ..View::default() },
+            membership: Some(Arc::new(Membership { index, charter: charter.clone() })),
+            run: None,
+        };
+        let near = seen(0, 1, &newest);
+        let layout = Layout::new(vec![Some(near.clone()), Some(seen(1, 2, &former))]).unwrap().unwrap();
+        assert_eq!(layout.memory(0, &near.view).identity, 1 ^ 4);
+        assert_eq!(layout.stamp().ledger, 1 ^ 4);
     }
 }
