@@ -5,7 +5,7 @@
 mod held;
 mod rig;
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use larkwire_lab::history;
 use serde_json::Value;
@@ -68,6 +68,7 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     }
     assert_eq!(["too-early", "too-late"].map(|name| rig.held.runs(name)), [0, 0]);
     rig.restart(LATE, Program::New).await;
+    let upgraded_at = SystemTime::now();
     caught.kill().await.unwrap();
 
     for program in [Program::Old, Program::New] {
@@ -94,6 +95,7 @@ async fn migrate_under_load(release: &str, stores: Stores) {
         // A failure counts as the slowest wait, so this is a number only if other traffic went on.
         assert!(report["tile_ms"]["p99"].as_f64().is_some_and(|wait| wait < 60_000.0), "{report}");
     }
+    assert_eq!(rig.unpaid_since(upgraded_at), Vec::<String>::new());
     let findings = history::check_files(&rig.histories().await).unwrap();
     assert!(findings.violations.is_empty(), "{findings}");
     let payments = findings.payments;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use larkwire_lab::stage::{Process, Stage};
 use serde_json::{Value, json};
@@ -160,7 +160,9 @@ impl Rig {
             self.addresses.join(",")
         );
         let mut fleet = self.in_folder(program, &words);
-        fleet.args((program == Program::New).then_some("--client-keys"));
+        if program == Program::New {
+            fleet.args(["--client-keys", "--waits", "waits"]);
+        }
         fleet.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     }
 
@@ -171,6 +173,17 @@ impl Rig {
             assert!(start.elapsed() < Duration::from_secs(60), "the phones do not pay");
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    /// The lines of the new phones' payments that were due after `time`, and got no response.
+    pub(super) fn unpaid_since(&self, time: SystemTime) -> Vec<String> {
+        let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis();
+        let is_unpaid = |line: &&str| {
+            let fields = Vec::from_iter(line.split(','));
+            fields[0].parse::<u128>().unwrap() > since && fields[3] != "true"
+        };
+        let waits = std::fs::read_to_string(self.new.file("waits")).unwrap();
+        waits.lines().filter(is_unpaid).map(String::from).collect()
     }
 
     pub(super) async fn histories(&mut self) -> [PathBuf; 3] {
