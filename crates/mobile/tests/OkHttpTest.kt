@@ -34,8 +34,6 @@ typealias Settings = OkHttpClient.Builder.() -> Unit
 
 val edge = "https://${config.edges[0]}"
 val shared = LarkwireInterceptor(client)
-/** For tests that tell Larkwire from OkHttp by the protocol. The shared client may move to TCP. */
-val overQuic = LarkwireInterceptor(Client(config.copy(tcpFallback = false)))
 val isOkHttp3 = RequestBody::class.java.methods.none { it.name == "isOneShot" }
 
 fun trustIn(pem: String): X509TrustManager {
@@ -255,14 +253,14 @@ suspend fun eventsThroughOkHttp() {
     test("the event listener hears what it does from plain OkHttp") { name ->
         val (theirs, recorder) = Recorder() to Recorder()
         plain { eventListener(theirs) }.fetch(post("/open/pay/$name"))
-        val call = ours(overQuic) { eventListener(recorder) }.newCall(post("/open/pay/$name").build())
-        assertNull(overQuic.metrics(call))
+        val call = ours { eventListener(recorder) }.newCall(post("/open/pay/$name").build())
+        assertNull(shared.metrics(call))
         val response = call.execute()
         assertEquals(listOf("start", "POST", "sent 5", "200"), recorder.events)
         response.body()!!.string()
         assertEquals(theirs.events, recorder.events)
         assertEquals(theirs.connection!!.first to Protocol.QUIC, recorder.connection)
-        assertEquals(listOf(1L, 5L, 10L), overQuic.metrics(call).run { listOf(attempts, requestBodyBytes, responseBodyBytes) })
+        assertEquals(listOf(1L, 5L, 10L), shared.metrics(call).run { listOf(attempts, requestBodyBytes, responseBodyBytes) })
     }
     test("a call ends once, after its last body") { name ->
         for ((request, last) in listOf(get("/cut/short") to "failed", get("/bytes/9").head() to "end", pay("/see-other/$name") to "end")) {

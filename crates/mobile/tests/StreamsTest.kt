@@ -62,7 +62,7 @@ suspend fun streams() {
     if (isOkHttp3) return
     test("a duplex body goes over Larkwire both ways, and outlasts the read and call timeouts while it is open") { name ->
         val body = Duplex("hello\n")
-        val call = ours(overQuic) { readTimeout(3, TimeUnit.SECONDS).callTimeout(4, TimeUnit.SECONDS) }.open("/open/echo/$name", body)
+        val call = ours { readTimeout(3, TimeUnit.SECONDS).callTimeout(4, TimeUnit.SECONDS) }.open("/open/echo/$name", body)
         call.execute().use { response ->
             val source = response.body()!!.source()
             assertEquals(Protocol.QUIC to "hello", response.protocol() to source.readUtf8Line())
@@ -73,7 +73,7 @@ suspend fun streams() {
             assertTrue(source.exhausted())
             assertEquals("0", (Response::class.java.getMethod("trailers").invoke(response) as Headers)["grpc-status"])
         }
-        assertEquals(count(name).toLong(), overQuic.metrics(call).requestBodyBytes)
+        assertEquals(count(name).toLong(), shared.metrics(call).requestBodyBytes)
     }
     test("a duplex body waits for a server that does not read, up to the write timeout") { name ->
         val body = Duplex()
