@@ -43,7 +43,7 @@ def unused(bugs: list[Bug]) -> list[Path]:
 
 def is_expected_failure(test: str, bug: Bug) -> bool:
     file, _, name = test.partition("::")
-    head = rf'#\[(tokio::)?test\b.*\n#\[should_panic\(expected = "known bug {bug.name}"\)\]\n(async )?fn {name}\('
+    head = rf'#\[(tokio::)?test\b.*\n *#\[should_panic\(expected = "known bug {bug.name}"\)\]\n *(async )?fn {name}\('
     return (ROOT / file).is_file() and bool(re.search(head, (ROOT / file).read_text()))
 
 

@@ -358,13 +358,13 @@ mod tests {
 
     /// It takes an operator who has said, falsely, that every payment at the host had a user.
     #[test]
-    #[should_panic(expected = "the key would run again")]
+    #[should_panic(expected = "known bug F506")]
     fn another_hosts_address_does_not_make_one_with_no_user_pass_for_a_copy() {
         let ann = attempt("sub", "ann");
         let elsewhere = Key::new("other", Some(b"ann"), b"17").unwrap().without_user();
         let rows =
             BTreeMap::from([ann.key.without_user(), elsewhere].map(|key| (key.id(), Row::Kept(Day(-1)))));
-        assert!(ask(&rows, &ann, &Memo::default()).0.is_some(), "the key would run again");
+        assert!(ask(&rows, &ann, &Memo::default()).0.is_some(), "known bug F506");
     }
 
     #[test]
