@@ -187,6 +187,18 @@ async fn an_event_stream_is_handed_over_only_after_its_upload() {
     }
 }
 
+/// Reads a body to its clean end, and no further. If a client closes just after the last byte of a stated length, and has
+/// been answered, hyper's server can follow that byte with an error.
+async fn length_of(mut body: Body) -> usize {
+    let mut length = 0;
+    while !http_body::Body::is_end_stream(&body)
+        && let Some(frame) = body.frame().await
+    {
+        length += frame.unwrap().into_data().unwrap().len();
+    }
+    length
+}
+
 #[tokio::test]
 async fn a_streams_response_ends_only_after_its_upload() {
     const LENGTH: usize = 40_000_000;
@@ -207,8 +219,8 @@ async fn a_streams_response_ends_only_after_its_upload() {
             assert_eq!(read.await.unwrap(), answer);
             client.close().await;
         };
-        let (upload, ()) = tokio::join!(unread.recv().await.unwrap().bytes(LENGTH), leave);
-        assert_eq!(upload.unwrap().len(), LENGTH, "{wire:?}");
+        let (upload, ()) = tokio::join!(length_of(unread.recv().await.unwrap()), leave);
+        assert_eq!(upload, LENGTH, "{wire:?}");
     };
     join_all(WIRES.into_iter().flat_map(|wire| [over(wire, true, "accepted"), over(wire, false, "")])).await;
 }
