@@ -12,7 +12,7 @@ use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
 use crate::shards::{Halt, Layout, Shards};
 use crate::store::{KeyOp, Op, Outcome, Page, Row};
-use crate::{Attempt, Decision, Key, Payment, Reclaim, Stamp, Status, record};
+use crate::{Attempt, Decision, Error, Key, Payment, Reclaim, Stamp, Status, record};
 
 /// One attempt, under one layout.
 pub(crate) struct Lookup<'a> {
@@ -45,8 +45,16 @@ impl<'a> Lookup<'a> {
         layout: &'a Layout,
         attempt: &'a Attempt,
     ) -> Result<Self, Halt> {
-        let scope =
-            layout.charter().scope(attempt.key.host(), attempt.key.named_user().map(|user| user.claim))?;
+        let claim = attempt.key.named_user().map(|user| user.claim);
+        let scope = match layout.charter().scope(attempt.key.host(), claim) {
+            // The change of scope may have ended since this charter was read.
+            Err(pending @ Error::Unavailable(_)) => {
+                shards.drivers[0].flush().await?;
+                let is_outdated = shards.layout()?.charter().version != layout.charter().version;
+                return Err(if is_outdated { Halt::Outdated } else { pending.into() });
+            }
+            scope => scope?,
+        };
         let key = scope.apply(&attempt.key);
         let id = key.bare().id();
         let route = layout.route(id.slot());
