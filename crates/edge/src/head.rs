@@ -9,9 +9,9 @@ use http::request::Parts;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use http_body::Body as _;
-use larkwire::payment::KEY;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
-use larkwire::{Body, HeaderList, Sensitivity};
+use larkwire::{Body, HeaderList, Sensitivity, semantics};
+use larkwire_h3::Profile;
 
 use crate::headers::{self, Removed};
 
@@ -29,7 +29,7 @@ pub(crate) struct Head {
     /// The length that the client declared. Framing is left out of the lines, as each connection adds its own.
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
-    pub(crate) has_key: bool,
+    pub(crate) profile: Profile,
     pub(crate) flow: Flow,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
@@ -101,7 +101,10 @@ impl Head {
         Self {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
-            has_key: request.headers.contains_key(KEY),
+            profile: match request.extensions.get::<Allowance>() {
+                Some(allowance) => allowance.profile(),
+                None => semantics::profile(&request.method, &request.headers),
+            },
             flow,
             peer: Some(*peer),
             raw_target: request.extensions.get().cloned().map(Box::new),
@@ -118,13 +121,13 @@ impl Head {
     pub(crate) fn bare(method: Method, uri: Uri) -> Self {
         let lines = Lines::default();
         Self {
+            profile: semantics::profile(&method, &HeaderMap::new()),
             method,
             uri,
             raw_target: None,
             upgrade: None,
             length: None,
             takes_trailers: false,
-            has_key: false,
             flow: Flow::Whole,
             peer: None,
             interim: None,

@@ -12,6 +12,7 @@ mod error;
 mod frame;
 mod message;
 mod priority;
+mod profile;
 mod settings;
 
 pub use config::{Config, Timeouts};
@@ -21,4 +22,5 @@ pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
 pub use larkwire_quic as quic;
 pub use message::Malformed;
 pub use priority::Priority;
+pub use profile::{Effect, Profile, ShedOrder, Urgency};
 pub use quic::{StreamId, prefetch};

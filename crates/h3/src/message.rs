@@ -7,6 +7,8 @@ use std::borrow::Cow;
 use thiserror::Error;
 
 use crate::Field;
+use crate::priority::Priority;
+use crate::profile::Profile;
 
 /// The rule of HTTP that a message breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
@@ -47,6 +49,7 @@ pub(crate) struct Head<'a> {
     pub(crate) status: u16,
     pub(crate) content_length: Option<u64>,
     pub(crate) priority: Option<Cow<'a, [u8]>>,
+    has_key: bool,
     host: Option<&'a [u8]>,
     te: bool,
 }
@@ -85,6 +88,11 @@ impl<'a> Head<'a> {
         // HTTP/3 has no 101 (section 4.5).
         head.status = status.filter(|&code| code >= 100 && code != 101).ok_or(Malformed::Status)? as u16;
         Ok(head)
+    }
+
+    /// A request's profile by itself, given the priority that holds for it.
+    pub(crate) fn profile(&self, priority: Priority) -> Profile {
+        Profile::new(self.method, self.has_key, priority)
     }
 
     pub(crate) fn is_interim(&self) -> bool {
@@ -150,6 +158,7 @@ fn split<'a, const N: usize>(
                 let length = number(value).ok_or(Malformed::ContentLength)?;
                 require(*head.content_length.get_or_insert(length) == length, Malformed::ContentLength)?;
             }
+            b"idempotency-key" => head.has_key = true,
             b"host" => require(head.host.replace(value).is_none(), Malformed::Authority)?,
             // The lines of a structured field are parsed as one (RFC 8941 section 4.2).
             b"priority" => match &mut head.priority {

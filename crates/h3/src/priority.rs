@@ -13,7 +13,7 @@ pub struct Priority {
 
 impl Priority {
     /// The least urgent level at which someone is taken to be waiting for the answer.
-    const INTERACTIVE: u8 = 2;
+    pub(crate) const INTERACTIVE: u8 = 2;
 
     /// Reads the value of a `priority` field.
     pub fn parse(field: &[u8]) -> Self {

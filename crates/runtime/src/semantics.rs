@@ -1,10 +1,19 @@
 //! What a head says about its request or response. The client, the server and the edge all go by these rules, and must agree.
 
 use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use larkwire_h3::{Priority, Profile};
+
+use crate::payment::KEY;
 
 const EVENT_STREAM: &[u8] = b"text/event-stream";
 const GRPC: &[u8] = b"application/grpc";
+
+/// The profile of a request by itself, with no regard to its siblings.
+pub fn profile(method: &Method, headers: &HeaderMap) -> Profile {
+    let priority = Priority::from_lines(headers.get_all("priority"));
+    Profile::new(method.as_str().as_bytes(), headers.contains_key(KEY), priority)
+}
 
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).
 #[inline]

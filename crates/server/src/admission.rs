@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
 use http::{HeaderValue, Response};
+use larkwire_h3::Profile;
 use larkwire_runtime::driver;
 use larkwire_runtime::shedding::SHEDDING;
 use parking_lot::Mutex;
@@ -140,8 +141,9 @@ impl Quota {
         resources: &Resources,
         now: Instant,
         bytes: usize,
-        interactive: bool,
+        profile: Profile,
     ) -> Option<(Hold, Class)> {
+        let interactive = profile.is_interactive();
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             resources.tally.count(|stats| stats.shed_resetting += 1);

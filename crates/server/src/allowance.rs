@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use larkwire_h3::StreamId;
+use larkwire_h3::{Profile, StreamId};
 use larkwire_runtime::driver::Session;
 
 use super::memory::{Account, Hold};
@@ -17,15 +17,20 @@ const TCP_SENDABLE_BYTES: usize = 8 * 1024;
 #[derive(Clone)]
 pub struct Allowance {
     account: Arc<Account>,
-    interactive: bool,
+    profile: Profile,
     /// Only over HTTP/3.
     stream: Option<(Weak<Session>, StreamId)>,
 }
 
 impl Allowance {
     /// For the request that was admitted with `hold`.
-    pub(super) fn new(hold: &Hold, stream: Option<(Weak<Session>, StreamId)>) -> Self {
-        Self { account: hold.account().clone(), interactive: hold.is_interactive(), stream }
+    pub(super) fn new(hold: &Hold, profile: Profile, stream: Option<(Weak<Session>, StreamId)>) -> Self {
+        Self { account: hold.account().clone(), profile, stream }
+    }
+
+    /// What the server took the request for when it admitted it.
+    pub fn profile(&self) -> Profile {
+        self.profile
     }
 
     /// How many more bytes of the response the connection would take now. A service that reads no more than
@@ -41,7 +46,7 @@ impl Allowance {
 
     /// Sets `bytes` aside. `None` means that the connection's requests already hold their share.
     pub async fn reserve(&self, bytes: usize) -> Option<Hold> {
-        self.account.reserve(bytes, self.interactive)
+        self.account.reserve(bytes, self.profile.is_interactive())
     }
 
     /// Sets `bytes` aside for something that can do without them, if that takes nothing that others may need.
@@ -58,6 +63,6 @@ impl Allowance {
 
 impl std::fmt::Debug for Allowance {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Allowance").field("interactive", &self.interactive).finish_non_exhaustive()
+        f.debug_struct("Allowance").field("profile", &self.profile).finish_non_exhaustive()
     }
 }

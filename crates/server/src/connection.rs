@@ -45,7 +45,7 @@ impl Connection {
         head: Head,
     ) -> Option<(Exchange, Class)> {
         let piece = self.quota.account.piece_bytes();
-        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.interactive);
+        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.profile);
         let Some((hold, class)) = admitted else {
             if let Some(until) = self.quota.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);

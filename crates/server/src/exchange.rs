@@ -95,7 +95,7 @@ impl Responder {
         let extensions = request.extensions_mut();
         extensions.insert(peer);
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
-        extensions.insert(Allowance::new(&self.hold, Some((Arc::downgrade(session), id))));
+        extensions.insert(Allowance::new(&self.hold, head.profile, Some((Arc::downgrade(session), id))));
         if receiver.is_some() {
             extensions.insert(UploadLimit(Arc::downgrade(session), id));
         }

@@ -21,7 +21,7 @@ pub(crate) struct Harmless(());
 impl Delivery {
     /// For a request that is no payment.
     pub(crate) fn of(head: &Head) -> Self {
-        if head.method.is_safe() && !head.has_key { Self::Repeatable(Harmless(())) } else { Self::AtMostOnce }
+        if head.profile.is_harmless() { Self::Repeatable(Harmless(())) } else { Self::AtMostOnce }
     }
 
     pub(super) fn harmless(self) -> Option<Harmless> {

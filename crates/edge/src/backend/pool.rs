@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use http::HeaderMap;
-use larkwire_h3::Priority;
 use tokio_util::task::TaskTracker;
 
 use super::delivery::Delivery;
@@ -69,7 +68,7 @@ impl Pool {
         is_streamed: bool,
         tried: &Tried,
     ) -> Result<Slot, Refusal> {
-        let can_wait = || delivery.harmless().is_some() && is_background(head);
+        let can_wait = || delivery.harmless().is_some() && head.profile.is_background();
         let uploader = head.peer.filter(|_| is_streamed).map(|peer| peer.addr);
         let usable = |upstream: &&Arc<Upstream>| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -90,7 +89,8 @@ impl Pool {
     }
 
     pub(super) fn pick_for_hedge(&self, head: &Head, first: &Arc<Backend>) -> Option<Slot> {
-        self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend), &[])?.admit(|| is_background(head), None)
+        self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend), &[])?
+            .admit(|| head.profile.is_background(), None)
     }
 
     /// Whether none of its backends is expected to answer.
@@ -127,9 +127,4 @@ impl Pool {
 
 fn is_among(upstream: &Upstream, backends: &[Arc<Backend>]) -> bool {
     backends.iter().any(|backend| Arc::ptr_eq(backend, &upstream.backend))
-}
-
-/// Whether the request is less urgent than the default (RFC 9218 section 4.1).
-fn is_background(head: &Head) -> bool {
-    Priority::from_lines(head.header_map().get_all("priority")).urgency > Some(3)
 }

@@ -2,6 +2,7 @@
 
 use crate::Field;
 use crate::error::{ConnectionError, Failure};
+use crate::profile::Profile;
 use crate::quic::StreamId;
 
 /// Something that the application should act on.
@@ -21,9 +22,8 @@ pub enum Event {
         end: bool,
         /// Whether the block had to wait for table inserts.
         blocked: bool,
-        /// Whether someone is taken to be waiting for this request: by its priority, or with none, because
-        /// it is a POST or no part of a burst.
-        interactive: bool,
+        /// What the request is.
+        profile: Profile,
     },
     /// A bulk request has been rejected unread, as [`Connection::refuse_bulk_until`](crate::Connection::refuse_bulk_until) allows.
     Refused,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::ids::qpack_id;
 use super::request::{Inbound, Phase, Request};
 use super::send::{HeaderBytes, raw_size};
-use super::urgency::Urgency;
+use super::urgency::Judgement;
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
@@ -196,13 +196,14 @@ impl Connection {
                     request.priority = request.priority.merge(field);
                 }
                 let priority = request.priority;
-                let Urgency { interactive, family, burst, .. } = self.urgency(now, &head, priority);
+                let Judgement { profile, family, burst, .. } = self.judge(now, &head, priority);
                 self.burst = burst;
                 let request = self.request(id);
-                (request.interactive, request.family) = (interactive, family);
+                request.profile = profile;
+                request.family = family;
             }
-            let interactive = self.request(id).interactive;
-            self.events.push_back(Event::Head { id, fields, end, blocked, interactive });
+            let profile = self.request(id).profile;
+            self.events.push_back(Event::Head { id, fields, end, blocked, profile });
             self.forget_if_over(id);
             return Ok(());
         }

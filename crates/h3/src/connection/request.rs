@@ -14,6 +14,7 @@ use crate::error::{Cause, Code, Failure};
 use crate::frame::FrameReader;
 use crate::message::BodyLength;
 use crate::priority::Priority;
+use crate::profile::{Effect, Profile, Urgency};
 use crate::qpack;
 use crate::quic::{Class, StreamId};
 
@@ -28,10 +29,10 @@ pub(super) struct Request {
     pub(super) priority: Priority,
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
-    pub(super) interactive: bool,
+    pub(super) profile: Profile,
     /// Whether it has one of the streams that a client keeps for interactive requests, and may not be one.
     pub(super) is_kept_on_a_guess: bool,
-    /// Set if `interactive` is a guess.
+    /// Set if its urgency is a guess.
     pub(super) family: Option<Family>,
     /// The method is HEAD, so the response has no body.
     pub(super) head_only: bool,
@@ -88,7 +89,7 @@ impl Request {
             uploaded_at: None,
             priority: Priority::default(),
             reprioritized: false,
-            interactive: true,
+            profile: Profile { urgency: Urgency::SeemsInteractive, effect: Effect::Write },
             is_kept_on_a_guess: false,
             family: None,
             head_only: false,
@@ -96,7 +97,7 @@ impl Request {
     }
 
     pub(super) fn class(&self) -> Class {
-        class(self.priority, self.outbound.size, !self.interactive)
+        class(self.priority, self.outbound.size, !self.profile.is_interactive())
     }
 }
 

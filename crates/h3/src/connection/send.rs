@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::ids::qpack_id;
 use super::request::{Phase, Request};
-use super::urgency::Urgency;
+use super::urgency::Judgement;
 use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::SendError;
@@ -74,18 +74,21 @@ impl Connection {
         let length = head.body_length(false).after(0, end)?;
         self.check_size(fields)?;
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
-        let urgency = self.urgency(now, &head, priority);
-        if self.withholds(&urgency) {
+        let judgement = self.judge(now, &head, priority);
+        if self.withholds(&judgement) {
             self.withheld = true;
             return Err(SendError::Blocked);
         }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
-        let Urgency { interactive, family, is_kept_on_a_guess, burst } = urgency;
+        let Judgement { profile, family, is_kept_on_a_guess, burst } = judgement;
+        let interactive = profile.is_interactive();
         self.burst = burst;
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
-        (request.priority, request.interactive, request.family) = (priority, interactive, family);
+        request.priority = priority;
+        request.profile = profile;
+        request.family = family;
         request.is_kept_on_a_guess = is_kept_on_a_guess;
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
@@ -125,7 +128,7 @@ impl Connection {
             // The backend knows its response better than the client did (RFC 9218 section 8).
             request.priority =
                 head.priority.as_ref().map_or(request.priority, |field| request.priority.merge(field));
-            if !request.interactive && request.outbound.size.is_none() {
+            if !request.profile.is_interactive() && request.outbound.size.is_none() {
                 // Each piece of it would pass for a small message, and take the credit that is kept for those.
                 request.priority.urgency.get_or_insert(BURST_URGENCY);
             }
@@ -174,7 +177,7 @@ impl Connection {
         self.check_size(fields)?;
         let request = sending(self.requests.get_mut(&id).map(Box::as_mut), Phase::Body)?;
         request.outbound.length.after(0, true)?;
-        let interactive = request.interactive;
+        let interactive = request.profile.is_interactive();
 
         let (frame, _) = self.headers_frame(now, id, fields, interactive);
         self.write(now, id, &mut [frame], Phase::End);

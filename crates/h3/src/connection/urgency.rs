@@ -7,14 +7,15 @@ use super::{Connection, Event};
 use crate::burst::{Burst, Family};
 use crate::message::Head;
 use crate::priority::Priority;
+use crate::profile::Profile;
 
 /// Interactive requests that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
 
-/// Whether someone is taken to be waiting for a request.
-pub(super) struct Urgency {
-    pub(super) interactive: bool,
-    /// Set if that is a guess.
+/// What a connection makes of a new request.
+pub(super) struct Judgement {
+    pub(super) profile: Profile,
+    /// Set if its urgency is a guess.
     pub(super) family: Option<Family>,
     /// Whether it would take a kept stream as a GET with no priority, which may be a download whatever it looks like.
     pub(super) is_kept_on_a_guess: bool,
@@ -24,10 +25,11 @@ pub(super) struct Urgency {
 
 impl Connection {
     /// Judges a request by its priority, or with none, by its siblings.
-    pub(super) fn urgency(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Urgency {
+    pub(super) fn judge(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Judgement {
         let mut burst = self.burst;
-        if let Some(interactive) = priority.interactive() {
-            return Urgency { interactive, family: None, is_kept_on_a_guess: false, burst };
+        let profile = head.profile(priority);
+        if priority.urgency.is_some() {
+            return Judgement { profile, family: None, is_kept_on_a_guess: false, burst };
         }
         let family = Family::of(head.method, head.path);
         let has_many = || family.has_many_among(self.requests.values().filter_map(|request| request.family));
@@ -37,13 +39,14 @@ impl Connection {
             _ => burst.includes(now, family) || has_many(),
         };
         let is_kept_on_a_guess = !self.is_server() && head.method == b"GET" && !self.has_bulk_stream();
-        Urgency { interactive: !is_bulk, family: Some(family), is_kept_on_a_guess, burst }
+        let profile = if is_bulk { profile.or_bulk() } else { profile };
+        Judgement { profile, family: Some(family), is_kept_on_a_guess, burst }
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.
-    pub(super) fn withholds(&self, urgency: &Urgency) -> bool {
-        !urgency.interactive && !self.has_stream_for(urgency.family)
-            || urgency.is_kept_on_a_guess && !self.has_stream_for_a_guess()
+    pub(super) fn withholds(&self, judgement: &Judgement) -> bool {
+        !judgement.profile.is_interactive() && !self.has_stream_for(judgement.family)
+            || judgement.is_kept_on_a_guess && !self.has_stream_for_a_guess()
     }
 
     /// A guess can be wrong any number of times, so guesses get only half of the seventh that is kept.

@@ -154,7 +154,9 @@ fn a_priority_may_be_spread_over_several_field_lines() {
     let mut pair: Pair = connect();
     send(&mut pair, &request("GET", &[("priority", "u=5"), ("priority", "i")]), true);
     run(&mut pair, SECOND);
-    assert!(matches!(events(pair.server())[..], [.., Event::Head { interactive: false, .. }]));
+    assert!(
+        matches!(events(pair.server())[..], [.., Event::Head { profile, .. }] if !profile.is_interactive())
+    );
 }
 
 #[test]

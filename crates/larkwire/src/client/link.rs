@@ -138,10 +138,11 @@ impl Link {
     pub(super) async fn send(
         &self,
         head: &Parts,
+        profile: larkwire_h3::Profile,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        if !overload::is_bulk(head) {
+        if !profile.can_wait() {
             return self.send_now(head, body, timeouts).await;
         }
         self.overload

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use http::request::Parts;
 use http::{HeaderMap, Response};
-use larkwire_h3::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -43,12 +41,6 @@ struct News {
     /// When a probe was last answered.
     cleared_at: Option<Instant>,
     warned_at: Option<Instant>,
-}
-
-/// Whether the app has said that no one is waiting for this read.
-pub(super) fn is_bulk(head: &Parts) -> bool {
-    head.method.is_safe()
-        && Priority::from_lines(head.headers.get_all("priority")).interactive() == Some(false)
 }
 
 impl Overload {
@@ -114,9 +106,11 @@ mod tests {
 
     use futures_util::future::join_all;
     use http::Request;
+    use http::request::Parts;
     use tokio::time::sleep;
 
     use super::*;
+    use crate::semantics;
 
     const SECOND: Duration = Duration::from_secs(1);
     const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -163,6 +157,7 @@ mod tests {
         let request = |method, priority| {
             Request::builder().method(method).header("priority", priority).body(()).unwrap().into_parts().0
         };
+        let is_bulk = |head: &Parts| semantics::profile(&head.method, &head.headers).can_wait();
         assert!(is_bulk(&request("GET", "u=5, i")));
         assert!(!is_bulk(&request("GET", "u=1")));
         let mut two_lines = request("GET", "i");

@@ -138,7 +138,8 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
     head.method = Query::METHOD;
     head.uri = uri;
     head.headers.insert(payment::QUERY, Query::Stamp.into());
-    let answer = link.send(&head, body, timeouts).await;
+    let answer =
+        link.send(&head, crate::semantics::profile(&head.method, &head.headers), body, timeouts).await;
     let answer = answer.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);

@@ -2,6 +2,7 @@
 
 use http::StatusCode;
 use http::request::Parts;
+use larkwire_h3::Profile;
 
 use crate::payment::Handle;
 
@@ -37,10 +38,10 @@ pub(super) enum Safeguard {
 }
 
 impl Safeguard {
-    pub(super) fn of(head: &Parts, handle: Option<&Handle>) -> Self {
+    pub(super) fn of(head: &Parts, profile: Profile, handle: Option<&Handle>) -> Self {
         if handle.is_some_and(|handle| handle.stamp().is_some()) {
             Self::Ledger
-        } else if head.method.is_safe() {
+        } else if profile.is_read() {
             Self::Read
         } else if head.method.is_idempotent() && head.extensions.get::<SafeToRunLate>().is_some() {
             Self::Mark

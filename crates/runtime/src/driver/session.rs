@@ -60,8 +60,8 @@ pub struct Head {
     pub fields: Vec<Field>,
     /// Whether the message has no body.
     pub end: bool,
-    /// Whether someone is taken to be waiting for this very request.
-    pub interactive: bool,
+    /// What the request is.
+    pub profile: larkwire_h3::Profile,
 }
 
 /// What the owner of a driver is told about a connection.
@@ -160,8 +160,8 @@ impl State {
     pub(super) fn dispatch(&mut self) -> Option<Notice> {
         loop {
             match self.h3.poll()? {
-                Event::Head { id, fields, end, interactive, .. } => {
-                    let head = Head { fields, end, interactive };
+                Event::Head { id, fields, end, profile, .. } => {
+                    let head = Head { fields, end, profile };
                     if id.initiator() != self.h3.quic().side() {
                         return Some(Notice::Request(id, head));
                     }

@@ -14,8 +14,8 @@ use http::uri::Authority;
 use http::{Request, Response};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
-use larkwire_h3::{Config, Priority, Timeouts};
-use larkwire_runtime::{Body, BoxError, driver};
+use larkwire_h3::{Config, Profile, Timeouts};
+use larkwire_runtime::{Body, BoxError, driver, semantics};
 use tokio::time::timeout;
 use tower_service::Service;
 
@@ -73,6 +73,12 @@ pin_project_lite::pin_project! {
     }
 }
 
+/// Siblings may come on other connections, so any read with no priority is taken for one of a burst.
+fn profile(request: &Request<Body>) -> Profile {
+    let profile = semantics::profile(request.method(), request.headers());
+    if profile.is_read() { profile.or_bulk() } else { profile }
+}
+
 impl<S> TcpConnection<S> {
     pub(super) fn new(
         front: Rc<Front<S>>,
@@ -87,9 +93,6 @@ impl<S> TcpConnection<S> {
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
     pub(super) fn admit(&self, request: &Request<Body>, window: usize) -> Option<Rc<Admission>> {
-        let interactive = Priority::from_lines(request.headers().get_all("priority"))
-            .interactive()
-            .unwrap_or(!request.method().is_safe());
         let (uri, headers) = (request.uri(), request.headers());
         let text = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
             + request.method().as_str().len()
@@ -97,7 +100,7 @@ impl<S> TcpConnection<S> {
             + uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
         let admitted =
-            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, interactive);
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile(request));
         self.member.on_request(admitted.is_some().into());
         self.report_breach();
         admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
@@ -121,7 +124,8 @@ impl<S> TcpConnection<S> {
         {
             rewrite::restore(&mut request);
             request.extensions_mut().insert(self.peer);
-            request.extensions_mut().insert(Allowance::new(&admission.hold, None));
+            let allowance = Allowance::new(&admission.hold, profile(&request), None);
+            request.extensions_mut().insert(allowance);
             heads::join_cookies(request.headers_mut())?;
             let mut service = self.front.service.clone();
             poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;

@@ -13,6 +13,7 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
+use larkwire_h3::Profile;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::authority;
@@ -34,7 +35,7 @@ use crate::payment::{self, Drawn, Handle};
 use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::whole_writes::{FLAG, STREAM};
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, semantics, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -56,7 +57,7 @@ pub(super) struct Call {
     /// A refusal with no verdict has been asked about once.
     has_doubted_a_refusal: bool,
     pub(super) timeouts: Timeouts,
-    class: Class,
+    pub(super) profile: Profile,
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
@@ -129,7 +130,7 @@ impl Call {
         let accepted = Instant::now();
         Ok(Self {
             route,
-            class: Class::of(&head),
+            profile: semantics::profile(&head.method, &head.headers),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
@@ -252,7 +253,7 @@ impl Call {
     }
 
     fn safeguard(&self) -> Safeguard {
-        Safeguard::of(&self.head, self.handle.as_ref())
+        Safeguard::of(&self.head, self.profile, self.handle.as_ref())
     }
 
     fn may_send_after(&self, past: Past) -> bool {
@@ -295,14 +296,19 @@ impl Call {
     }
 
     fn need(&self) -> Need {
-        let caution = if Safeguard::of(&self.head, None).allows_attempt_after(Past::MayHaveRun) {
+        let caution = if Safeguard::of(&self.head, self.profile, None).allows_attempt_after(Past::MayHaveRun)
+        {
             Caution::Repeatable
         } else if self.handle.is_some() {
             Caution::Write
         } else {
             Caution::OnlyOnce
         };
-        Need { rank: Rank { class: self.class, since: self.accepted }, deadline: self.deadline, caution }
+        Need {
+            rank: Rank { class: Class::of(self.profile), since: self.accepted },
+            deadline: self.deadline,
+            caution,
+        }
     }
 
     async fn any_link(&mut self) -> Result<Link, Error> {
@@ -360,8 +366,9 @@ impl Call {
         }
 
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
+        let profile = self.profile;
         let mut attempt = Box::pin(async move {
-            let mut response = own_link.send(&head, body, timeouts).await?;
+            let mut response = own_link.send(&head, profile, body, timeouts).await?;
             untimed::lift_limit(&mut response);
             Ok(response)
         });

@@ -47,7 +47,16 @@ async fn fetch_reads(context: &Context, link: &Link, beside: &Link, bytes: &Atom
     join_all(beside.open_reads().into_iter().map(async |head| {
         authority::check(&head, link, context).ok()?;
         oversight::check(&head, link, context, Instant::now() + MOST_TIME).await.ok()?;
-        let mut body = link.send(&head, Body::empty(), Timeouts::default()).await.ok()?.into_body();
+        let mut body = link
+            .send(
+                &head,
+                crate::semantics::profile(&head.method, &head.headers),
+                Body::empty(),
+                Timeouts::default(),
+            )
+            .await
+            .ok()?
+            .into_body();
         while bytes.load(Relaxed) < MOST_BYTES {
             let frame = body.frame().await?.ok()?;
             bytes.fetch_add(frame.data_ref().map_or(0, |data| data.len() as u64), Relaxed);
@@ -69,7 +78,16 @@ async fn send_padding(context: &Context, link: &Link, bytes: &AtomicU64) {
         .header("larkwire-padding", "X".repeat(PADDING_BYTES));
     let Ok((head, ())) = query.body(()).map(Request::into_parts) else { return };
     join_all((0..PADDED_QUERIES).map(async |_| {
-        if link.send(&head, Body::empty(), Timeouts::default()).await.is_ok() {
+        if link
+            .send(
+                &head,
+                crate::semantics::profile(&head.method, &head.headers),
+                Body::empty(),
+                Timeouts::default(),
+            )
+            .await
+            .is_ok()
+        {
             bytes.fetch_add(PADDING_BYTES as u64, Relaxed);
         }
     }))

@@ -6,8 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use http::request::Parts;
-use larkwire_h3::Priority;
+use larkwire_h3::{Profile, Urgency};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -37,10 +36,10 @@ pub(super) enum Order {
 }
 
 impl Class {
-    pub(in crate::client) fn of(head: &Parts) -> Self {
-        match Priority::from_lines(head.headers.get_all("priority")).interactive() {
-            Some(false) if head.method.is_safe() => Self::Bulk,
-            None if head.method.is_safe() => Self::Read,
+    pub(in crate::client) fn of(profile: Profile) -> Self {
+        match profile.urgency {
+            _ if profile.can_wait() => Self::Bulk,
+            Urgency::SeemsInteractive | Urgency::SeemsBulk if profile.is_read() => Self::Read,
             _ => Self::Urgent,
         }
     }
