@@ -45,6 +45,6 @@ others (F46). Now all are read, and an edge remembers a text whose many rows are
 Once a row has expired, its address alone shows no user, so it bars its text. On a per-user host that bars `1` for all users for good. A first version
 let it bar only its own user there. That guessed that the host's claim had never changed, and a late retry under the new claim ran again. Only the operator knows. So
 `migrate --per-user` is now that word, and a host that is declared with `ledger scope` gets the refusal. Keeping each row's fingerprint of its claim was not built, since
-the rows of 0.1.0 and 0.2.0 have none. With the word, the address with no user still counts if no other has that text. Otherwise it is 0.3.0's copy.
+the rows of 0.1.0 and 0.2.0 have none. With the word, a payment that had no user still bars every user ([F506](bugs/bug-F506-guests-key-on-a-per-user-host.md)).
 
 The rows of 0.1.0 and 0.2.0 do not say whether their keys were dated. So where those releases have run, every old row leaves its address.

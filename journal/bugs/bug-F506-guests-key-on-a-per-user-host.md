@@ -1,12 +1,17 @@
-# F506: `migrate --per-user` was allowed for a host that had taken payments with no user
+# F506: an expired key with no user could run again on a host that the migration made per user
 
 A second reading of format 2 found it before any release, with a case on the real programs.
 
-**Cause.** An expired row leaves only its address. One with no user bars every user, unless another address of its text suggests that it was 0.3.0's
-copy of a user's row. The same key at a second host suggested that wrongly, and the key ran again.
+**Cause.** An expired row left only its address. One with no user barred every user, unless another address of its text suggested that it was 0.3.0's
+copy of a user's row. That was a guess. The same key at a second host made it wrong, and the key ran again.
 
-**What changed.** Only the operator's statement: the flag now says that *every* payment at the host had that `user`. Any other host is declared
-with `ledger scope`, where each old key stays barred. An operator who states this falsely can still meet the fault.
+**Fix.** The record knows whether it has a user, so expiry keeps that: a user's row leaves its address with the last bit flipped. An unflipped
+address with no user always bars. It takes no more room. PostgreSQL reads the bit from the record's end, where a user's fingerprint looks like
+"no user" once in 7 × 10^10 rows. That errs towards a refusal.
 
-**Not built.** Expiry could leave no address for a copy, and an address with no user would then always bar. Expiry runs in SQL, which cannot read that flag
-of a record. Barring on every such address would bar every old short key for all users, since 0.3.0 copied each.
+**Not taken.**
+- Only to have the operator state that every payment had a user. That was the first answer, and it was a note and no fix.
+- To bar on every address with no user. 0.3.0 copied each key there, so every old short key would be barred for all users.
+- To leave no address for a copy. The copies under a user's aliases would go too, and those still bar a retry under a changed claim.
+
+**Test.** `an_expired_payment_with_no_user_bars_every_user_and_a_copy_does_not`, on both stores. Before the fix, the claim was granted.

@@ -204,19 +204,30 @@ impl Asker<'_> {
         self.was_per_user && !self.old.has_spellings
     }
 
-    /// An address alone shows no user, so it bars its text. Where users' addresses are known, it bars only
-    /// its own user. The address with no user counts even there, unless it is only 0.3.0's copy of some user's row.
+    /// An address alone shows no user, so it bars its text. Where users' addresses are known, a user's payment bars
+    /// only that user, and one with no user bars them all.
     fn is_barred_by_addresses(&self, kept: &[KeyId], spellings: &[Key]) -> bool {
         if !self.are_addresses_of_users() {
             return !kept.is_empty();
         }
-        let is_of = |id: &KeyId, key: &Key| *id == key.id() || *id == note_of(key.id());
-        let is_own = |id: &KeyId| spellings.iter().any(|key| is_of(id, key));
-        let is_record =
-            |id: &&KeyId| spellings.iter().any(|key| KeyId::in_any_scope(key.text()).contains(id));
-        let is_shared = |id: &KeyId| spellings.iter().any(|key| is_of(id, &key.without_user()));
-        kept.iter().any(is_own) || kept.iter().any(is_shared) && kept.iter().filter(is_record).all(is_shared)
+        let addresses = |key: &Key| [key.id(), note_of(key.id())];
+        let own = spellings.iter().flat_map(addresses).flat_map(|id| [id, of_a_user(id)]);
+        let of_no_user = spellings.iter().flat_map(|key| addresses(&key.without_user()));
+        own.chain(of_no_user).any(|id| kept.contains(&id))
     }
+}
+
+/// What is kept of an old result once it expires. `larkwire.old_address` does the same on PostgreSQL.
+///
+/// 0.3.0 copied a user's row to the key's address without a user. Only the record tells such a copy from a payment that
+/// had no user, so that one bit of it outlives the rest.
+pub(crate) fn kept_address(id: KeyId, record: &[u8]) -> KeyId {
+    if OldResult::read(record).is_ok_and(|result| result.lock.has_user()) { of_a_user(id) } else { id }
+}
+
+fn of_a_user(mut id: KeyId) -> KeyId {
+    id.0[15] ^= 1;
+    id
 }
 
 /// The addresses of a text's records, and of the notes that said where a request with it was redirected. Those differ
@@ -356,24 +367,21 @@ mod tests {
         assert_eq!(status(Caller::new([], Some(b"ann"))), Some(Status::Unstored { status: 201 }));
     }
 
-    /// It takes an operator who has said, falsely, that every payment at the host had a user.
     #[test]
-    #[should_panic(expected = "known bug F506")]
-    fn another_hosts_address_does_not_make_one_with_no_user_pass_for_a_copy() {
-        let ann = attempt("sub", "ann");
-        let elsewhere = Key::new("other", Some(b"ann"), b"17").unwrap().without_user();
-        let rows =
-            BTreeMap::from([ann.key.without_user(), elsewhere].map(|key| (key.id(), Row::Kept(Day(-1)))));
-        assert!(ask(&rows, &ann, &Memo::default()).0.is_some(), "known bug F506");
-    }
-
-    #[test]
-    fn a_kept_address_with_no_user_bars_every_user_unless_it_was_a_copy() {
-        let anns = attempt("sub", "ann").key;
-        let mut rows = BTreeMap::from([(anns.without_user().id(), Row::Kept(Day(-1)))]);
-        let status = |rows: &_, user| ask(rows, &attempt("sub", user), &Memo::default()).0;
-        assert_eq!(status(&rows, "bob"), Some(Status::Forgotten));
-        rows.insert(anns.id(), Row::Kept(Day(-1)));
-        assert_eq!([status(&rows, "ann"), status(&rows, "bob")], [Some(Status::Forgotten), None]);
+    fn an_expired_payment_with_no_user_bars_every_user_and_a_users_only_that_user() {
+        let (own, Row::Settled(anns)) = row("sub", "ann") else { unreachable!() };
+        let shared = attempt("sub", "ann").key.without_user().id();
+        let elsewhere = Key::new("other", Some(b"ann"), b"17").unwrap().without_user().id();
+        let are_barred = |ids: &[KeyId]| {
+            let rows = BTreeMap::from_iter(ids.iter().map(|id| (*id, Row::Kept(Day(-1)))));
+            ["ann", "bob"].map(|user| ask(&rows, &attempt("sub", user), &Memo::default()).0.is_some())
+        };
+        let [left, copy] = [own, shared].map(|id| kept_address(id, &anns.record));
+        assert_eq!(are_barred(&[left, copy]), [true, false]);
+        assert_eq!(are_barred(&[own, copy]), [true, false]);
+        for ids in [&[shared][..], &[note_of(shared)], &[shared, elsewhere], &[shared, left]] {
+            assert_eq!(are_barred(ids), [true, true]);
+        }
+        assert_eq!(are_barred(&[elsewhere]), [false, false]);
     }
 }

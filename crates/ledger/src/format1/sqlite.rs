@@ -58,7 +58,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     let mut surveys = Vec::new();
     for path in paths {
         let mut file = Sqlite::new(Path::new(path), IfMissing::Ignore)?;
-        surveys.push(survey(&mut file)?);
+        surveys.push(file.with_connection(|db| survey(db))??);
         files.push(file);
     }
     if surveys[0].format == FORMAT && surveys[1..].iter().all(|survey| survey.format == MERGED) {
@@ -108,33 +108,37 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     files[0].with_connection(|db| {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if format(&tx)? == 1 {
+            // An old command may have added a shard meanwhile. It moves no key there before this file has the new map.
+            let map = match survey(&tx)?.and_then(|latest| {
+                surveys[0] = latest;
+                OldMap::agreed(&surveys)
+            }) {
+                Ok(map) => map,
+                Err(error) => return Ok(Err(error)),
+            };
             let all = Vec::from_iter([fence(&tx, map.offset(0))?].into_iter().chain(others));
             open(&tx, &all, &map, charter, had_earlier_release)?;
         }
-        tx.commit()
-    })?;
+        tx.commit().map(Ok)
+    })??;
     Ok(Some(stopped_at))
 }
 
-fn survey(file: &mut Sqlite) -> Result<Survey, Error> {
-    let format = file.with_connection(|db| format(db))?;
+fn survey(db: &Connection) -> Result<Result<Survey, Error>> {
+    let format = format(db)?;
     if format != 1 && format != MERGED {
-        return check_format(format).map(|()| Survey {
+        return Ok(check_format(format).map(|()| Survey {
             format,
             membership: None,
             had_earlier_release: false,
-        });
+        }));
     }
-    let (membership, had_earlier_release): (Option<Vec<u8>>, _) = file.with_connection(|db| {
-        db.execute_batch(LATER_TABLES)?;
-        let had = HAD_EARLIER_RELEASE.replace("sessions", &table(db, "sessions")?);
-        db.query_row(&format!("SELECT (SELECT membership FROM shard), {had}"), [], |row| row.try_into())
-    })?;
-    Ok(Survey {
-        format,
-        membership: membership.map(|it| record::decode(&it)).transpose()?,
-        had_earlier_release,
-    })
+    db.execute_batch(LATER_TABLES)?;
+    let had = HAD_EARLIER_RELEASE.replace("sessions", &table(db, "sessions")?);
+    let (membership, had_earlier_release): (Option<Vec<u8>>, _) =
+        db.query_row(&format!("SELECT (SELECT membership FROM shard), {had}"), [], |row| row.try_into())?;
+    let membership = membership.map(|it| record::decode(&it)).transpose();
+    Ok(membership.map(|membership| Survey { format, membership, had_earlier_release }))
 }
 
 /// Copies the results that `first` lacks of another shard. They are dated by that shard's present time.
@@ -281,9 +285,9 @@ fn open(db: &Connection, all: &[Fenced], map: &OldMap, mut charter: Charter, kee
         CREATE VIEW all_old AS SELECT * FROM old
             UNION ALL SELECT id, settled_at, TRUE, record FROM old_settled
             UNION ALL SELECT id, settled_at, TRUE, record FROM proofs;
-        CREATE VIEW expired_old AS SELECT id, is_kept FROM old WHERE settled_at < (SELECT horizon FROM ledger)
-            UNION ALL SELECT id, TRUE FROM proofs WHERE {expired}
-            UNION ALL SELECT id, {keeps_all} OR {IS_MARKED} FROM old_settled
+        CREATE VIEW expired_old AS SELECT id, is_kept, record FROM old WHERE settled_at < (SELECT horizon FROM ledger)
+            UNION ALL SELECT id, TRUE, record FROM proofs WHERE {expired}
+            UNION ALL SELECT id, {keeps_all} OR {IS_MARKED}, record FROM old_settled
                 WHERE {expired} AND position IN (SELECT position FROM old_settled ORDER BY position LIMIT 512);
         CREATE TRIGGER remove_old INSTEAD OF DELETE ON all_old BEGIN
             DELETE FROM old WHERE id = OLD.id AND settled_at < (SELECT horizon FROM ledger);

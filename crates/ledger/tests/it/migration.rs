@@ -13,6 +13,7 @@ on_new_stores!(
     an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows,
     an_old_doubt_is_settled_and_never_taken_over,
     old_rows_bar_their_text_and_leave_their_addresses,
+    an_expired_payment_with_no_user_bars_every_user_and_a_copy_does_not,
     a_migrated_ledger_keeps_its_retention_and_its_loss,
 );
 
@@ -142,6 +143,71 @@ async fn old_rows_bar_their_text_and_leave_their_addresses(store: fn() -> Store)
     migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
     // Nor does that word, where 0.1.0 has run.
     assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
+}
+
+/// The dump as if 0.3.0 had written it. The record of `paid` ends with `user`, and another scope has a row of that text.
+async fn dumped_by_last_release(store: fn() -> Store, user: &str, marks: &str) -> Store {
+    let store = dumped(store).await;
+    let (meaning, flags, place) = ("aa".repeat(16), "02000000000001", "bb".repeat(12));
+    let tail = format!("{meaning}{flags}{place}{user}{marks}");
+    let [paid, other] =
+        ["aca8eb484d129b04", "0123456789abcdef"].map(|scope| format!("ac6638ded93902d6{scope}"));
+    let (paid, other, record) = match store {
+        Store::Postgres(_) => (format!("'{paid}'"), format!("'{other}'"), format!("record || '\\x{tail}'")),
+        _ => (format!("x'{paid}'"), format!("x'{other}'"), format!("unhex(hex(record) || '{tail}')")),
+    };
+    let sql = format!(
+        "DELETE FROM claims; DELETE FROM sessions; DELETE FROM settled WHERE id <> {paid};
+        UPDATE settled SET record = {record};
+        INSERT INTO settled (id, settled_at, record) SELECT {other}, settled_at, record FROM settled"
+    );
+    store.execute(&sql).await.unwrap();
+    store
+}
+
+async fn an_expired_payment_with_no_user_bars_every_user_and_a_copy_does_not(store: fn() -> Store) {
+    const PROOF: &str = "f19c006c777066e7";
+    const CARRIED_PROOF: &str = "f19c006c777066e73030303030313233f19c006c776b70e7";
+    // A user's fingerprint can end as a record with no user does.
+    let users = ["00".into(), format!("01{}", "cc".repeat(32)), format!("01{}00", "cc".repeat(31))];
+    for (user, marks) in users.iter().flat_map(|user| [(user, PROOF), (user, CARRIED_PROOF)]) {
+        let store = dumped_by_last_release(store, user, marks).await;
+        let per_user = vec![("pay.example".into(), "sub".into())];
+        migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
+        let edge = open(&store.location()).await;
+        store.age(2 * DAY).await;
+        until("both rows expire", async || store.number("SELECT kept FROM ledger").await == 2).await;
+        let key = Key::new("pay.example", Some(b"bob"), b"paid------------").unwrap().named_by("sub");
+        let bobs = Attempt { key, ..attempt("") };
+        if user == "00" {
+            assert_eq!(refusal(&edge, &bobs).await, Status::Forgotten);
+        } else {
+            pay(&edge, &bobs).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_gains_a_shard_during_the_migration_is_not_opened_without_it() {
+    let (_folder, path) = sqlite_file();
+    let file = rusqlite::Connection::open(&path).unwrap();
+    file.execute_batch(include_str!("format-1-sqlite.sql")).unwrap();
+    // The migration waits for this payment.
+    file.execute_batch("UPDATE claims SET abandoned = FALSE; UPDATE sessions SET heard = 1 << 62").unwrap();
+    let join = async {
+        let is_paused = || file.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'pause'")?.exists([]);
+        until("claims are paused", async || is_paused().unwrap()).await;
+        let slots = vec![(1_usize, None::<usize>); larkwire_ledger::SLOTS];
+        let map = (7_i64, 2_i64, vec![(1_i64, 0_i64), (2, 0)], slots, [0_i64; 3], None::<i64>);
+        file.execute("INSERT INTO shard VALUES (2, ?)", [postcard::to_stdvec(&(0_usize, map)).unwrap()])
+            .unwrap();
+        file.execute_batch("DELETE FROM claims").unwrap();
+    };
+    let migration = Migration { drain: PATIENT, ..Migration::default() };
+    let (migrated, ()) = tokio::join!(migrate(&path, &migration), join);
+    let error = migrated.unwrap_err().to_string();
+    assert!(error.contains("it has 2 shards, and 1 are listed"), "{error}");
+    assert_eq!(Operator::open(&path).await.err(), Some(Error::NeedsMigration));
 }
 
 async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {

@@ -72,6 +72,12 @@ CREATE FUNCTION larkwire.wall() RETURNS bigint LANGUAGE sql
 CREATE FUNCTION larkwire.is_marked(record bytea) RETURNS boolean LANGUAGE sql
     RETURN encode(substring(record FROM length(record) - 7), 'hex') IN ('f19c006c776b70e7', 'f19c006c777066e7');
 
+-- As `format1::kept_address`. Before its marks, a record with no user ends with four flags, 12 bytes and a zero.
+CREATE FUNCTION larkwire.old_address(id uuid, record bytea) RETURNS uuid LANGUAGE sql
+    RETURN CASE WHEN larkwire.is_marked(record)
+        AND encode(substring(record FROM length(record) - 40), 'hex') !~ '(0[01]){4}.{24}00f19c006c777066e7(.{32})?$'
+    THEN encode(set_byte(uuid_send(id), 15, get_byte(uuid_send(id), 15) # 1), 'hex')::uuid ELSE id END;
+
 -- Returns how many addresses it has added.
 CREATE FUNCTION larkwire.keep(address uuid, day smallint) RETURNS integer LANGUAGE plpgsql AS $keep$
 DECLARE
@@ -118,7 +124,7 @@ BEGIN
         DELETE FROM larkwire.old WHERE ctid = ANY (ARRAY(
             SELECT ctid FROM larkwire.old WHERE settled_at >= state.old_swept AND settled_at < state.horizon + state.old_offset
             ORDER BY settled_at LIMIT most
-        )) RETURNING id, settled_at, is_kept OR larkwire.is_marked(record) AS is_kept
+        )) RETURNING larkwire.old_address(id, record) AS id, settled_at, is_kept OR larkwire.is_marked(record) AS is_kept
     ) SELECT count(*), max(settled_at), array_agg(id) FILTER (WHERE is_kept)
         INTO old_expired, old_latest, old_addresses FROM gone;
     IF expired + old_expired > 0 THEN

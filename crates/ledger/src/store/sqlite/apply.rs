@@ -3,6 +3,7 @@
 use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
 
 use crate::clock::{Clock, SILENCE, View};
+use crate::format1;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{
@@ -148,22 +149,22 @@ fn keep(db: &Connection, id: [u8; 16], day: Day) -> Result<()> {
 fn expire(db: &Connection, today: Day) -> Result<bool> {
     changes(db, "DELETE FROM runs WHERE heard < (SELECT horizon FROM ledger) - ?", [RUN_LIFE])?;
     let results =
-        "SELECT id, is_kept FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
+        "SELECT id, is_kept, NULL FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
                    WHERE settled_at < (SELECT horizon FROM ledger)";
     let tables = [
         (results, "DELETE FROM results WHERE id = ?", today),
-        ("SELECT id, is_kept FROM expired_old LIMIT ?", "DELETE FROM all_old WHERE id = ?", Day(-today.0)),
+        ("SELECT * FROM expired_old LIMIT ?", "DELETE FROM all_old WHERE id = ?", Day(-today.0)),
     ];
     let mut most = 0;
     for (find, remove, day) in tables {
         let mut find = db.prepare_cached(find)?;
-        let rows: Vec<([u8; 16], bool)> =
+        let rows: Vec<([u8; 16], bool, Option<Vec<u8>>)> =
             find.query_map([EXPIRY_STEP], |row| row.try_into())?.collect::<Result<_>>()?;
         most = most.max(rows.len() as i64);
-        for (id, is_kept) in rows {
+        for (id, is_kept, old_record) in rows {
             changes(db, remove, [id])?;
             if is_kept {
-                keep(db, id, day)?;
+                keep(db, old_record.map_or(id, |record| format1::kept_address(KeyId(id), &record).0), day)?;
             }
         }
     }

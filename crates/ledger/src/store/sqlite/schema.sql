@@ -50,7 +50,7 @@ CREATE TABLE IF NOT EXISTS old (
 ) STRICT;
 CREATE INDEX IF NOT EXISTS old_by_age ON old (settled_at);
 CREATE VIEW all_old AS SELECT * FROM old;
-CREATE VIEW expired_old AS SELECT id, is_kept FROM old WHERE settled_at < (SELECT horizon FROM ledger);
+CREATE VIEW expired_old AS SELECT id, is_kept, record FROM old WHERE settled_at < (SELECT horizon FROM ledger);
 CREATE TRIGGER remove_old INSTEAD OF DELETE ON all_old BEGIN
     DELETE FROM old WHERE id = OLD.id;
 END;
