@@ -15,6 +15,21 @@ const NO_PROOF: &str = "no proof yet";
 const HAS_THE_KEY: &str = "promoted self to leader";
 const IS_APPROVED: &str = "larkwire-guard: leading";
 const IS_PROMOTED: &str = "selected new timeline ID";
+const LEADS: &str = "the leader with the lock";
+
+/// Returns once another node leads. The paused Patroni is to take the vacant key as it wakes. It would step down by
+/// itself, and leave the guard untested, if a call to etcd had timed out or its watch still held the successor's key.
+async fn pause_and_keep_uninformed(run: &Run, primary: &str) {
+    run.first_to_log(LEADS).await;
+    kill(run.process("patroni", primary), Signal::SIGSTOP).unwrap();
+    run.cluster(&["pause", primary]).await;
+    run.survive(&["cut", primary]).await;
+}
+
+async fn wake_uninformed(run: &Run, node: &str) {
+    run.lose(&[]).await;
+    run.cluster(&["resume", node]).await;
+}
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
@@ -42,7 +57,7 @@ async fn a_lagging_standby_that_has_become_the_only_voter_waits_for_the_others()
 async fn a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits() {
     let run = Run::start(&[]).await;
     let [old, standbys @ ..] = run.roles().await;
-    run.survive(&["pause", &old]).await;
+    pause_and_keep_uninformed(&run, &old).await;
     let new = run.ask("primary").await;
     let third = standbys.iter().find(|node| **node != new).unwrap();
     run.cluster(&["pause", third]).await;
@@ -52,7 +67,7 @@ async fn a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commit
         run.cluster(&["forget", key]).await;
     }
     let stops = run.first_to_log("larkwire-guard: stopping");
-    run.cluster(&["resume", &old]).await;
+    wake_uninformed(&run, &old).await;
     assert_eq!(stops.await, old);
 
     run.cluster(&["resume", third]).await;
@@ -249,7 +264,7 @@ async fn an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_sto
     }
     // However long its guard takes to notice.
     let guards = run.end_guards(&old);
-    run.survive(&["pause", &old]).await;
+    pause_and_keep_uninformed(&run, &old).await;
     let new = run.ask("primary").await;
     let third = standbys.iter().find(|node| **node != new).unwrap();
     for fault in
@@ -257,8 +272,8 @@ async fn an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_sto
     {
         run.cluster(&fault).await;
     }
-    let (woken, leads) = (Instant::now(), run.first_to_log("the leader with the lock"));
-    run.cluster(&["resume", &old]).await;
+    let (woken, leads) = (Instant::now(), run.first_to_log(LEADS));
+    wake_uninformed(&run, &old).await;
     assert_eq!(leads.await, old);
     let follows = run.first_to_log("and following a leader");
     run.cluster(&["start", third]).await;
