@@ -151,6 +151,13 @@ pub enum KeyError {
 pub(crate) struct KeyId(pub(crate) [u8; 16]);
 
 impl KeyId {
+    /// What an expired row of format 1 leaves in place of this address, if its record has a user. 0.3.0 copied a user's
+    /// row to the key's address without one, and nothing else tells that copy from a payment that had no user.
+    pub(crate) fn of_old_user(mut self) -> Self {
+        self.0[15] ^= 1;
+        self
+    }
+
     pub(crate) const ALL: RangeInclusive<Self> = Self([0; 16])..=Self([0xff; 16]);
     pub(crate) const HOSTS: RangeInclusive<Self> = Self([0; 16])..=Self((u64::MAX as u128).to_be_bytes());
 

@@ -211,23 +211,10 @@ impl Asker<'_> {
             return !kept.is_empty();
         }
         let addresses = |key: &Key| [key.id(), note_of(key.id())];
-        let own = spellings.iter().flat_map(addresses).flat_map(|id| [id, of_a_user(id)]);
+        let own = spellings.iter().flat_map(addresses).flat_map(|id| [id, id.of_old_user()]);
         let of_no_user = spellings.iter().flat_map(|key| addresses(&key.without_user()));
         own.chain(of_no_user).any(|id| kept.contains(&id))
     }
-}
-
-/// What is kept of an old result once it expires. `larkwire.old_address` does the same on PostgreSQL.
-///
-/// 0.3.0 copied a user's row to the key's address without a user. Only the record tells such a copy from a payment that
-/// had no user, so that one bit of it outlives the rest.
-pub(crate) fn kept_address(id: KeyId, record: &[u8]) -> KeyId {
-    if OldResult::read(record).is_ok_and(|result| result.lock.has_user()) { of_a_user(id) } else { id }
-}
-
-fn of_a_user(mut id: KeyId) -> KeyId {
-    id.0[15] ^= 1;
-    id
 }
 
 /// The addresses of a text's records, and of the notes that said where a request with it was redirected. Those differ
@@ -369,14 +356,14 @@ mod tests {
 
     #[test]
     fn an_expired_payment_with_no_user_bars_every_user_and_a_users_only_that_user() {
-        let (own, Row::Settled(anns)) = row("sub", "ann") else { unreachable!() };
+        let own = attempt("sub", "ann").key.id();
         let shared = attempt("sub", "ann").key.without_user().id();
         let elsewhere = Key::new("other", Some(b"ann"), b"17").unwrap().without_user().id();
         let are_barred = |ids: &[KeyId]| {
             let rows = BTreeMap::from_iter(ids.iter().map(|id| (*id, Row::Kept(Day(-1)))));
             ["ann", "bob"].map(|user| ask(&rows, &attempt("sub", user), &Memo::default()).0.is_some())
         };
-        let [left, copy] = [own, shared].map(|id| kept_address(id, &anns.record));
+        let [left, copy] = [own, shared].map(KeyId::of_old_user);
         assert_eq!(are_barred(&[left, copy]), [true, false]);
         assert_eq!(are_barred(&[own, copy]), [true, false]);
         for ids in [&[shared][..], &[note_of(shared)], &[shared, elsewhere], &[shared, left]] {

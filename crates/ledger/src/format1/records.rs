@@ -127,10 +127,6 @@ impl OldLock {
         self.annex.as_ref().is_some_and(|annex| annex.is_copy)
     }
 
-    pub(super) fn has_user(&self) -> bool {
-        self.annex.as_ref().is_some_and(|annex| annex.user.is_some())
-    }
-
     pub(super) fn is_of_last_release(&self) -> bool {
         self.annex.is_some()
     }

@@ -72,7 +72,7 @@ CREATE FUNCTION larkwire.wall() RETURNS bigint LANGUAGE sql
 CREATE FUNCTION larkwire.is_marked(record bytea) RETURNS boolean LANGUAGE sql
     RETURN encode(substring(record FROM length(record) - 7), 'hex') IN ('f19c006c776b70e7', 'f19c006c777066e7');
 
--- As `format1::kept_address`. Before its marks, a record with no user ends with four flags, 12 bytes and a zero.
+-- See `KeyId::of_old_user`. Before its marks, a record with no user ends with four flags, 12 bytes and a zero.
 CREATE FUNCTION larkwire.old_address(id uuid, record bytea) RETURNS uuid LANGUAGE sql
     RETURN CASE WHEN larkwire.is_marked(record)
         AND encode(substring(record FROM length(record) - 40), 'hex') !~ '(0[01]){4}.{24}00f19c006c777066e7(.{32})?$'

@@ -3,7 +3,6 @@
 use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
 
 use crate::clock::{Clock, SILENCE, View};
-use crate::format1;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{
@@ -145,26 +144,32 @@ fn keep(db: &Connection, id: [u8; 16], day: Day) -> Result<()> {
     Ok(())
 }
 
+/// The third column says that the record has a user. One with none has four flags, 12 bytes and a zero before 0.3.0's mark.
+const EXPIRED_OLD: &str = "
+    SELECT id, is_kept, tail GLOB '*F19C006C777066E7*'
+        AND tail NOT GLOB '*0[01]0[01]0[01]0[01]????????????????????????00F19C006C777066E7*'
+    FROM (SELECT id, is_kept, hex(substr(record, -41)) AS tail FROM expired_old LIMIT ?)";
+
 /// Returns whether more may be left.
 fn expire(db: &Connection, today: Day) -> Result<bool> {
     changes(db, "DELETE FROM runs WHERE heard < (SELECT horizon FROM ledger) - ?", [RUN_LIFE])?;
     let results =
-        "SELECT id, is_kept, NULL FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
+        "SELECT id, is_kept, FALSE FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
                    WHERE settled_at < (SELECT horizon FROM ledger)";
     let tables = [
         (results, "DELETE FROM results WHERE id = ?", today),
-        ("SELECT * FROM expired_old LIMIT ?", "DELETE FROM all_old WHERE id = ?", Day(-today.0)),
+        (EXPIRED_OLD, "DELETE FROM all_old WHERE id = ?", Day(-today.0)),
     ];
     let mut most = 0;
     for (find, remove, day) in tables {
         let mut find = db.prepare_cached(find)?;
-        let rows: Vec<([u8; 16], bool, Option<Vec<u8>>)> =
+        let rows: Vec<([u8; 16], bool, bool)> =
             find.query_map([EXPIRY_STEP], |row| row.try_into())?.collect::<Result<_>>()?;
         most = most.max(rows.len() as i64);
-        for (id, is_kept, old_record) in rows {
+        for (id, is_kept, is_of_old_user) in rows {
             changes(db, remove, [id])?;
             if is_kept {
-                keep(db, old_record.map_or(id, |record| format1::kept_address(KeyId(id), &record).0), day)?;
+                keep(db, if is_of_old_user { KeyId(id).of_old_user().0 } else { id }, day)?;
             }
         }
     }
