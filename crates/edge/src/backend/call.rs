@@ -18,15 +18,16 @@ use super::delivery::Delivery;
 use super::expect::Expect;
 use super::health::{Backend, Health};
 use super::hedge::Grade;
+use super::lanes::{Company, Lane, Sharing};
 use super::pool::{Pool, Tried};
 use super::relay::{Answer, Answered, Relayed};
 use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
 use super::upload::{Content, Upload};
-use super::upstream::{PoolKey, Sharing, Slot};
+use super::upstream::Slot;
 use super::{descriptors, http2};
 use crate::config::RouteSettings;
-use crate::head::Head;
+use crate::head::{Flow, Head};
 use crate::progress::{LAST_LOOK, Progress};
 use crate::refusal::Refusal;
 use crate::spool::Share;
@@ -53,6 +54,15 @@ struct Attempt {
     slot: Slot,
     /// When it began to go out. Until then nothing can have run.
     sent: OnceLock<Instant>,
+}
+
+/// What went before an attempt.
+#[derive(Clone, Copy, PartialEq)]
+enum Before {
+    Nothing,
+    TurnedDown,
+    /// A connection broke under it, perhaps over a stranger's resets. This attempt is its last.
+    Breakage,
 }
 
 /// What came of an attempt. The outer error is a connection that could not be opened.
@@ -102,8 +112,12 @@ impl Call<'_> {
             let (progress, copy) = (upload.progress(), self.copy_for_hedge(&upload));
             let mut connection = None;
             let waited = {
-                let fresh = may_have_run || turned_down > 0;
-                let mut exchange = pin!(self.exchange(&attempt, &mut upload, fresh, &mut connection));
+                let before = match turned_down {
+                    _ if may_have_run => Before::Breakage,
+                    0 => Before::Nothing,
+                    _ => Before::TurnedDown,
+                };
+                let mut exchange = pin!(self.exchange(&attempt, &mut upload, before, &mut connection));
                 match timeout(self.first_look(), &mut exchange).await {
                     Ok(outcome) => Waited::Ended(outcome),
                     Err(_) => Box::pin(self.wait_long(exchange, &attempt, &progress, copy.as_ref())).await,
@@ -178,7 +192,7 @@ impl Call<'_> {
         &self,
         attempt: &Attempt,
         upload: &mut Upload,
-        fresh: bool,
+        before: Before,
         connection: &mut Option<Connection>,
     ) -> Exchanged {
         let (head, backend) = (self.head, attempt.slot.backend());
@@ -198,14 +212,20 @@ impl Call<'_> {
             leftover: if backend.dialer.url.http2 { Leftover::Nothing } else { upload.leftover() },
             reads_body_first: self.rules.backend_reads_body_first && !head.method.is_safe(),
         };
-        let takes = if fresh || is_alone { Takes::New } else { terms.takes(backend.probing.skips_bodies()) };
+        let takes = if before != Before::Nothing || is_alone {
+            Takes::New
+        } else {
+            terms.takes(backend.probing.skips_bodies())
+        };
         let sharing = match is_alone {
             true => Sharing::Never,
-            false if backend.dialer.url.http2 && http2::is_large(head) => Sharing::InTurn,
+            false if backend.dialer.url.http2 && (before == Before::Breakage || http2::is_large(head)) => {
+                Sharing::InTurn
+            }
             false => Sharing::AtOnce,
         };
-        let key = PoolKey { keyed: self.delivery == Delivery::Keyed, upload: upload.if_large(), sharing };
-        let connection = connection.insert(attempt.slot.connect(takes, &key).await?);
+        let company = Company { lane: self.lane(), upload: upload.if_large(), sharing };
+        let connection = connection.insert(attempt.slot.connect(takes, &company).await?);
         attempt.sent.get_or_init(Instant::now);
         backend.note_host(head, false);
         let sent = connection.send(head, upload.next(), expect).await;
@@ -220,6 +240,15 @@ impl Call<'_> {
             };
         }
         Ok(sent)
+    }
+
+    fn lane(&self) -> Lane {
+        match self.head.flow {
+            _ if self.delivery == Delivery::Keyed => Lane::Payments,
+            _ if self.head.method.is_safe() => Lane::Reads,
+            Flow::Stream => Lane::Streams,
+            Flow::Whole => Lane::Writes,
+        }
     }
 
     fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {
@@ -356,7 +385,7 @@ impl Call<'_> {
         let slot = self.pool.pick_for_hedge(self.head, first)?;
         let (mut attempt, mut connection) = (Attempt { slot, sent: OnceLock::new() }, None);
         first.meter.hedges.inc();
-        match self.exchange(&attempt, &mut upload, false, &mut connection).await.ok()? {
+        match self.exchange(&attempt, &mut upload, Before::Nothing, &mut connection).await.ok()? {
             Ok(response) => {
                 attempt.slot.answered(response.status());
                 Some(Answer { head: response, connection: connection?, slot: attempt.slot })

@@ -1,10 +1,13 @@
 //! One connection to a backend, in either protocol.
 
+use std::future::pending;
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http::Response;
 use http::uri::Scheme;
 use http_body::Frame;
@@ -12,6 +15,7 @@ use larkwire::server::Allowance;
 use larkwire::{Body, BoxError};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
 use super::expect::Expect;
@@ -63,16 +67,33 @@ impl Dialer {
         Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout }
     }
 
-    pub(super) async fn dial(&self) -> io::Result<Connection> {
+    /// An HTTP/2 connection is closed if it ignores a ping for `silence_limit` while the backend takes new ones.
+    pub(super) async fn dial(self: &Arc<Self>, silence_limit: Option<Duration>) -> io::Result<Connection> {
         let open = async {
             let io = self.open_io().await?;
             if !self.url.http2 {
                 return Ok(Connection::Http1(Box::new(Http1::new(io))));
             }
             let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };
-            Ok(Connection::Http2(Http2::open(io, scheme).await.map_err(io::Error::other)?, None))
+            let dialer = self.clone();
+            let give_up = move || dialer.clone().outlive(silence_limit);
+            Ok(Connection::Http2(Http2::open(io, scheme, give_up).await.map_err(io::Error::other)?, None))
         };
         self.in_time(open).await?
+    }
+
+    /// Returns once `limit` has passed and a new connection has opened. Until then the backend may only be paused.
+    fn outlive(self: Arc<Self>, limit: Option<Duration>) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let Some(mut pause) = limit else { return pending().await };
+            loop {
+                sleep(pause).await;
+                if self.dial(None).await.is_ok() {
+                    return;
+                }
+                pause *= 2;
+            }
+        })
     }
 
     /// Waits for `connect_timeout`, not counting a pause of the edge.
@@ -92,13 +113,13 @@ impl Dialer {
         // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
         // until an operator has settled it as not run. It would also hold the port for a minute.
         tcp.set_zero_linger()?;
-        let Some((connector, name)) = &self.tls else { return Ok(Io::Left(tcp)) };
+        let Some((connector, name)) = &self.tls else { return Ok(Io::Tcp(tcp)) };
         let tls =
             connector.connect(ServerName::try_from(name.clone()).map_err(io::Error::other)?, tcp).await?;
         if self.url.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(io::Error::other("the backend does not offer HTTP/2: use https:// for it"));
         }
-        Ok(Io::Right(Box::new(tls)))
+        Ok(Io::Tls(Box::new(tls)))
     }
 }
 

@@ -30,7 +30,7 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Backend {
     pub(crate) name: String,
-    pub(super) dialer: Dialer,
+    pub(super) dialer: Arc<Dialer>,
     pub(super) settings: PoolSettings,
     pub(super) habit: Habit,
     pub(super) probing: Probing,
@@ -78,7 +78,7 @@ impl Backend {
     ) -> Self {
         Self {
             name: url.to_string(),
-            dialer: Dialer::new(url, pool),
+            dialer: Arc::new(Dialer::new(url, pool)),
             settings: pool.settings.clone(),
             health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
@@ -202,7 +202,7 @@ impl Backend {
 
     pub(super) async fn probe(self: Arc<Self>) {
         self.clear_suspicion();
-        let outcome = match self.dialer.dial().await {
+        let outcome = match self.dialer.dial(None).await {
             Ok(connection) => self.ask(connection).await.map_err(|cause| (Health::Failing, cause)),
             Err(error) if descriptors::is_shortage(&error) => return,
             Err(error) => Err((self.after_failed_dial(&error), error.to_string())),

@@ -2,7 +2,9 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -14,26 +16,26 @@ use http::uri::{InvalidUri, PathAndQuery, Scheme};
 use http::{HeaderMap, Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::{
-    Http2Body, check_http2_sections, mark_never_indexed, receive_http2_body, send_http2_body,
-};
+use larkwire::server::{Http2Body, mark_never_indexed, observe_http2, receive_http2_body, send_http2_body};
 use larkwire::{Body, BoxError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
+use super::pulse::{Ear, Patient, Pulse};
 use super::transport::{Io, SendError, Uploaded};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
-use crate::progress::unless_stalled;
 
 /// The most that is read ahead of a slow client.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
+///
+/// A stream that is reset keeps its place for good, so this also bounds the resets on a connection. Netty ends one at 201.
 const STREAMS: u32 = 100;
 /// How much of an upload may wait for the socket. The least that a streamed request is charged covers it.
 const SEND_BUFFER_BYTES: usize = 8 * 1024;
@@ -45,14 +47,12 @@ const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
 const HARMLESS_HEAD_BYTES: usize = 4096;
 /// RFC 9113 section 6.5.2
 const FIELD_BYTES: usize = 32;
-const PING_EVERY: Duration = Duration::from_secs(300);
-const PING_LIMIT: Duration = Duration::from_secs(20);
 
-/// A share of a connection. Each clone stands for one stream.
-#[derive(Clone)]
+/// A share of a connection. Each but the one that its lane keeps stands for a stream.
 pub(super) struct Http2 {
     sender: SendRequest<Bytes>,
     shared: Arc<Shared>,
+    is_stream: bool,
 }
 
 struct Shared {
@@ -60,6 +60,15 @@ struct Shared {
     /// Closed once the connection has ended.
     alive: oneshot::Sender<()>,
     linger: Linger,
+    pulse: Arc<Pulse>,
+    open: AtomicUsize,
+    /// Streams that are open, or did not end well.
+    places_taken: AtomicUsize,
+}
+
+struct Pinged {
+    pings: PingPong,
+    streams: Weak<Shared>,
 }
 
 /// Proof that a stream was never opened, or that the backend refused it (RFC 9113 section 8.7).
@@ -80,7 +89,13 @@ pub(super) struct Stream {
 }
 
 impl Http2 {
-    pub(super) async fn open(io: Io, scheme: Scheme) -> Result<Self, BoxError> {
+    /// Gives the first place on a new connection. That is closed if a ping is overdue until `give_up` has returned.
+    pub(super) async fn open<F: Future<Output = ()> + Send>(
+        io: Io,
+        scheme: Scheme,
+        give_up: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Result<Self, BoxError> {
+        let pulse = Arc::new(Pulse::new());
         let linger = Linger::default();
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
@@ -90,7 +105,9 @@ impl Http2 {
             .initial_connection_window_size(2 * STREAMS * WINDOW_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)
             .initial_max_send_streams(0)
-            .handshake(check_http2_sections(Lingering::new(io, linger.clone()), MAX_HEAD_BYTES))
+            // Each frame that crosses a reset can count as an error, and h2 would end the connection over those.
+            .max_local_error_reset_streams(None)
+            .handshake(observe_http2(Lingering::new(io, linger.clone()), MAX_HEAD_BYTES, Ear(pulse.clone())))
             .await?;
         // A burst sent before the backend has stated its limit would be refused, or wait unsent.
         poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {
@@ -99,17 +116,29 @@ impl Http2 {
             Poll::Pending => Poll::Pending,
         })
         .await?;
-        let (pings, (alive, ended)) = (connection.ping_pong().expect("it is taken once"), oneshot::channel());
-        let shared = Arc::new(Shared { scheme, alive, linger });
-        let streams = Arc::downgrade(&shared);
+        let (alive, ended) = oneshot::channel();
+        let shared = Arc::new(Shared {
+            scheme,
+            alive,
+            linger,
+            pulse: pulse.clone(),
+            open: 1.into(),
+            places_taken: 1.into(),
+        });
+        let pinged = Pinged {
+            pings: connection.ping_pong().expect("it is taken once"),
+            streams: Arc::downgrade(&shared),
+        };
         tokio::spawn(async move {
             let _ended = ended;
             tokio::select! {
+                biased;
                 _ = connection => {}
-                () = keep_alive(pings, || streams.strong_count() > 1) => {}
+                () = pulse.watch(pinged, give_up) => {}
             }
+            pulse.on_end();
         });
-        Ok(Self { sender, shared })
+        Ok(Self { sender, shared, is_stream: true })
     }
 
     pub(super) async fn send(
@@ -133,6 +162,7 @@ impl Http2 {
         let Ok((mut response, mut sending)) = self.sender.send_request(request, body.is_end_stream()) else {
             return Err(SendError::NotProcessed(Refused(Some(body))));
         };
+        self.shared.pulse.on_request();
         let upload = match body.as_bytes() {
             Some(bytes) if bytes.is_empty() => None,
             Some(bytes) if bytes.len() <= SMALL_BODY_BYTES => {
@@ -173,19 +203,49 @@ impl Http2 {
     }
 
     pub(super) fn streams(&self) -> usize {
-        Arc::strong_count(&self.shared) - 1
+        self.shared.open.load(Relaxed)
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.streams() < self.sender.current_max_send_streams().min(STREAMS as usize)
+        self.shared.places_taken.load(Relaxed) < STREAMS as usize
+            && !self.shared.pulse.is_in_question()
+            && self.streams() < self.sender.current_max_send_streams()
     }
 
-    pub(super) fn is_closed(&self) -> bool {
-        self.shared.alive.is_closed()
+    /// The share that a lane keeps.
+    pub(super) fn handle(&self) -> Self {
+        Self { sender: self.sender.clone(), shared: self.shared.clone(), is_stream: false }
+    }
+
+    pub(super) fn take_place(&self) -> Self {
+        self.shared.places_taken.fetch_add(1, Relaxed);
+        self.shared.open.fetch_add(1, Relaxed);
+        Self { sender: self.sender.clone(), shared: self.shared.clone(), is_stream: true }
+    }
+
+    /// Its stream has ended with no reset from the edge.
+    pub(super) fn leave_place(self) {
+        self.shared.places_taken.fetch_sub(1, Relaxed);
+    }
+
+    pub(super) fn pulse(&self) -> &Pulse {
+        &self.shared.pulse
+    }
+
+    /// Whether it has ended, or has lost half of its places to resets.
+    pub(super) fn is_spent(&self) -> bool {
+        let resets = self.shared.places_taken.load(Relaxed).saturating_sub(self.streams());
+        self.shared.alive.is_closed() || resets >= STREAMS as usize / 2
     }
 
     pub(super) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
+    }
+}
+
+impl Drop for Http2 {
+    fn drop(&mut self) {
+        self.shared.open.fetch_sub(self.is_stream.into(), Relaxed);
     }
 }
 
@@ -309,12 +369,15 @@ fn coded_size(text: &[u8]) -> usize {
     text.iter().map(size).sum()
 }
 
-/// Returns once the backend has left a ping unanswered. gRPC servers end an idle connection that pings.
-async fn keep_alive(mut pings: PingPong, is_busy: impl Fn() -> bool) {
-    loop {
-        sleep(PING_EVERY).await;
-        if is_busy() && unless_stalled(PING_LIMIT, || false, pings.ping(Ping::opaque())).await.is_none() {
-            return;
+impl Patient for Pinged {
+    fn is_busy(&self) -> bool {
+        self.streams.upgrade().is_some_and(|shared| shared.open.load(Relaxed) > 0)
+    }
+
+    async fn ping(&mut self) {
+        if self.pings.ping(Ping::opaque()).await.is_err() {
+            // The connection is ending by itself.
+            std::future::pending().await
         }
     }
 }

@@ -1,10 +1,14 @@
 //! What connections of both protocols have in common.
 
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
 use larkwire::BoxError;
 use larkwire::server::Allowance;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::client::TlsStream;
-use tokio_util::either::Either;
 
 /// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
@@ -13,7 +17,65 @@ pub(super) const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the client's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
 
-pub(super) type Io = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(super) enum Io {
+    Tcp(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+    #[expect(dead_code)]
+    Unix(UnixStream),
+}
+
+impl Io {
+    pub(super) fn tcp(&self) -> Option<&TcpStream> {
+        match self {
+            Self::Tcp(tcp) => Some(tcp),
+            Self::Tls(tls) => Some(tls.get_ref().0),
+            Self::Unix(_) => None,
+        }
+    }
+}
+
+/// Calls a method on whichever stream an [`Io`] is.
+macro_rules! on_stream {
+    ($io:expr, $($call:tt)*) => {
+        match $io {
+            Io::Tcp(stream) => Pin::new(stream).$($call)*,
+            Io::Tls(stream) => Pin::new(stream).$($call)*,
+            Io::Unix(stream) => Pin::new(stream).$($call)*,
+        }
+    };
+}
+
+impl AsyncRead for Io {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        on_stream!(self.get_mut(), poll_read(cx, buf))
+    }
+}
+
+impl AsyncWrite for Io {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        on_stream!(self.get_mut(), poll_write(cx, buf))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        on_stream!(self.get_mut(), poll_write_vectored(cx, bufs))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        on_stream!(self, is_write_vectored())
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        on_stream!(self.get_mut(), poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        on_stream!(self.get_mut(), poll_shutdown(cx))
+    }
+}
 
 /// How a response's body ends.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -20,16 +20,13 @@ use super::descriptors::{self, Idle};
 use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
+use super::lanes::{Company, Lanes, Sharing};
 use super::outlier::Sample;
 use super::probe;
 use super::reuse::{Reuse, Takes};
-use crate::progress::Progress;
 
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
-/// The most payments that an HTTP/2 connection carries. By default Hypercorn runs one more, and then answers none that
-/// is open, which leaves them in doubt.
-const PAYMENTS_PER_CONNECTION: u32 = 1000;
 
 /// Only its worker touches an upstream, apart from the monitor's looks, so its locks are free.
 #[repr(align(128))]
@@ -46,10 +43,9 @@ pub(crate) struct Upstream {
     record: Mutex<Record>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
-    /// HTTP/2 connections, for each kind of [`PoolKey`].
-    shared: Mutex<[Vec<Shared>; 8]>,
-    /// Held while opening an HTTP/2 connection, so that a burst opens one.
-    dialing: tokio::sync::Mutex<()>,
+    lanes: Mutex<Lanes>,
+    /// Held while opening an HTTP/2 connection, so that a burst opens one for its lane.
+    dialing: [tokio::sync::Mutex<()>; 4],
 }
 
 /// What has happened since the monitor's last look.
@@ -60,37 +56,11 @@ pub(super) struct Record {
     pub(super) heard: bool,
 }
 
-/// Decides which requests one may share an HTTP/2 connection with.
-pub(super) struct PoolKey {
-    pub(super) keyed: bool,
-    /// A body that may be large. Left unread by the backend, it would use up the window of the whole connection.
-    pub(super) upload: Option<Progress>,
-    pub(super) sharing: Sharing,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sharing {
-    AtOnce,
-    /// The request may cost the connection, so the next one waits for its answer or takes another.
-    InTurn,
-    /// It takes a new connection, and leaves that to no other.
-    Never,
-}
-
 /// What a backend may yet do with a request's body once its response has ended, and for how long the edge allows it.
 #[derive(Clone, Copy)]
 pub(super) enum Afterwards {
     Nothing,
     MayReadBody(Duration),
-}
-
-struct Shared {
-    connection: Http2,
-    last_upload: Option<Progress>,
-    used: Instant,
-    /// Whether a request that shares only in turn has it, and has not been answered.
-    is_taken: bool,
-    payments: u32,
 }
 
 /// One request's place in an upstream, given up on drop.
@@ -103,25 +73,6 @@ pub(super) struct Slot {
     is_trial: bool,
 }
 
-impl PoolKey {
-    fn kind(&self) -> usize {
-        usize::from(self.sharing != Sharing::AtOnce) * 4
-            + usize::from(self.keyed) * 2
-            + usize::from(self.upload.is_some())
-    }
-}
-
-impl Shared {
-    /// A backend may keep a large body unread even after its request has been answered or cancelled.
-    fn is_free(&self) -> bool {
-        !self.is_taken && self.last_upload.as_ref().is_none_or(Progress::ended_small)
-    }
-
-    fn has_room(&self) -> bool {
-        self.is_free() && self.connection.has_room() && !self.connection.is_closed()
-    }
-}
-
 impl Upstream {
     pub(super) fn new(backend: Arc<Backend>) -> Self {
         Self {
@@ -132,8 +83,8 @@ impl Upstream {
             open: AtomicUsize::new(0),
             record: Mutex::default(),
             idle: Mutex::default(),
-            shared: Mutex::default(),
-            dialing: tokio::sync::Mutex::default(),
+            lanes: Mutex::default(),
+            dialing: Default::default(),
         }
     }
 
@@ -189,7 +140,7 @@ impl Upstream {
 
     /// Sends no more requests on the HTTP/2 connections that are open, so that each closes once it is unused.
     pub(super) fn retire_all(&self) {
-        self.retain_shared(|_| false);
+        self.lanes.lock().retire(|_| true);
     }
 
     pub(super) fn take_record(&self) -> Record {
@@ -202,14 +153,7 @@ impl Upstream {
         self.idle.lock().retain_mut(|(connection, used)| {
             used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
-        self.retain_shared(|it| {
-            !it.connection.is_closed()
-                && (it.connection.streams() > 0 || it.is_free() && it.used.elapsed() < limit)
-        });
-    }
-
-    fn retain_shared(&self, keep: impl Fn(&Shared) -> bool) {
-        self.shared.lock().iter_mut().for_each(|connections| connections.retain(&keep));
+        self.lanes.lock().sweep(limit);
     }
 
     fn is_filled_to(&self, quarters: usize) -> bool {
@@ -260,57 +204,50 @@ impl Upstream {
         }));
     }
 
-    fn share(&self, key: &PoolKey) -> Option<Connection> {
-        let mut shared = self.shared.lock();
-        let connections = &mut shared[key.kind()];
-        let index = connections.iter().position(|it| key.sharing != Sharing::Never && it.has_room())?;
-        let Shared { connection, last_upload, used, is_taken, payments } = &mut connections[index];
-        *is_taken = key.sharing == Sharing::InTurn;
-        (*last_upload, *used) = (key.upload.clone(), Instant::now());
-        *payments += u32::from(key.keyed);
-        let connection = connection.clone();
-        if *payments == PAYMENTS_PER_CONNECTION {
-            connections.remove(index);
-        }
-        Some(Connection::Http2(connection, None))
+    fn share(&self, company: &Company, takes: Takes) -> Option<Http2> {
+        self.lanes.lock().share(company, takes)
     }
 
-    async fn dial(&self, key: &PoolKey) -> io::Result<Connection> {
+    /// Takes a connection that has `rested` if it answers a ping, and else a new one.
+    async fn confirm_or_dial(
+        &self,
+        rested: Option<Http2>,
+        takes: Takes,
+        company: &Company,
+    ) -> io::Result<Connection> {
+        if let Some(connection) = rested {
+            if connection.pulse().confirm().await {
+                return Ok(Connection::Http2(connection, None));
+            }
+            connection.leave_place();
+        }
         let dialer = &self.backend.dialer;
-        let _dialing = match dialer.url.http2 && key.upload.is_none() && key.sharing == Sharing::AtOnce {
-            true => Some(dialer.in_time(self.dialing.lock()).await?),
-            false => None,
-        };
-        if let Some(opened_meanwhile) = self.share(key) {
-            return Ok(opened_meanwhile);
+        let _dialing =
+            match dialer.url.http2 && company.upload.is_none() && company.sharing == Sharing::AtOnce {
+                true => Some(dialer.in_time(self.dialing[company.lane as usize].lock()).await?),
+                false => None,
+            };
+        if let Some(opened_meanwhile) = self.share(company, takes) {
+            return Ok(Connection::Http2(opened_meanwhile, None));
         }
         let started = Instant::now();
-        let connection = loop {
-            match dialer.dial().await {
+        loop {
+            match dialer.dial(company.silence_limit()).await {
                 Err(error) if descriptors::is_shortage(&error) && started.elapsed() < SHORTAGE_LIMIT => {
                     descriptors::close_idle();
                     // An HTTP/2 connection closes in its own task, and others' requests end in their own time.
                     tokio::time::sleep(started.elapsed()).await;
                 }
-                dialled => break dialled?,
+                dialled => return dialled,
             }
-        };
-        if let Connection::Http2(connection, _) = &connection
-            && key.sharing != Sharing::Never
-        {
-            let (connection, last_upload) = (connection.clone(), key.upload.clone());
-            let (used, is_taken) = (Instant::now(), key.sharing == Sharing::InTurn);
-            let payments = key.keyed.into();
-            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used, is_taken, payments });
         }
-        Ok(connection)
     }
 }
 
 impl Idle for Upstream {
     fn close_idle(&self) {
         self.idle.lock().clear();
-        self.retain_shared(|it| it.connection.streams() > 0);
+        self.lanes.lock().retire(|connection| connection.streams() == 0);
     }
 }
 
@@ -333,24 +270,25 @@ impl Slot {
         &self.upstream.backend
     }
 
-    /// `takes` is for HTTP/1.1, since HTTP/2 says which requests it never processed.
-    pub(super) async fn connect(&self, takes: Takes, key: &PoolKey) -> io::Result<Connection> {
-        let pooled = if self.upstream.backend.dialer.url.http2 {
-            self.upstream.share(key)
-        } else {
-            self.upstream.take_idle(takes).map(Connection::Http1)
-        };
-        match pooled {
-            Some(connection) => Ok(connection),
-            // Boxed, or every request would carry the room for a TLS handshake.
-            None => Box::pin(self.upstream.dial(key)).await,
+    /// An HTTP/2 connection that has just been heard is as good as a new one, since a close says what it left unprocessed.
+    pub(super) async fn connect(&self, takes: Takes, company: &Company) -> io::Result<Connection> {
+        let mut rested = None;
+        if self.upstream.backend.dialer.url.http2 {
+            rested = self.upstream.share(company, Takes::Any);
+            if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
+                return Ok(Connection::Http2(connection, None));
+            }
+        } else if let Some(connection) = self.upstream.take_idle(takes) {
+            return Ok(Connection::Http1(connection));
         }
+        // Boxed, or every request would carry the room for a TLS handshake.
+        Box::pin(self.upstream.confirm_or_dial(rested, takes, company)).await
     }
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
     pub(super) fn retire(&self, connection: Option<Connection>) {
         if let Some(Connection::Http2(failed, _)) = &connection {
-            self.upstream.retain_shared(|other| !other.connection.is_same(failed));
+            self.upstream.lanes.lock().retire(|other| other.is_same(failed));
         }
     }
 
@@ -400,13 +338,8 @@ impl Slot {
                 if let Afterwards::MayReadBody(limit) = afterwards {
                     connection.linger(&self.backend().closing.tasks, limit);
                 }
-                for connections in self.upstream.shared.lock().iter_mut() {
-                    connections.retain_mut(|it| {
-                        let is_this = it.connection.is_same(&connection);
-                        it.is_taken &= !is_this;
-                        !(is_this && it.last_upload.as_ref().is_some_and(Progress::is_large))
-                    });
-                }
+                self.upstream.lanes.lock().finish(&connection);
+                connection.leave_place();
             }
         }
     }

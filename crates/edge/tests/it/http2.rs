@@ -68,7 +68,7 @@ async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, limit: u32, streams: mps
     }
 }
 
-fn ok((_request, mut respond): Stream) {
+pub(crate) fn ok((_request, mut respond): Stream) {
     respond.send_response(Response::new(()), true).unwrap();
 }
 

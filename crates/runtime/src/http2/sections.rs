@@ -49,10 +49,23 @@ pub fn check_http2_sections<T>(io: T, section_limit: usize) -> impl AsyncRead + 
 where
     T: AsyncRead + AsyncWrite + Unpin + Send,
 {
-    Rewritten::new(io, Sections::new(section_limit, (), None))
+    observe_http2(io, section_limit, ())
 }
 
-/// What a server wants to know of its streams.
+/// The same, and tells `observer` of the frames that pass.
+pub fn observe_http2<T, O>(
+    io: T,
+    section_limit: usize,
+    observer: O,
+) -> impl AsyncRead + AsyncWrite + Unpin + Send
+where
+    T: AsyncRead + AsyncWrite + Unpin + Send,
+    O: Observer + Unpin + Send,
+{
+    Rewritten::new(io, Sections::new(section_limit, observer, None))
+}
+
+/// What an end wants to know of its connection, and h2 does not say.
 pub trait Observer {
     /// Whether a block on this stream is a request's head.
     fn opens(&self, _id: u32) -> bool {
@@ -67,8 +80,16 @@ pub trait Observer {
     /// Either end has reset the stream.
     fn on_reset(&self, _id: u32) {}
 
+    /// A frame of any kind has come.
+    fn on_frame_read(&self) {}
+
+    /// It is a head, data or trailers.
+    fn on_message_read(&self) {}
+
+    /// A frame of data has left.
     fn on_data_written(&self) {}
 
+    /// The last frame of a stream has left.
     fn on_end_written(&self, _id: u32) {}
 }
 
@@ -265,6 +286,10 @@ impl<O: Observer> Rewrite for Sections<O> {
         let (length, stream) = (u32::from_be_bytes([0, a, b, c]) as usize, *stream);
         if length > MAX_FRAME_BYTES {
             return Step::PASS_ALL;
+        }
+        self.observer.on_frame_read();
+        if kind == DATA || kind == HEADERS {
+            self.observer.on_message_read();
         }
         if self.ack == Ack::ToGive && kind == SETTINGS {
             if input.len() < FRAME_HEADER_BYTES + length {

@@ -19,7 +19,6 @@ use http_body::Frame;
 use larkwire::server::Allowance;
 use larkwire::{Body, BoxError, semantics};
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
 use self::request::{WriteError, Writer};
@@ -121,7 +120,8 @@ impl Http1 {
         // A read is sent again anyway, and sooner.
         if !head.method.is_safe()
             && let Some(bytes) = self.written_at_once
-            && Box::pin(unread::close_crossed_the_write(tcp_of(&self.io), bytes)).await
+            && let Some(tcp) = self.io.tcp()
+            && Box::pin(unread::close_crossed_the_write(tcp, bytes)).await
         {
             return Err(SendError::NotProcessed(Unread(None)));
         }
@@ -192,7 +192,7 @@ impl Http1 {
     }
 
     pub(super) fn is_tls(&self) -> bool {
-        matches!(self.io, Io::Right(_))
+        matches!(self.io, Io::Tls(_))
     }
 
     /// Whether the last request and its response have both ended cleanly.
@@ -242,7 +242,7 @@ impl Http1 {
                 let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
-                if unread::unacknowledged(tcp_of(&self.io)) > 0 {
+                if self.io.tcp().is_some_and(|tcp| unread::unacknowledged(tcp) > 0) {
                     timer.set(sleep(Duration::from_secs(1)));
                 } else {
                     self.stop_waiting(Invitation::Overdue);
@@ -308,8 +308,9 @@ impl Http1 {
         if std::mem::replace(&mut self.is_gentle, is_gentle) == is_gentle {
             return;
         }
+        let Some(tcp) = self.io.tcp() else { return };
         // It fails only on a socket that has already ended.
-        let _ = socket2::SockRef::from(tcp_of(&self.io)).set_linger((!is_gentle).then_some(Duration::ZERO));
+        let _ = socket2::SockRef::from(tcp).set_linger((!is_gentle).then_some(Duration::ZERO));
     }
 
     fn poll_read(
@@ -317,7 +318,7 @@ impl Http1 {
         cx: &mut Context<'_>,
         allowance: Option<&Allowance>,
     ) -> Poll<Result<(), BoxError>> {
-        if let Io::Left(tcp) = &self.io {
+        if let Io::Tcp(tcp) = &self.io {
             ready!(tcp.poll_read_ready(cx))?;
         }
         self.read(cx, piece_bytes(allowance))
@@ -354,16 +355,9 @@ impl Http1 {
     }
 }
 
-fn tcp_of(io: &Io) -> &TcpStream {
-    match io {
-        Io::Left(tcp) => tcp,
-        Io::Right(tls) => tls.get_ref().0,
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpSocket;
+    use tokio::net::{TcpSocket, TcpStream};
 
     use super::*;
 
@@ -374,7 +368,7 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
         let tcp = TcpStream::connect(address).await.unwrap();
-        let mut connection = Http1::new(Io::Left(tcp));
+        let mut connection = Http1::new(Io::Tcp(tcp));
         let head =
             Head::bare(Method::POST, format!("https://api.test/{}", "x".repeat(8000)).parse().unwrap());
         let hold = Expect::Hold(Duration::ZERO);

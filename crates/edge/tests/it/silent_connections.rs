@@ -1,0 +1,57 @@
+//! HTTP/2 connections that a NAT has forgotten, while new ones work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::http2::{Backend, ok};
+use crate::support::{Site, get, one_route, request};
+
+/// Gives a URL that leads to `backend`, and what silences the connections that are then open.
+async fn nat(backend: &Backend) -> (String, Arc<Notify>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("h2c://{}", listener.local_addr().unwrap());
+    let address = backend.url.replace("h2c://", "");
+    let forget = Arc::new(Notify::new());
+    let told = forget.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&address).await.unwrap();
+            let forgotten = told.clone().notified_owned();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = forgotten => std::future::pending().await,
+                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    });
+    (url, forget)
+}
+
+#[tokio::test]
+async fn no_request_is_lost_to_a_connection_that_went_silent_while_it_rested() {
+    let mut backend = Backend::start(None, 100).await;
+    let (url, forget) = nat(&backend).await;
+    let site = Site::start(&one_route(&[&url], "head_timeout = '1h'")).await;
+    for key in ["the-key-before-the-silence", "the-key-after-the-silence"] {
+        let requests = [
+            request("POST", "/pay", &[("idempotency-key", key)], "10 EUR"),
+            request("POST", "/rides", &[], "7"),
+            request("POST", "/Ride/Book", &[("content-type", "application/grpc")], "7"),
+            get("/tile"),
+        ];
+        for request in requests {
+            let answer = site.send(request);
+            ok(backend.next().await);
+            assert_eq!(answer.await.unwrap().gist(), (200, None));
+        }
+        forget.notify_waiters();
+        sleep(Duration::from_secs(2)).await;
+    }
+}
