@@ -71,7 +71,10 @@ pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
 pub use self::upload_limit::UploadLimit;
-pub use larkwire_runtime::http2::receive::{Reader as Http2Body, start as receive_http2_body};
+pub use larkwire_runtime::http2::credit as http2_credit;
+pub use larkwire_runtime::http2::receive::{
+    Reader as Http2Body, start as receive_http2_body, start_growing as receive_growing_http2_body,
+};
 pub use larkwire_runtime::http2::sections::{Observer as Http2Observer, observe_http2};
 pub use larkwire_runtime::http2::{check_http2_sections, mark_never_indexed, send_http2_body};
 use larkwire_runtime::tls::{self, ServerTls};

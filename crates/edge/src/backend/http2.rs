@@ -16,7 +16,10 @@ use http::uri::{InvalidUri, PathAndQuery, Scheme};
 use http::{HeaderMap, Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::{Http2Body, mark_never_indexed, observe_http2, receive_http2_body, send_http2_body};
+use larkwire::server::http2_credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
+use larkwire::server::{
+    Http2Body, mark_never_indexed, observe_http2, receive_growing_http2_body, send_http2_body,
+};
 use larkwire::{Body, BoxError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use tokio::sync::oneshot;
@@ -31,7 +34,7 @@ use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
 
-/// The most that is read ahead of a slow client.
+/// A response's first window, and so the most that is read ahead of a client that has always been slow.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 ///
@@ -60,6 +63,7 @@ struct Shared {
     /// Closed once the connection has ended.
     alive: oneshot::Sender<()>,
     linger: Linger,
+    credit: Credit,
     pulse: Arc<Pulse>,
     open: AtomicUsize,
     /// Streams that are open, or did not end well.
@@ -97,17 +101,23 @@ impl Http2 {
     ) -> Result<Self, BoxError> {
         let pulse = Arc::new(Pulse::new());
         let linger = Linger::default();
+        let credit = Credit::new(WINDOW_BYTES);
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
-            .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(2 * STREAMS * WINDOW_BYTES)
+            .initial_window_size(LARGEST_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
             .data_frame_budget(SHORT_FRAME_BYTES)
             .initial_max_send_streams(0)
             // Each frame that crosses a reset can count as an error, and h2 would end the connection over those.
             .max_local_error_reset_streams(None)
-            .handshake(observe_http2(Lingering::new(io, linger.clone()), MAX_HEAD_BYTES, Ear(pulse.clone())))
+            .handshake(observe_http2(
+                Lingering::new(io, linger.clone()),
+                MAX_HEAD_BYTES,
+                Ear(pulse.clone()),
+                credit.clone(),
+            ))
             .await?;
         // A burst sent before the backend has stated its limit would be refused, or wait unsent.
         poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {
@@ -121,6 +131,7 @@ impl Http2 {
             scheme,
             alive,
             linger,
+            credit,
             pulse: pulse.clone(),
             open: 1.into(),
             places_taken: 1.into(),
@@ -181,7 +192,9 @@ impl Http2 {
         mark_never_indexed(&mut response.headers);
         let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
         let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
-        let (body, gather) = receive_http2_body(body, None);
+        let allowance = head.allowance.clone();
+        let spare = move |bytes| allowance.as_ref()?.spare(bytes);
+        let (body, gather) = receive_growing_http2_body(body, None, &self.shared.credit, spare);
         let mut gather = Box::pin(gather);
         // Most bodies have come with their head, and need no task.
         let has_ended = gather.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();

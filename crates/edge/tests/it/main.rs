@@ -44,3 +44,4 @@ mod upgrade;
 mod users;
 mod websockets;
 mod whole_bodies;
+mod windows;

@@ -1,8 +1,10 @@
 //! Bodies and header blocks on HTTP/2 streams, for the client and the server alike.
 
+pub mod credit;
 mod never_indexed;
 pub mod receive;
 pub mod sections;
 pub mod send;
+mod window;
 
 pub use self::{never_indexed::mark_never_indexed, sections::check_http2_sections, send::send_http2_body};

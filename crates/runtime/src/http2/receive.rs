@@ -3,6 +3,7 @@
 //! Its frames are gathered as they come, since h2 ends a connection on which many short ones lie unread. Credit
 //! returns only as the body is read.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,24 +15,44 @@ use h2::RecvStream;
 use http::HeaderMap;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use super::credit::Credit;
 use super::mark_never_indexed;
+use super::window::{Room, Window};
 
 /// Dropping an unfinished body resets its stream with NO_ERROR. RFC 9113 section 8.1 has the client keep the
 /// response, but curl 7.88 reports a framing error in its place. So this much is first read and thrown away.
 const DISCARD_BYTES: usize = 256 * 1024;
 /// How long that may take.
 const DISCARD_TIME: Duration = Duration::from_secs(2);
+/// Frames are joined into pieces of up to this size.
+const PIECE_BYTES: usize = 32 * 1024;
 
 struct Shared {
     stream: RecvStream,
-    data: Vec<u8>,
+    data: Pieces,
+    /// `None` leaves the window to h2.
+    growing: Option<Growing>,
     /// What follows the data, once it is known. The trailers are taken out as they are read.
     end: Option<Result<Option<HeaderMap>, h2::Error>>,
     reader: Waker,
     /// `None` once the reader has left.
     gatherer: Option<Waker>,
+}
+
+struct Growing {
+    window: Window,
+    credit: Credit,
+    spare: Box<dyn Fn(usize) -> Option<Room> + Send>,
+}
+
+/// What has come and is unread.
+#[derive(Default)]
+struct Pieces {
+    /// Only the last is short of [`PIECE_BYTES`], and the first once it is partly read.
+    queue: VecDeque<Vec<u8>>,
+    bytes: usize,
 }
 
 /// A body whose frames are gathered as they come.
@@ -42,9 +63,40 @@ pub struct Reader {
 
 /// The body of `stream`, and the work that feeds it. A proxy can use this towards its backends.
 pub fn start(stream: RecvStream, length: Option<u64>) -> (Reader, impl Future<Output = ()>) {
+    start_with(stream, length, None)
+}
+
+/// The same, on a connection that gives `credit`. The window grows by as many bytes as `spare` sets aside.
+pub fn start_growing<F, H>(
+    stream: RecvStream,
+    length: Option<u64>,
+    credit: &Credit,
+    spare: F,
+) -> (Reader, impl Future<Output = ()> + use<F, H>)
+where
+    F: Fn(usize) -> Option<H> + Send + 'static,
+    H: Send + 'static,
+{
+    let growing = match credit.first_window() {
+        Some(first) if !stream.is_end_stream() => Some(Growing {
+            window: Window::new(first, Instant::now()),
+            credit: credit.clone(),
+            spare: Box::new(move |bytes| Some(Box::new(spare(bytes)?))),
+        }),
+        _ => None,
+    };
+    start_with(stream, length, growing)
+}
+
+fn start_with(
+    stream: RecvStream,
+    length: Option<u64>,
+    growing: Option<Growing>,
+) -> (Reader, impl Future<Output = ()>) {
     let end = stream.is_end_stream().then_some(Ok(None));
     let (reader, gatherer) = (Waker::noop().clone(), Some(Waker::noop().clone()));
-    let shared = Arc::new(Mutex::new(Shared { stream, data: Vec::new(), end, reader, gatherer }));
+    let shared =
+        Arc::new(Mutex::new(Shared { stream, data: Pieces::default(), growing, end, reader, gatherer }));
     let feeding = Feeding(shared.clone());
     (Reader { shared, remaining: length }, async move {
         let Feeding(shared) = &feeding;
@@ -55,6 +107,32 @@ pub fn start(stream: RecvStream, length: Option<u64>) -> (Reader, impl Future<Ou
     })
 }
 
+impl Pieces {
+    fn push(&mut self, mut data: &[u8]) {
+        self.bytes += data.len();
+        while !data.is_empty() {
+            let mut piece = self.queue.pop_back_if(|last| last.len() < PIECE_BYTES).unwrap_or_default();
+            let (start, rest) = data.split_at(data.len().min(PIECE_BYTES - piece.len()));
+            // Doubling from any other size could take twice as much.
+            piece.reserve_exact((piece.len() + start.len()).next_power_of_two() - piece.len());
+            piece.extend_from_slice(start);
+            self.queue.push_back(piece);
+            data = rest;
+        }
+    }
+
+    fn pop(&mut self, most: usize) -> Option<Vec<u8>> {
+        let first = self.queue.front_mut()?;
+        let piece = if first.len() > most {
+            first.drain(..most).as_slice().to_vec()
+        } else {
+            self.queue.pop_front()?
+        };
+        self.bytes -= piece.len();
+        Some(piece)
+    }
+}
+
 impl Shared {
     /// Ready once the body has ended or its reader has left.
     fn gather(&mut self, cx: &mut Context<'_>) -> Poll<()> {
@@ -62,12 +140,13 @@ impl Shared {
         gatherer.clone_from(cx.waker());
         loop {
             match ready!(self.stream.poll_data(cx)) {
-                Some(Ok(data)) => {
-                    // Doubling from any other size could take twice the window.
-                    let held = self.data.len();
-                    self.data.reserve_exact((held + data.len()).next_power_of_two() - held);
-                    self.data.extend_from_slice(&data);
-                }
+                Some(Ok(data)) => match &self.growing {
+                    Some(growing) if !growing.window.allows(self.data.bytes + data.len()) => {
+                        growing.credit.on_overdraft();
+                        self.end = Some(Err(h2::Reason::FLOW_CONTROL_ERROR.into()));
+                    }
+                    _ => self.data.push(&data),
+                },
                 Some(Err(error)) => self.end = Some(Err(error)),
                 None => {
                     let mut end = ready!(self.stream.poll_trailers(cx));
@@ -84,12 +163,34 @@ impl Shared {
 
     fn discard(&mut self, cx: &mut Context<'_>, discarded: &mut usize) -> Poll<()> {
         while self.end.is_none() && *discarded < DISCARD_BYTES {
-            let flow = self.stream.flow_control();
-            let _ = flow.release_capacity(flow.used_capacity());
+            let unread = std::mem::take(&mut self.data.bytes);
+            self.give_credit(unread);
             let Some(Ok(data)) = ready!(self.stream.poll_data(cx)) else { break };
+            self.data.bytes = data.len();
             *discarded += data.len();
         }
         Poll::Ready(())
+    }
+
+    fn give_credit(&mut self, read: usize) {
+        let by_h2 = match &mut self.growing {
+            None => read,
+            // h2 gives the connection its credit when the stream is dropped.
+            Some(_) if self.end.is_some() => 0,
+            Some(Growing { window, credit, spare }) => {
+                let is_read = self.gatherer.is_some();
+                let spare = |bytes| if is_read { spare(bytes) } else { None };
+                let grant = window.on_read(read, Instant::now(), credit.round_trip(), spare);
+                if grant.past_h2 > 0 {
+                    credit.give(self.stream.stream_id().as_u32(), grant.past_h2);
+                }
+                grant.by_h2 as usize
+            }
+        };
+        if by_h2 > 0 {
+            // It fails only once the stream has ended.
+            let _ = self.stream.flow_control().release_capacity(by_h2);
+        }
     }
 }
 
@@ -101,13 +202,8 @@ impl Reader {
         most: usize,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
         let mut shared = self.shared.lock();
-        if !shared.data.is_empty() {
-            let data = Bytes::from(match shared.data.len() > most {
-                true => shared.data.drain(..most).as_slice().to_vec(),
-                false => std::mem::take(&mut shared.data),
-            });
-            // It fails only once the stream has ended.
-            let _ = shared.stream.flow_control().release_capacity(data.len());
+        if let Some(data) = shared.data.pop(most).map(Bytes::from) {
+            shared.give_credit(data.len());
             self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(data.len() as u64));
             return Poll::Ready(Some(Ok(Frame::data(data))));
         }
@@ -136,7 +232,7 @@ impl http_body::Body for Reader {
 
     fn is_end_stream(&self) -> bool {
         let shared = self.shared.lock();
-        shared.data.is_empty() && matches!(shared.end, Some(Ok(None)))
+        shared.data.bytes == 0 && matches!(shared.end, Some(Ok(None)))
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -147,7 +243,7 @@ impl http_body::Body for Reader {
 impl Drop for Reader {
     fn drop(&mut self) {
         let mut shared = self.shared.lock();
-        shared.data = Vec::new();
+        shared.data.queue = VecDeque::new();
         shared.gatherer.take().into_iter().for_each(Waker::wake);
     }
 }

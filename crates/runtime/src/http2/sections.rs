@@ -4,9 +4,9 @@
 //! be mended in place, since the peer's table would then differ from h2's.
 //!
 //! h2 also ends a connection at the 101st empty DATA frame in its life. Those are legal, and serve some peers as
-//! heartbeats. So it never sees them, and the credit that their padding took is given back from here.
+//! heartbeats. So it never sees them, nor any padding. The credit that padding took is given back from here, as is
+//! that by which a stream's window grows (`credit`).
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
@@ -14,6 +14,7 @@ use bytes::{Buf, BytesMut};
 use larkwire_h3::qpack::hpack::{Decoder, put_literal};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use super::credit::Credit;
 use super::never_indexed;
 use crate::rewritten::{Rewrite, Rewritten, Step};
 
@@ -32,7 +33,10 @@ const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 const SETTINGS_ACK: [u8; FRAME_HEADER_BYTES] = [0, 0, 0, SETTINGS, 0x1, 0, 0, 0, 0];
-const MAX_CREDIT: u32 = u32::MAX >> 1;
+const SETTING_BYTES: usize = 6;
+const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 0x4];
+/// More credit than a connection can have, twice over, at which h2 ends it with FLOW_CONTROL_ERROR.
+const TOO_MUCH_CREDIT: [[u8; 13]; 2] = [[0, 0, 4, WINDOW_UPDATE, 0, 0, 0, 0, 0, 0x7f, 0xff, 0xff, 0xff]; 2];
 /// More streams than a connection can have open. A peer that is owed credit on so many is left to h2.
 const MAX_OWED_STREAMS: usize = 1024;
 const FIELD_OVERHEAD: usize = 32;
@@ -49,20 +53,22 @@ pub fn check_http2_sections<T>(io: T, section_limit: usize) -> impl AsyncRead + 
 where
     T: AsyncRead + AsyncWrite + Unpin + Send,
 {
-    observe_http2(io, section_limit, ())
+    observe_http2(io, section_limit, (), Credit::default())
 }
 
-/// The same, and tells `observer` of the frames that pass.
+/// The same, and tells `observer` of the frames that pass. It gives the `credit` of bodies that are
+/// [received](super::receive::start_growing) with that.
 pub fn observe_http2<T, O>(
     io: T,
     section_limit: usize,
     observer: O,
+    credit: Credit,
 ) -> impl AsyncRead + AsyncWrite + Unpin + Send
 where
     T: AsyncRead + AsyncWrite + Unpin + Send,
     O: Observer + Unpin + Send,
 {
-    Rewritten::new(io, Sections::new(section_limit, observer, None))
+    Rewritten::new(io, Sections::new(section_limit, observer, credit, None))
 }
 
 /// What an end wants to know of its connection, and h2 does not say.
@@ -134,8 +140,9 @@ pub struct Sections<O> {
     has_passed_head: bool,
     /// The start of the frame header that is being written, and how many bytes come before that.
     written: (Vec<u8>, usize),
-    /// The credit to give back on each stream, where 0 is the connection.
-    owed: BTreeMap<u32, u32>,
+    credit: Credit,
+    /// The size to announce in place of h2's, until that is done.
+    unannounced_window: Option<u32>,
 }
 
 /// A client's acknowledgement of the server's settings. h2 enforces the default window until it has one, but a client
@@ -156,11 +163,11 @@ struct Block {
 }
 
 impl<O: Observer> Sections<O> {
-    pub fn from_client(section_limit: usize, observer: O, escape: Escape) -> Self {
-        Self::new(section_limit, observer, Some(escape))
+    pub fn from_client(section_limit: usize, observer: O, credit: Credit, escape: Escape) -> Self {
+        Self::new(section_limit, observer, credit, Some(escape))
     }
 
-    fn new(section_limit: usize, observer: O, escape: Option<Escape>) -> Self {
+    fn new(section_limit: usize, observer: O, credit: Credit, escape: Option<Escape>) -> Self {
         let is_client = escape.is_none();
         Self {
             section_limit,
@@ -172,32 +179,41 @@ impl<O: Observer> Sections<O> {
             open: None,
             has_passed_head: false,
             written: (Vec::new(), if is_client { PREFACE_BYTES as usize } else { 0 }),
-            owed: BTreeMap::new(),
+            unannounced_window: credit.first_window(),
+            credit,
         }
     }
 
-    /// Drops the DATA frame of this `length` at the start of `input`, if it says nothing.
-    fn skip_empty(&mut self, input: &mut BytesMut, length: usize, flags: u8, id: u32) -> Option<Step> {
-        if flags & END_STREAM != 0 || id == 0 || self.owed.len() > MAX_OWED_STREAMS {
+    /// Takes the padding off the DATA frame of this `length` at the start of `input`, and drops it if it says nothing.
+    fn trim_data(&mut self, input: &mut BytesMut, length: usize, flags: u8, id: u32) -> Option<Step> {
+        if self.credit.is_overdrawn() {
+            return Some(Step::Emit(TOO_MUCH_CREDIT.concat()));
+        }
+        let is_last = flags & END_STREAM != 0;
+        let is_plain = flags & PADDED == 0 && (length > 0 || is_last);
+        if is_plain || id == 0 || self.credit.streams_owed() > MAX_OWED_STREAMS {
             return None;
         }
+        let Some(mut data) = input.get(FRAME_HEADER_BYTES..FRAME_HEADER_BYTES + length) else {
+            return Some(Step::NeedMore);
+        };
         if flags & PADDED != 0 {
-            let padding = u8::try_from(length.checked_sub(1)?).ok()?;
-            if input.len() < FRAME_HEADER_BYTES + length {
-                return Some(Step::NeedMore);
+            let padding = *data.split_off_first()?;
+            data = &data[..data.len().checked_sub(padding.into())?];
+            self.credit.give(0, u32::from(padding) + 1);
+            if !is_last {
+                self.credit.give(id, u32::from(padding) + 1);
             }
-            if input[FRAME_HEADER_BYTES] != padding {
-                return None;
-            }
-            for id in [0, id] {
-                let owed = self.owed.entry(id).or_default();
-                *owed = MAX_CREDIT.min(*owed + length as u32);
-            }
-        } else if length > 0 {
-            return None;
+        }
+        let mut frame = Vec::new();
+        if is_last || !data.is_empty() {
+            frame.extend_from_slice(&(data.len() as u32).to_be_bytes()[1..]);
+            frame.extend([DATA, flags & END_STREAM]);
+            frame.extend(id.to_be_bytes());
+            frame.extend_from_slice(data);
         }
         input.advance(FRAME_HEADER_BYTES + length);
-        Some(Step::Emit(Vec::new()))
+        Some(Step::Emit(frame))
     }
 
     /// Takes in a frame of a block. `None` is an error of the connection.
@@ -291,6 +307,9 @@ impl<O: Observer> Rewrite for Sections<O> {
         if kind == DATA || kind == HEADERS {
             self.observer.on_message_read();
         }
+        if input.starts_with(&SETTINGS_ACK) {
+            self.credit.on_settings_acknowledged();
+        }
         if self.ack == Ack::ToGive && kind == SETTINGS {
             if input.len() < FRAME_HEADER_BYTES + length {
                 return Step::NeedMore;
@@ -305,9 +324,10 @@ impl<O: Observer> Rewrite for Sections<O> {
         }
         if kind != HEADERS && self.open.is_none() {
             if kind == RST_STREAM {
+                self.credit.cancel(stream_id(stream));
                 self.observer.on_reset(stream_id(stream));
             }
-            let skipped = (kind == DATA).then(|| self.skip_empty(input, length, flags, stream_id(stream)));
+            let skipped = (kind == DATA).then(|| self.trim_data(input, length, flags, stream_id(stream)));
             return skipped.flatten().unwrap_or(Step::Pass((FRAME_HEADER_BYTES + length) as u64));
         }
         if input.len() < FRAME_HEADER_BYTES + length {
@@ -319,6 +339,7 @@ impl<O: Observer> Rewrite for Sections<O> {
     }
 
     fn poll_ready(&mut self, cx: &mut Context<'_>, _: bool) -> Poll<()> {
+        self.credit.wake_by(cx.waker());
         if std::mem::take(&mut self.has_passed_head) {
             cx.waker().wake_by_ref();
             return Poll::Pending;
@@ -326,11 +347,29 @@ impl<O: Observer> Rewrite for Sections<O> {
         Poll::Ready(())
     }
 
+    /// h2's first frame is its settings.
+    fn replace(&mut self, bytes: &[u8]) -> Option<(usize, Vec<u8>)> {
+        let window = self.unannounced_window?;
+        if self.written.1 > 0 {
+            return None;
+        }
+        let &[a, b, c, SETTINGS, ..] = bytes else { return None };
+        let mut frame = bytes.get(..FRAME_HEADER_BYTES + u32::from_be_bytes([0, a, b, c]) as usize)?.to_vec();
+        for setting in frame[FRAME_HEADER_BYTES..].as_chunks_mut::<SETTING_BYTES>().0 {
+            if setting.starts_with(&INITIAL_WINDOW_SIZE) {
+                setting[INITIAL_WINDOW_SIZE.len()..].copy_from_slice(&window.to_be_bytes());
+            }
+        }
+        self.unannounced_window = None;
+        self.credit.on_settings_sent();
+        Some((frame.len(), frame))
+    }
+
     fn append(&mut self) -> Vec<u8> {
         let update = |(id, credit): (u32, u32)| {
             [&[0, 0, 4, WINDOW_UPDATE, 0][..], &id.to_be_bytes(), &credit.to_be_bytes()].concat()
         };
-        std::mem::take(&mut self.owed).into_iter().flat_map(update).collect()
+        self.credit.take_owed().into_iter().flat_map(update).collect()
     }
 
     fn on_written(&mut self, mut bytes: &[u8]) {
@@ -352,7 +391,10 @@ impl<O: Observer> Rewrite for Sections<O> {
             }
             match kind {
                 DATA | HEADERS if flags & END_STREAM != 0 => self.observer.on_end_written(stream_id(stream)),
-                RST_STREAM => self.observer.on_reset(stream_id(stream)),
+                RST_STREAM => {
+                    self.credit.cancel(stream_id(stream));
+                    self.observer.on_reset(stream_id(stream));
+                }
                 _ => {}
             }
         }

@@ -12,6 +12,7 @@ use h2::{Reason, RecvStream};
 use http::header::{CONTENT_LENGTH, DATE};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Body as _;
+use larkwire_runtime::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use larkwire_runtime::http2::sections::{Observer, TOO_LARGE};
 use larkwire_runtime::http2::send::{STALLED, send_in_turn, unless_stalled};
 use larkwire_runtime::http2::{mark_never_indexed, receive};
@@ -30,8 +31,7 @@ use super::{BUFFER_BYTES, Stream};
 use crate::{Interim, own_answers};
 
 const STREAMS: u32 = 256;
-/// It is charged when a request with a body is admitted. The connection's window has room for all of them, so an
-/// upload that is left unread holds up no other.
+/// A stream's first window. It is charged when a request with a body is admitted.
 const STREAM_WINDOW_BYTES: u32 = 96 * 1024;
 /// h2 charges up to 256 bytes for each short frame, until its stream gathers it within a few turns.
 const SHORT_FRAME_BYTES: usize = 32 * STEPS_PER_TURN * 256;
@@ -52,17 +52,18 @@ where
 {
     let section_limit = client.config.headers.section_bytes;
     let streams = Rc::new(Streams::new(client.member.account.clone()));
+    let credit = Credit::new(STREAM_WINDOW_BYTES);
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(STREAMS)
         // Behind a lost segment, a burst of requests can arrive together with its cancellations, and h2 would end
         // the connection at 20. `Quota` is what limits a client that only cancels.
         .max_pending_accept_reset_streams(STREAMS as usize)
         .max_header_list_size(section_limit.try_into()?)
-        .initial_connection_window_size(2 * STREAMS * STREAM_WINDOW_BYTES)
-        .initial_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_window_size(LARGEST_WINDOW)
         .data_frame_budget(SHORT_FRAME_BYTES)
         .max_send_buffer_size(BUFFER_BYTES)
-        .handshake(Rewritten::new(stream, rewrite::http2(section_limit, streams.clone())));
+        .handshake(Rewritten::new(stream, rewrite::http2(section_limit, streams.clone(), credit.clone())));
     // Requests come with the preface, so a drain must wait for it too.
     let mut connection = timeout(client.config.quic.idle_timeout, handshake).await??;
     client.limits.linger.set(Some(client.config.silence_limit));
@@ -102,7 +103,7 @@ where
             }
             match connection.poll_accept(cx)? {
                 Poll::Ready(Some((request, respond))) => {
-                    start(&client, &streams, &mut tasks, request, respond)
+                    start(&client, &streams, &credit, &mut tasks, request, respond)
                 }
                 Poll::Ready(None) => return Poll::Ready(Ok(())),
                 Poll::Pending if streams.abandoned() == abandoned => return Poll::Pending,
@@ -121,6 +122,7 @@ where
 fn start<S, B>(
     client: &Rc<TcpConnection<S>>,
     streams: &Rc<Streams>,
+    credit: &Credit,
     tasks: &mut JoinSet<()>,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
@@ -134,7 +136,8 @@ fn start<S, B>(
     mark_never_indexed(&mut head.headers);
     let (length, has_body) =
         (head.headers.get(CONTENT_LENGTH).and_then(semantics::number), !stream.is_end_stream());
-    let (body, receive) = receive::start(stream, length);
+    let account = client.member.account.clone();
+    let (body, receive) = receive::start_growing(stream, length, credit, move |bytes| account.spare(bytes));
     let body = Body::new(body);
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);

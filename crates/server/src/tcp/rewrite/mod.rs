@@ -9,13 +9,14 @@ use http::{HeaderName, Request};
 
 pub(super) use self::http1::{Answering, Http1, MAX_FIELDS, Position};
 use crate::target::{self, RawTarget};
+use larkwire_runtime::http2::credit::Credit;
 use larkwire_runtime::http2::sections::{Observer, Sections};
 use larkwire_runtime::semantics;
 
 const RAW_TARGET: &str = "larkwire-target";
 
-pub(super) fn http2<O: Observer>(section_limit: usize, observer: O) -> Sections<O> {
-    Sections::from_client(section_limit, observer, (RAW_TARGET, target::escape))
+pub(super) fn http2<O: Observer>(section_limit: usize, observer: O, credit: Credit) -> Sections<O> {
+    Sections::from_client(section_limit, observer, credit, (RAW_TARGET, target::escape))
 }
 
 /// Gives a request its [`RawTarget`]. A client may send the field itself, so it counts only if it fits the URI.

@@ -83,7 +83,7 @@ async fn a_block_loses_its_padding_priority_and_pieces_and_an_indexed_path_is_es
     let input = [&preface[..], &first, &data, &frame(1, 5, b"\xbe")].concat();
     let head = frame(1, 5, b"\0\x05:path\x05/?%3C\0\x0flarkwire-target\x03/?<");
     assert_eq!(
-        rewritten(|| http2(1000, AllHeads), &input).await,
+        rewritten(|| http2(1000, AllHeads, Default::default()), &input).await,
         [&preface[..], &head, &data, &head].concat()
     );
 }
@@ -92,6 +92,9 @@ async fn a_block_loses_its_padding_priority_and_pieces_and_an_indexed_path_is_es
 async fn a_block_that_is_interrupted_or_never_ends_is_an_error() {
     for rest in [frame(0, 0, b"data"), frame(9, 0, b"").repeat(44)] {
         let input = [vec![b'p'; 24], frame(1, 0, b"\x82"), rest].concat();
-        assert_eq!(rewritten(|| http2(100, AllHeads), &input).await[24..], frame(1, 4, b"\x80"));
+        assert_eq!(
+            rewritten(|| http2(100, AllHeads, Default::default()), &input).await[24..],
+            frame(1, 4, b"\x80")
+        );
     }
 }
