@@ -163,7 +163,7 @@ impl Pulse {
             let quiet = if patient.is_busy() { self.quiet() } else { Duration::ZERO };
             let is_due = match self.pings.load(Relaxed) {
                 0 => is_late || quiet >= QUIET,
-                ..PINGS_BETWEEN_MESSAGES => is_late || quiet >= LONG_QUIET,
+                1..PINGS_BETWEEN_MESSAGES => is_late || quiet >= LONG_QUIET,
                 _ => quiet >= LONG_QUIET,
             };
             if is_due {

@@ -231,16 +231,20 @@ impl Upstream {
             return Ok(Connection::Http2(opened_meanwhile, None));
         }
         let started = Instant::now();
-        loop {
+        let connection = loop {
             match dialer.dial(company.silence_limit()).await {
                 Err(error) if descriptors::is_shortage(&error) && started.elapsed() < SHORTAGE_LIMIT => {
                     descriptors::close_idle();
                     // An HTTP/2 connection closes in its own task, and others' requests end in their own time.
                     tokio::time::sleep(started.elapsed()).await;
                 }
-                dialled => return dialled,
+                dialled => break dialled?,
             }
+        };
+        if let Connection::Http2(connection, _) = &connection {
+            self.lanes.lock().add(connection, company);
         }
+        Ok(connection)
     }
 }
 

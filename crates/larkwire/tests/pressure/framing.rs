@@ -168,3 +168,31 @@ async fn a_response_that_only_a_close_would_end_is_reset_if_it_breaks() {
         assert_eq!(read.map(drop).map_err(|error| error.kind()), end);
     }
 }
+
+/// h2 takes a stream's window to be larger than the client is told.
+#[tokio::test]
+async fn a_client_that_sends_past_its_window_loses_its_connection() {
+    let (service, mut requests) = by_hand();
+    let edge = Edge::start(service, |builder| builder);
+    let mut client = edge.http2(65_535).await;
+    send(&mut client, &frame(HEADERS, END_HEADERS, 1, POST)).await;
+    let _unread = requests.recv().await.unwrap();
+    send(&mut client, &frame(DATA, 0, 1, &[0; 16_384]).repeat(32)).await;
+    let flow_control_error = [0, 0, 0, 3];
+    assert_eq!(next_of(&mut client, GOAWAY).await.unwrap().payload[4..8], flow_control_error);
+}
+
+#[tokio::test]
+async fn the_padding_around_data_is_given_back() {
+    let (service, mut requests) = by_hand();
+    let edge = Edge::start(service, |builder| builder);
+    let mut client = edge.http2(65_535).await;
+    next_of(&mut client, WINDOW_UPDATE).await.unwrap();
+    send(&mut client, &frame(HEADERS, END_HEADERS, 1, POST)).await;
+    let _unread = requests.recv().await.unwrap();
+    send(&mut client, &frame(DATA, PADDED, 1, b"\x02data\0\0")).await;
+    for stream in [0, 1] {
+        let update = next_of(&mut client, WINDOW_UPDATE).await.unwrap();
+        assert_eq!((update.stream, update.payload), (stream, vec![0, 0, 0, 3]));
+    }
+}

@@ -13,7 +13,7 @@ const GROW_WITHIN_TRIPS: u32 = 2;
 const SHRINK_AFTER_TRIPS: u32 = 8;
 
 /// Memory that is set aside until this is dropped.
-pub type Room = Box<dyn Send>;
+pub(super) type Room = Box<dyn Send>;
 
 /// Offsets count from the body's start.
 pub(super) struct Window {
@@ -39,10 +39,6 @@ impl Window {
     pub(super) fn new(first: u32, now: Instant) -> Self {
         let first = first.into();
         Self { first, steps: 0, rooms: Vec::new(), read: 0, granted: first, lap: (0, now) }
-    }
-
-    pub(super) fn first(&self) -> usize {
-        self.first as usize
     }
 
     /// Whether the peer had credit for so many bytes that have yet to be read.
