@@ -21,7 +21,7 @@ use crate::values::address;
 )]
 pub(crate) struct Args {
     /// A TOML file, in place of the flags below
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin", "refused_statuses"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin", "refused_statuses", "cache", "cache_budget"])]
     config: Option<PathBuf>,
     /// The address for HTTP/3, and for HTTP/2 and HTTP/1.1 over TLS
     #[arg(long, value_name = "ADDR", value_parser = address, required_unless_present = "config")]
@@ -46,13 +46,19 @@ pub(crate) struct Args {
     /// Threads that serve requests [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroU16>,
-    /// The address for /metrics, /health and /ready [default: a free port on loopback]
+    /// The address for /metrics, /health, /ready and /purge [default: a free port on loopback]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     admin: Option<SocketAddr>,
     /// The statuses that the backend gives only before it acts, such as 401,429, or `none`. They free a payment's key,
     /// and any other is stored as its result [default: none]
     #[arg(long, value_name = "STATUSES", value_parser = statuses)]
     refused_statuses: Option<Statuses>,
+    /// Caches responses that are marked `public` or have `s-maxage` under this path, such as /tiles. It can be repeated
+    #[arg(long, value_name = "PREFIX")]
+    cache: Vec<String>,
+    /// The cache's memory, such as 2GiB [default: an eighth of the machine's]
+    #[arg(long, value_name = "SIZE", requires = "cache")]
+    cache_budget: Option<String>,
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
     check: bool,
@@ -122,6 +128,8 @@ impl Args {
                 workers: self.workers,
                 admin: self.admin,
                 refused_statuses: self.refused_statuses.clone().map(|statuses| statuses.0),
+                cache: self.cache.clone(),
+                cache_budget: self.cache_budget.clone(),
             }),
         };
         Ok(config?.in_zone(self.zone.clone()))

@@ -1,4 +1,4 @@
-//! Metrics, health and readiness, over plain HTTP on the admin address.
+//! Metrics, health, readiness and purges, over plain HTTP on the admin address.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Request, Response, StatusCode};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -16,9 +16,14 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::backend::Health;
+use crate::cache::Scope;
+use crate::config::host_name;
 use crate::log::Log;
 use crate::metrics::Snapshot;
 use crate::running::Running;
+
+const PURGE_FORM: &str =
+    "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
 
 pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
     let mut connections = JoinSet::new();
@@ -45,12 +50,31 @@ async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Respo
         // the whole fleet out of the load balancer, and with it the traffic that still works.
         "/ready" if edge.draining.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
         "/ready" => (StatusCode::OK, "ready\n".into()),
-        _ => (StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n".into()),
+        "/purge" if request.method() != Method::POST => (StatusCode::METHOD_NOT_ALLOWED, PURGE_FORM.into()),
+        "/purge" => match purge_scope(request.uri().query().unwrap_or_default()) {
+            Some(scope) => (StatusCode::OK, format!("purged {}\n", edge.cache.purge(scope).await)),
+            None => (StatusCode::BAD_REQUEST, PURGE_FORM.into()),
+        },
+        _ => (StatusCode::NOT_FOUND, "try /metrics, /health, /ready or /purge\n".into()),
     };
     let mut response = Response::new(text);
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(prometheus::TEXT_FORMAT));
     Ok(response)
+}
+
+fn purge_scope(query: &str) -> Option<Scope> {
+    let mut scope = Scope { host: None, prefix: Vec::new() };
+    for pair in query.split('&') {
+        let (name, value) = pair.split_once('=')?;
+        let value: Vec<u8> = percent_encoding::percent_decode_str(value).collect();
+        match name {
+            "prefix" if scope.prefix.is_empty() => scope.prefix = value,
+            "host" if scope.host.is_none() => scope.host = Some(host_name(&value.try_into().ok()?).into()),
+            _ => return None,
+        }
+    }
+    (scope.prefix.starts_with(b"/") && !scope.prefix.ends_with(b"*")).then_some(scope)
 }
 
 async fn metrics(edge: &Running) -> String {
@@ -81,6 +105,7 @@ async fn metrics(edge: &Running) -> String {
     snapshot.counter("larkwire_log_lines_dropped_total", "Lines that the log did not take", Log::dropped());
     snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.disk.used() as f64);
     snapshot.gauge("larkwire_spool_budget_bytes", "The most that they may take", edge.disk.budget() as f64);
+    edge.cache.report(&snapshot);
     snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);
     edge.metrics.render(&snapshot)

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::admin;
 use crate::backend::{Backends, Pool, Upstream};
+use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
 use crate::head::Head;
 use crate::metrics::Metrics;
@@ -85,11 +86,18 @@ impl Edge {
         let backends = Backends::default();
         install_routes(&config, &workers, &backends, &disk, &metrics);
 
+        let cache = Cache::new(settings.cache_budget(), count);
         let make_proxy = {
+            let cache = cache.clone();
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
             move |worker: usize| {
                 prepare();
-                Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
+                Proxy::new(
+                    workers[worker].clone(),
+                    cache.for_worker(worker),
+                    payments.clone(),
+                    metrics.clone(),
+                )
             }
         };
         let key_rules = key_rules(&config);
@@ -101,6 +109,7 @@ impl Edge {
             server,
             workers,
             backends,
+            cache,
             disk,
             payments,
             metrics,

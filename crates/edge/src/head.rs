@@ -188,6 +188,42 @@ impl Head {
         })
     }
 
+    /// Each field's name and value, in order.
+    pub(crate) fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.lines.text.split_inclusive(|&byte| byte == b'\n').map(|line| {
+            let colon = line.iter().position(|&byte| byte == b':').expect("a line has a name");
+            (&line[..colon], &line[colon + 2..line.len() - 2])
+        })
+    }
+
+    pub(crate) fn values(&self, name: &[u8]) -> impl Iterator<Item = &[u8]> {
+        self.fields().filter(move |field| field.0 == name).map(|field| field.1)
+    }
+
+    /// A copy of a GET that does not depend on its client, with the fields to `keep` and one more.
+    pub(crate) fn detached(&self, keep: impl Fn(&[u8]) -> bool, added: Option<(&[u8], &[u8])>) -> Self {
+        let mut lines = Lines::default();
+        let mut start = 0;
+        for (name, value) in self.fields() {
+            if keep(name) {
+                lines
+                    .never_indexed
+                    .extend(self.lines.never_indexed.contains(&start).then_some(lines.text.len()));
+                lines.push(name, value);
+            }
+            start += name.len() + value.len() + 4;
+        }
+        added.into_iter().for_each(|(name, value)| lines.push(name, value));
+        Self {
+            raw_target: self.raw_target.clone(),
+            takes_trailers: self.takes_trailers,
+            peer: self.peer,
+            profile: self.profile,
+            lines,
+            ..Self::bare(Method::GET, self.uri.clone())
+        }
+    }
+
     /// The same fields as a map.
     pub(crate) fn header_map(&self) -> HeaderMap {
         let mut start = 0;

@@ -11,12 +11,13 @@
 //! ```
 //!
 //! A request stays on the worker that received it. `proxy` picks its route (`routes`) and cleans its
-//! `head` by the rules in `headers`. A keyed request then goes through `payments`, and any other straight
-//! to a `backend`. Whatever the edge answers by itself is listed in `refusal`.
+//! `head` by the rules in `headers`. A keyed request then goes through `payments`, a read perhaps through the
+//! `cache`, and any other straight to a `backend`. Whatever the edge answers by itself is listed in `refusal`.
 
 mod admin;
 mod backend;
 mod buffer;
+mod cache;
 mod config;
 mod edge;
 mod head;

@@ -148,6 +148,7 @@ impl Route {
         let names_user = if self.users.is_some() { self } else { other };
         rules.user.clone_from(&names_user.rules.user);
         rules.require_key |= others.require_key;
+        rules.cache &= others.cache;
         rules.hedge &= others.hedge;
         rules.streaming &= others.streaming;
         rules.max_body = rules.max_body.into_iter().chain(others.max_body).min();

@@ -7,6 +7,7 @@ use larkwire::Server;
 use parking_lot::Mutex;
 
 use crate::backend::Backends;
+use crate::cache::Cache;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proxy::Live;
@@ -16,6 +17,7 @@ pub(crate) struct Running {
     pub(crate) server: Server,
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
     pub(crate) backends: Backends,
+    pub(crate) cache: Cache,
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,

@@ -1,4 +1,4 @@
-//! Finds the verified user of a payment.
+//! Finds the verified user of a payment, or of a cached read.
 //!
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
@@ -11,12 +11,18 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use larkwire::BoxError;
+use quick_cache::sync::Cache;
+use ring::digest::{SHA256, digest};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use toml::Spanned;
 
+use crate::head::Head;
+
 const DEFAULT_CLAIM: &str = "sub";
+/// Several for each phone of a full edge.
+const ADMITTED_TOKENS: usize = 100_000;
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,12 +43,16 @@ pub(crate) struct Users {
     keys: Vec<PublicKey>,
     claim: String,
     validation: Validation,
+    /// The SHA-256 of each `authorization` that a read has lately shown, and its token's `exp`.
+    admitted: Cache<[u8; 32], u64>,
 }
 
 pub(crate) struct User {
     pub(crate) id: String,
     /// A token that names none has its signing key for one.
     pub(crate) issuer: String,
+    /// When its token expires, in seconds since 1970.
+    expiry: u64,
 }
 
 struct PublicKey {
@@ -100,11 +110,24 @@ impl Users {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".into());
         }
-        Ok(Self { keys, claim: settings.claim().into(), validation })
+        Ok(Self { keys, claim: settings.claim().into(), validation, admitted: Cache::new(ADMITTED_TOKENS) })
     }
 
     pub(crate) fn claim(&self) -> &str {
         &self.claim
+    }
+
+    /// Whether a read has a valid token. A signature costs more than a whole hit, so each is checked once.
+    pub(crate) fn admits(&self, head: &Head) -> bool {
+        let mut values = head.values(b"authorization");
+        let (Some(value), None) = (values.next(), values.next()) else { return false };
+        let hash: [u8; 32] = digest(&SHA256, value).as_ref().try_into().expect("SHA-256 has 32 bytes");
+        if self.admitted.get(&hash).is_some_and(|expiry| jsonwebtoken::get_current_timestamp() < expiry) {
+            return true;
+        }
+        let Some(user) = self.verify(&head.header_map()) else { return false };
+        self.admitted.insert(hash, user.expiry);
+        true
     }
 
     /// The user of the request's bearer token, if that is valid.
@@ -132,6 +155,10 @@ impl Users {
         let issuer = claims.get("iss").and_then(|issuer| serde_json::from_str(issuer.get()).ok());
         Some(User {
             id: user_id(claims.get(&self.claim)?)?,
+            expiry: claims
+                .get("exp")
+                .and_then(|time| time.get().parse().ok())
+                .map_or(0, |time: f64| time as u64),
             issuer: issuer.unwrap_or_else(|| signer.text.clone()),
         })
     }

@@ -66,6 +66,7 @@ pub use self::builder::{Builder, Listener};
 pub use self::extensions::{Peer, Protocol, Rejected};
 use self::heads::Mapped;
 pub use self::interim::Interim;
+pub use self::machine::machine_memory;
 pub use self::memory::Hold;
 pub use self::stats::Stats;
 pub use self::target::RawTarget;

@@ -2,9 +2,13 @@
 
 use std::path::Path;
 
-/// Three quarters of the memory of the machine or the container, or 4 GiB where that cannot be read.
 pub(super) fn default_budget() -> usize {
-    usable_memory(|path| std::fs::read_to_string(path).ok()).map_or(u32::MAX as usize, |bytes| bytes / 4 * 3)
+    machine_memory() / 4 * 3
+}
+
+/// The memory of the machine or the container in bytes, or 4 GiB where that cannot be read.
+pub fn machine_memory() -> usize {
+    usable_memory(|path| std::fs::read_to_string(path).ok()).unwrap_or(u32::MAX as usize)
 }
 
 fn usable_memory(read: impl Fn(&str) -> Option<String>) -> Option<usize> {

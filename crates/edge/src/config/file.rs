@@ -12,7 +12,9 @@ use larkwire_h3 as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
+use super::values::{
+    BackendUrl, CacheBudget, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target,
+};
 use crate::users::UserSettings;
 
 #[derive(Clone, Deserialize)]
@@ -31,6 +33,7 @@ pub(crate) struct File {
     pub(crate) edge_id: Option<u16>,
     pub(crate) tcp: bool,
     pub(crate) memory_budget: Option<Spanned<ByteSize>>,
+    pub(crate) cache_budget: Option<CacheBudget>,
     pub(crate) spool_dir: Option<PathBuf>,
     pub(crate) spool_budget: Option<ByteSize>,
     pub(crate) drain_timeout: Span,
@@ -46,6 +49,11 @@ impl File {
     pub(crate) fn worker_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.workers.map_or_else(cores, |workers| workers.get().into())
+    }
+
+    /// The default is half of what the default `memory_budget` leaves.
+    pub(crate) fn cache_budget(&self) -> usize {
+        self.cache_budget.as_deref().copied().unwrap_or_else(|| larkwire::server::machine_memory() / 8)
     }
 
     pub(crate) fn memory_budget(&self) -> Option<usize> {
@@ -69,6 +77,7 @@ impl Default for File {
             edge_id: None,
             tcp: true,
             memory_budget: None,
+            cache_budget: None,
             spool_dir: None,
             spool_budget: None,
             drain_timeout: Span::secs(30),
@@ -164,6 +173,9 @@ pub(crate) struct RouteSettings {
     /// chunks, which some take for an empty body, and a response's head no longer says that the body arrived. Turn it on
     /// for live uploads, and for answers that must begin before their upload ends. See `journal/whole-writes.md`.
     pub(crate) streaming: bool,
+    /// Serves shareable responses from memory, which spares the backends every hit. It is off because a hit skips a
+    /// backend's own check of the caller. Turn it on for tiles and the like. See `journal/cache.md`.
+    pub(crate) cache: bool,
     pub(crate) hedge: bool,
     pub(crate) require_key: bool,
     /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
@@ -226,6 +238,7 @@ impl Default for RouteSettings {
             stream_timeout: Span::secs(3600),
             max_body: None,
             streaming: false,
+            cache: false,
             hedge: true,
             require_key: false,
             refused_statuses: None,

@@ -11,13 +11,14 @@ use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
 use self::check::Source;
 pub(crate) use self::file::{File, PoolSettings, RouteSettings};
 pub use self::values::BackendUrl;
-use self::values::RefusedStatus;
+use self::values::{CacheBudget, Prefix, RefusedStatus};
 pub(crate) use self::values::{Header, host_name};
 use crate::users::Users;
 
@@ -59,6 +60,10 @@ pub struct Flags {
     pub admin: Option<SocketAddr>,
     /// The statuses that the backend gives only before it acts, if the operator has said. They free a payment's key.
     pub refused_statuses: Option<Vec<u16>>,
+    /// The path prefixes under which shareable responses are cached.
+    pub cache: Vec<String>,
+    /// The cache's memory, such as `2GiB`. The default is an eighth of the machine's.
+    pub cache_budget: Option<String>,
 }
 
 /// A setting that cannot be used. The message names the file, the line and the cause.
@@ -109,14 +114,27 @@ impl Config {
             let statuses = statuses.map_err(|cause| ConfigError(format!("--refused-statuses: {cause}")))?;
             route.refused_statuses = Some(statuses);
         }
+        let mut routes = vec![route];
+        for text in flags.cache {
+            let path = Prefix::try_from(text).map_err(|cause| ConfigError(format!("--cache: {cause}")))?;
+            let mut cached = routes[0].clone();
+            routes.retain(|route| route.path != path);
+            cached.path = path;
+            cached.cache = true;
+            routes.push(cached);
+        }
+        let cache_budget = flags.cache_budget.map(|text| CacheBudget::try_from(text.parse::<ByteSize>()?));
         let file = File {
+            cache_budget: cache_budget
+                .transpose()
+                .map_err(|cause| ConfigError(format!("--cache-budget: {cause}")))?,
             listen: Some(flags.listen),
             cert: Some(unplaced(flags.cert)),
             key: Some(unplaced(flags.key)),
             workers: flags.workers,
             admin: flags.admin.unwrap_or(defaults.admin),
             pool: [("default".into(), unplaced(pool))].into(),
-            route: vec![unplaced(route)],
+            route: routes.into_iter().map(unplaced).collect(),
             ..defaults
         };
         Source { name: "", text: "", folder: Path::new(""), ledger: flags.ledger }.check(file)
@@ -148,6 +166,7 @@ impl Config {
             ("http3", a.http3 != b.http3),
             ("tcp", a.tcp != b.tcp),
             ("memory_budget", a.memory_budget != b.memory_budget),
+            ("cache_budget", a.cache_budget != b.cache_budget),
             ("spool_dir", self.spool_dir != new.spool_dir),
             ("spool_budget", a.spool_budget != b.spool_budget),
             ("drain_timeout", a.drain_timeout != b.drain_timeout),

@@ -124,6 +124,17 @@ checked! {
 }
 
 checked! {
+    /// The cache's memory.
+    CacheBudget(usize) from "ByteSize", |size: ByteSize| {
+        if size < ByteSize::mib(1) {
+            Err(format!("{size} is under 1 MiB: write a size such as \"2GiB\""))
+        } else {
+            Ok(size.as_u64().try_into().unwrap_or(usize::MAX))
+        }
+    }
+}
+
+checked! {
     /// A host name in the form that requests are compared in.
     Host(String) from "String", |text: String| {
         match text.parse::<Authority>() {

@@ -145,6 +145,10 @@ impl Snapshot {
         add(&self.0, IntCounter::new(name, help)).inc_by(value);
     }
 
+    pub(crate) fn counters(&self, name: &str, help: &str, labels: &[&str]) -> IntCounterVec {
+        add(&self.0, IntCounterVec::new(Opts::new(name, help), labels))
+    }
+
     pub(crate) fn gauges(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {
         add(&self.0, IntGaugeVec::new(Opts::new(name, help), labels))
     }

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | Route | [`route`] | A [`Job`] |
 //! | Take the body | [`body`] | A `Whole` body, or a declared stream |
-//! | Answer from a store | `payments` | An answer, or the right to ask a backend |
+//! | Answer from a store | `cache` or `payments` | An answer, or the right to ask a backend |
 //! | Upstream | [`upstream`], and `backend` below it | The backend's response |
 //! | Finish | [`finish`] | The response, counted and logged |
 //!
@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 
 use self::finish::Visit;
 use self::route::Job;
+use crate::cache::{Cache, Lookup, Written};
 use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{Keyed, Payments};
@@ -49,13 +50,19 @@ pub(crate) struct Live {
 
 struct Worker {
     live: Arc<Mutex<Live>>,
+    cache: Cache,
     payments: Arc<Payments>,
     metrics: Arc<Metrics>,
 }
 
 impl Proxy {
-    pub(crate) fn new(live: Arc<Mutex<Live>>, payments: Arc<Payments>, metrics: Arc<Metrics>) -> Self {
-        Self(Rc::new(Worker { live, payments, metrics }))
+    pub(crate) fn new(
+        live: Arc<Mutex<Live>>,
+        cache: Cache,
+        payments: Arc<Payments>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self(Rc::new(Worker { live, cache, payments, metrics }))
     }
 }
 
@@ -91,12 +98,21 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 visit.forward(&head);
                 Box::pin(async move { worker.finish(&visit, worker.pay(keyed, head, body, route).await) })
             }
+            Ok(Job::Forward(head, route)) if Cache::covers(&head, &route) => {
+                match worker.cache.look_up(&head, &body, &route) {
+                    Lookup::Answered(answer) => Box::pin(ready(worker.finish(&visit, answer))),
+                    Lookup::Missed(miss) => Box::pin(async move {
+                        let forward = async || read(&head, body, &route).await;
+                        worker.finish(&visit, worker.cache.fetch(miss, &head, &route, forward).await)
+                    }),
+                }
+            }
             Ok(Job::Forward(head, route)) if head.method.is_safe() => {
                 Box::pin(async move { worker.finish(&visit, read(&head, body, &route).await) })
             }
             Ok(Job::Forward(head, route)) => {
                 visit.forward(&head);
-                Box::pin(async move { worker.finish(&visit, write(head, body, route).await) })
+                Box::pin(async move { worker.finish(&visit, worker.write(head, body, route).await) })
             }
         }
     }
@@ -105,7 +121,18 @@ impl tower_service::Service<Request<Body>> for Proxy {
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let body = body::take_whole(body, &head, &route).await?;
-        self.payments.clone().pay((keyed, head, body), route).await
+        let written = Written::by(&head, &route);
+        let answer = self.payments.clone().pay((keyed, head, body), route).await;
+        self.cache.after_write(written, &answer);
+        answer
+    }
+
+    async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
+        let upload = body::take(body, &head, &route).await?;
+        let written = Written::by(&head, &route);
+        let answer = upstream::send_write(head, upload, route).await;
+        self.cache.after_write(written, &answer);
+        answer
     }
 
     fn stamp(&self) -> Answer {
@@ -129,9 +156,4 @@ fn no_content() -> Response<Body> {
 async fn read(head: &Head, body: Body, route: &Route) -> Answer {
     let upload = body::take(body, head, route).await?;
     upstream::send(head, upload, route).await
-}
-
-async fn write(head: Head, body: Body, route: Arc<Route>) -> Answer {
-    let upload = body::take(body, &head, &route).await?;
-    upstream::send_write(head, upload, route).await
 }

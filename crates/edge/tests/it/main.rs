@@ -1,6 +1,9 @@
 //! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
 
 mod backends;
+mod cache;
+mod cache_fetches;
+mod cache_model;
 mod callers;
 mod codings;
 mod config;

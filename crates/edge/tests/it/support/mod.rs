@@ -110,8 +110,13 @@ impl Site {
     }
 
     pub(crate) async fn admin(&self, path: &str) -> String {
+        self.admin_with("GET", path).await
+    }
+
+    pub(crate) async fn admin_with(&self, method: &str, path: &str) -> String {
         let tcp = TcpStream::connect(self.edge.admin_addr()).await.unwrap();
-        round_trip(tcp, &format!("GET {path} HTTP/1.1\r\nhost: admin\r\nconnection: close\r\n\r\n")).await
+        round_trip(tcp, &format!("{method} {path} HTTP/1.1\r\nhost: admin\r\nconnection: close\r\n\r\n"))
+            .await
     }
 
     /// Waits until `/metrics` has this line.

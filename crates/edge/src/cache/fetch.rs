@@ -1,0 +1,220 @@
+//! One request to a backend whose response may be stored. It is a task of its own, so no client holds it up.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http::{Response, StatusCode};
+use http_body_util::BodyExt;
+use larkwire::Body;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::entry::{Entry, SharedHead};
+use super::fill::{Fill, Filled};
+use super::policy::{Arrival, Policy};
+use super::store::{Found, Ticket};
+use super::wish::{Extent, narrows};
+use crate::backend::{Delivery, Ending, Relayed, Upload};
+use crate::head::Head;
+use crate::headers;
+use crate::refusal::Refusal;
+use crate::routes::Route;
+use crate::spool::Share;
+use crate::whole::Whole;
+
+/// A body that takes longer is passed to the client that asked as it comes.
+const WHOLE_BODY_WAIT: Duration = Duration::from_millis(50);
+/// How long a fetch goes on once nobody waits for it. The next phone often wants the tile that the last one left.
+const LINGER: Duration = Duration::from_secs(5);
+/// What may be read ahead of a client whose response is not stored.
+const READ_AHEAD_BYTES: usize = 40 * 1024;
+
+pub(super) struct Fetch {
+    ticket: Ticket,
+    /// The head that the backend gets. It has the credentials of the client that asked.
+    request: Head,
+    route: Arc<Route>,
+    /// What was known when it began.
+    found: Found,
+    /// How much of the response that client wants.
+    extent: Extent,
+    /// That client's memory.
+    share: Share,
+}
+
+/// What the client that asked is given.
+pub(super) enum Fetched {
+    New(Arc<Entry>),
+    Confirmed(Arc<Entry>),
+    /// The backend's response, as it comes.
+    Passed(Response<Body>),
+    /// It does not answer the client's own request, which must be sent as it came.
+    Unfit,
+}
+
+/// The client that asked. It is told once, and may have left.
+struct Asker(Option<oneshot::Sender<Result<Fetched, Refusal>>>);
+
+impl Fetch {
+    pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>, found: Found) -> Self {
+        let request = match &found {
+            Found::Nothing => head.detached(|name| !narrows(name), None),
+            Found::Response(stale) => head.detached(|name| !narrows(name), stale.condition()),
+            Found::Unshared => head.detached(|_| true, None),
+        };
+        Self { ticket, request, share: route.share(head), route, found, extent }
+    }
+
+    /// Runs it for a client that waits.
+    pub(super) async fn run(mut self, head: &Head) -> Result<Fetched, Refusal> {
+        let (sender, fetched) = oneshot::channel();
+        let _interest = self.ticket.interest();
+        self.request.interim.clone_from(&head.interim);
+        tokio::task::spawn_local(async move {
+            tokio::select! {
+                biased;
+                () = self.fetch(Asker(Some(sender))) => {}
+                () = self.forsaken() => {}
+            }
+        });
+        fetched.await.unwrap_or(Err(Refusal::BACKEND_FAILED))
+    }
+
+    /// Runs it for a client that has its answer already.
+    pub(super) fn run_behind(self) {
+        let limit = self.route.rules.head_timeout() + *self.route.rules.body_timeout;
+        tokio::task::spawn_local(async move { timeout(limit, self.fetch(Asker(None))).await });
+    }
+
+    async fn forsaken(&self) {
+        loop {
+            self.ticket.unwanted().await;
+            if !matches!(self.found, Found::Unshared) {
+                sleep(LINGER).await;
+            }
+            if !self.ticket.is_wanted() {
+                return;
+            }
+        }
+    }
+
+    async fn fetch(&self, mut asker: Asker) {
+        let _held = self.share.count(self.request.text().len());
+        let sent = Instant::now();
+        let upload = Upload::whole(Whole::default());
+        let Relayed { response, ending } =
+            match self.route.send(&self.request, upload, Delivery::of(&self.request)).await {
+                Ok(relayed) => relayed,
+                Err(refusal) => return asker.tell(Err(refusal)),
+            };
+        let arrival = Arrival { time: SystemTime::now(), delay: sent.elapsed() };
+        if response.status() == StatusCode::NOT_MODIFIED
+            && let Found::Response(stale) = &self.found
+        {
+            return asker.tell(Ok(self.confirm(stale, &response, arrival)));
+        }
+        let head = match ending {
+            Ending::Framed => self.shared_head(&response, arrival),
+            // It would look whole if it were cut short.
+            Ending::ByClose => None,
+        };
+        match head {
+            Some(head) => self.fill(head, response, asker).await,
+            None => asker.tell(Ok(self.pass_unshared(response))),
+        }
+    }
+
+    fn confirm(&self, stale: &Entry, news: &Response<Body>, arrival: Arrival) -> Fetched {
+        let Some(response) = stale.condition().and_then(|_| stale.freshened(news.headers())) else {
+            self.ticket.put_unshared();
+            return Fetched::Unfit;
+        };
+        match self.shared_head(&response, arrival) {
+            Some(head) => Fetched::Confirmed(self.put(head, response.into_body())),
+            None => self.pass_unshared(response.map(Body::from)),
+        }
+    }
+
+    async fn fill(&self, head: SharedHead, response: Response<Body>, mut asker: Asker) {
+        let most_bytes = self.ticket.store().most_body_bytes();
+        let length = headers::content_length(response.headers());
+        let kept = match usize::try_from(length.unwrap_or(0)) {
+            Ok(length) if length <= most_bytes => self.ticket.store().room().keep(length).ok(),
+            _ => None,
+        };
+        let Some(kept) = kept else { return asker.tell(Ok(self.pass_unshared(response))) };
+        let (parts, source) = response.into_parts();
+        let mut fill = Fill::new(source, kept, most_bytes);
+        let pass =
+            |fill: &Fill| self.pass(Response::from_parts(parts.clone(), fill.reader(self.ticket.interest())));
+        let filled = match timeout(WHOLE_BODY_WAIT, fill.run()).await {
+            Ok(filled) => filled,
+            Err(_) => {
+                if self.extent == Extent::Whole && asker.is_waiting() {
+                    asker.tell(Ok(pass(&fill)));
+                }
+                fill.run().await
+            }
+        };
+        match filled {
+            Filled::Whole(body) if length.is_none_or(|length| length == body.len() as u64) => {
+                asker.tell(Ok(Fetched::New(self.put(head, body))));
+            }
+            Filled::Whole(_) | Filled::Broken => asker.tell(Err(Refusal::BACKEND_FAILED)),
+            Filled::Unkept => {
+                self.ticket.put_unshared();
+                if asker.is_waiting() {
+                    asker.tell(Ok(pass(&fill)));
+                }
+            }
+        }
+    }
+
+    fn shared_head<B>(&self, response: &Response<B>, arrival: Arrival) -> Option<SharedHead> {
+        let policy = Policy::of(response.status(), response.headers(), arrival)?;
+        SharedHead::new(response.status(), response.headers(), policy, self.ticket.store().room()).ok()
+    }
+
+    fn put(&self, head: SharedHead, body: Bytes) -> Arc<Entry> {
+        let entry = Arc::new(head.with_body(body));
+        self.ticket.put(&self.request, entry.clone());
+        entry
+    }
+
+    fn pass_unshared(&self, response: Response<Body>) -> Fetched {
+        // Other errors are the backend's or this caller's, and say nothing of the resource.
+        if matches!(response.status().as_u16(), ..400 | 404 | 410) && !matches!(self.found, Found::Unshared) {
+            self.ticket.put_unshared();
+        }
+        self.pass(response)
+    }
+
+    fn pass(&self, response: Response<Body>) -> Fetched {
+        let lost_range = self.extent == Extent::Range && !matches!(self.found, Found::Unshared);
+        if lost_range && response.status() == StatusCode::OK {
+            return Fetched::Unfit;
+        }
+        if response.body().as_bytes().is_some() {
+            return Fetched::Passed(response);
+        }
+        let held = self.share.count(READ_AHEAD_BYTES);
+        let hold = move |error| {
+            let _until_the_body_is_dropped = &held;
+            error
+        };
+        Fetched::Passed(response.map(|body| Body::new(body.map_err(hold))))
+    }
+}
+
+impl Asker {
+    fn is_waiting(&self) -> bool {
+        self.0.is_some()
+    }
+
+    fn tell(&mut self, fetched: Result<Fetched, Refusal>) {
+        if let Some(sender) = self.0.take() {
+            let _has_left = sender.send(fetched);
+        }
+    }
+}

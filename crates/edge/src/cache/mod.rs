@@ -1,0 +1,260 @@
+//! A shared cache in memory (RFC 9111), for the routes that ask for one.
+//!
+//! Three rules keep one caller's response from another, and a cut one from all:
+//!
+//! - Nothing is stored without a `Policy`, which only a response that its backend marks as shareable has.
+//! - Nothing is stored before its framed end (`fetch`, `fill`).
+//! - A response reaches a second request only through [`Cache::search`], whether or not that request waited for it.
+//!
+//! `journal/cache.md` has the reasons for the rest.
+
+mod directives;
+mod entry;
+mod fetch;
+mod fill;
+mod key;
+mod outcome;
+mod policy;
+mod room;
+mod store;
+mod wish;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Method, Response};
+use http_body::Body as _;
+use larkwire::Body;
+use tokio::time::{Instant, timeout_at};
+
+use self::fetch::{Fetch, Fetched};
+use self::key::Key;
+pub(crate) use self::key::Scope;
+use self::outcome::{CACHE_STATUS, Counts, Outcome};
+use self::policy::Ground;
+use self::store::{Found, Store, Ticket, Turn};
+use self::wish::Wish;
+use crate::head::Head;
+use crate::metrics::Snapshot;
+use crate::refusal::{Answer, Refusal};
+use crate::routes::Route;
+
+/// How long a request waits for others' fetches before it makes its own. What it waits for may be another caller's long poll.
+const WAIT_LIMIT: Duration = Duration::from_secs(5);
+
+/// One worker's way to the edge's cache.
+#[derive(Clone)]
+pub(crate) struct Cache {
+    store: Arc<Store>,
+    counts: Arc<[Counts]>,
+    worker: usize,
+}
+
+/// What the cache makes of a request at first sight.
+pub(crate) enum Lookup {
+    Answered(Answer),
+    /// Go on with [`Cache::fetch`].
+    Missed(Miss),
+}
+
+/// Shows that a request has been looked up. It has no wish if it must bypass the cache.
+pub(crate) struct Miss(Option<Wish>);
+
+/// The target of a write, if its route is cached.
+pub(crate) struct Written(Option<Key>);
+
+/// A request that the cache may answer.
+#[derive(Clone, Copy)]
+struct Asked<'a> {
+    head: &'a Head,
+    route: &'a Arc<Route>,
+    wish: Wish,
+}
+
+/// Where a request stands once it waits for others no more.
+enum Waited {
+    Served(Response<Body>),
+    MustFetch(Ticket, Found),
+}
+
+impl Cache {
+    pub(crate) fn new(budget: usize, workers: usize) -> Self {
+        Self {
+            store: Store::new(budget),
+            counts: (0..workers).map(|_| Counts::default()).collect(),
+            worker: 0,
+        }
+    }
+
+    pub(crate) fn for_worker(&self, worker: usize) -> Self {
+        Self { worker, ..self.clone() }
+    }
+
+    /// Whether a request is one for [`Self::look_up`].
+    pub(crate) fn covers(head: &Head, route: &Route) -> bool {
+        route.rules.cache && matches!(head.method, Method::GET | Method::HEAD)
+    }
+
+    pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {
+        debug_assert!(Self::covers(head, route));
+        if let Some(users) = &route.users
+            && !users.admits(head)
+        {
+            return Lookup::Answered(Err(Refusal::BAD_TOKEN));
+        }
+        let wish = if body.is_end_stream() { Wish::of(head) } else { None };
+        let Some(wish) = wish else { return Lookup::Missed(Miss(None)) };
+        match self.search(Asked { head, route, wish }, Outcome::Hit) {
+            Ok(response) => Lookup::Answered(Ok(response)),
+            Err(_) if head.method == Method::HEAD => Lookup::Missed(Miss(None)),
+            Err(_) => Lookup::Missed(Miss(Some(wish))),
+        }
+    }
+
+    /// Answers a request that missed. `forward` sends it to a backend as it came, and is run only if that is needed.
+    pub(crate) async fn fetch(
+        &self,
+        Miss(wish): Miss,
+        head: &Head,
+        route: &Arc<Route>,
+        forward: impl AsyncFnOnce() -> Answer,
+    ) -> Answer {
+        let Some(wish) = wish else { return self.forwarded(forward().await, Outcome::Bypass) };
+        let asked = Asked { head, route, wish };
+        let fetch = match self.wait_for_others(asked).await {
+            Waited::Served(response) => return Ok(response),
+            Waited::MustFetch(ticket, found) => Fetch::new(ticket, head, wish.extent, route.clone(), found),
+        };
+        let answer = match fetch.run(head).await {
+            Ok(Fetched::Confirmed(entry)) => {
+                let age = entry.policy().age_after(Duration::ZERO);
+                return Ok(self.label(entry.respond(head, wish.extent, Some(age)), Outcome::Revalidated));
+            }
+            Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
+            Ok(Fetched::Passed(response)) => Ok(response),
+            Ok(Fetched::Unfit) => forward().await,
+            Err(refusal) => Err(refusal),
+        };
+        // RFC 5861 section 4
+        let has_failed = answer.as_ref().map_or(true, |it| matches!(it.status().as_u16(), 500 | 502..=504));
+        if has_failed
+            && let (_, found) = self.store.find(head, &route.pool.name)
+            && let Some(response) = asked.answer(&found, Ground::Error)
+        {
+            return Ok(self.label(response, Outcome::StaleIfError));
+        }
+        self.forwarded(answer, Outcome::Miss)
+    }
+
+    /// Drops what is stored for a write's target, unless the write failed (RFC 9111 section 4.4).
+    pub(crate) fn after_write(&self, Written(key): Written, answer: &Answer) {
+        if let Some(key) = key
+            && answer.as_ref().is_ok_and(|response| response.status().as_u16() < 400)
+        {
+            self.store.invalidate(&key);
+        }
+    }
+
+    /// Removes the responses in `scope`, and returns how many there were.
+    pub(crate) async fn purge(&self, scope: Scope) -> usize {
+        let store = self.store.clone();
+        tokio::task::spawn_blocking(move || store.purge(&scope)).await.expect("a purge does not panic")
+    }
+
+    pub(crate) fn report(&self, snapshot: &Snapshot) {
+        let room = self.store.room();
+        snapshot.gauge("larkwire_cache_bytes", "What the cache's responses take", room.used() as f64);
+        snapshot.gauge("larkwire_cache_budget_bytes", "The most that they may take", room.budget() as f64);
+        snapshot.gauge(
+            "larkwire_cache_waiting",
+            "Requests that wait for a shared fetch",
+            self.store.waiting() as f64,
+        );
+        let requests =
+            snapshot.counters("larkwire_cache_requests_total", "Reads on cached routes", &["outcome"]);
+        for outcome in Outcome::ALL {
+            let count = self.counts.iter().map(|counts| counts.get(outcome)).sum();
+            requests.with_label_values(&[outcome.label()]).inc_by(count);
+        }
+    }
+
+    /// Answers from the store, or says what it holds instead. A fresh response counts as `outcome`.
+    fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Response<Body>, (Key, Found)> {
+        let Asked { head, route, wish } = asked;
+        let (key, found) = self.store.find(head, &route.pool.name);
+        if let Some(response) = asked.answer(&found, Ground::Fresh) {
+            return Ok(self.label(response, outcome));
+        }
+        let Some(response) = asked.answer(&found, Ground::Revalidating) else { return Err((key, found)) };
+        if let Turn::Lead(ticket) = self.store.join(&key) {
+            Fetch::new(ticket, head, wish.extent, route.clone(), found).run_behind();
+        }
+        Ok(self.label(response, Outcome::StaleWhileRevalidate))
+    }
+
+    /// A request waits once under each key. It has a second key if the first response turns out to vary.
+    async fn wait_for_others(&self, asked: Asked<'_>) -> Waited {
+        let deadline = Instant::now() + WAIT_LIMIT;
+        let mut waited_for = None;
+        let mut lead = None;
+        loop {
+            // The leader looks again too, since another worker's fetch may have ended just before its own began.
+            let (key, found) = match self.search(asked, Outcome::Collapsed) {
+                Ok(response) => return Waited::Served(response),
+                Err(missed) => missed,
+            };
+            if let Some(ticket) = lead.take().filter(|ticket: &Ticket| ticket.is_for(&key)) {
+                return Waited::MustFetch(ticket, found);
+            }
+            if !asked.gains_by_waiting(&found)
+                || waited_for.as_ref() == Some(&key)
+                || Instant::now() >= deadline
+            {
+                return Waited::MustFetch(self.store.begin_alone(&key), found);
+            }
+            match self.store.join(&key) {
+                Turn::Lead(ticket) => lead = Some(ticket),
+                Turn::Wait(interest) => {
+                    let _in_time = timeout_at(deadline, interest.ended()).await;
+                    waited_for = Some(key);
+                }
+            }
+        }
+    }
+
+    fn forwarded(&self, answer: Answer, outcome: Outcome) -> Answer {
+        answer
+            .map(|response| self.label(response, outcome))
+            .inspect_err(|_| self.counts[self.worker].add(outcome))
+    }
+
+    fn label(&self, mut response: Response<Body>, outcome: Outcome) -> Response<Body> {
+        self.counts[self.worker].add(outcome);
+        response.headers_mut().append(CACHE_STATUS, outcome.status());
+        response
+    }
+}
+
+impl Written {
+    pub(crate) fn by(head: &Head, route: &Route) -> Self {
+        Self(route.rules.cache.then(|| Key::new(head, &route.pool.name)))
+    }
+}
+
+impl Asked<'_> {
+    fn answer(&self, found: &Found, ground: Ground) -> Option<Response<Body>> {
+        let Found::Response(entry) = found else { return None };
+        let age = entry.age_if_usable(&self.wish, ground)?;
+        Some(entry.respond(self.head, self.wish.extent, Some(age)))
+    }
+
+    /// Whether the next response is likely to serve it, to judge by the last.
+    fn gains_by_waiting(&self, found: &Found) -> bool {
+        !self.wish.max_age.is_zero()
+            && match found {
+                Found::Nothing => true,
+                Found::Response(entry) => entry.policy().serves_others(),
+                Found::Unshared => false,
+            }
+    }
+}

@@ -1,0 +1,71 @@
+//! How the cache dealt with a request, for `cache-status` (RFC 9211) and for metrics.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use http::{HeaderName, HeaderValue};
+
+pub(super) const CACHE_STATUS: HeaderName = HeaderName::from_static("cache-status");
+
+#[derive(Clone, Copy)]
+pub(super) enum Outcome {
+    Hit,
+    StaleWhileRevalidate,
+    StaleIfError,
+    /// It waited for another request's fetch.
+    Collapsed,
+    Revalidated,
+    Miss,
+    Bypass,
+}
+
+/// One worker's counts, on cache lines of their own.
+#[derive(Default)]
+#[repr(align(128))]
+pub(super) struct Counts([AtomicU64; Outcome::ALL.len()]);
+
+impl Outcome {
+    pub(super) const ALL: [Self; 7] = [
+        Self::Hit,
+        Self::StaleWhileRevalidate,
+        Self::StaleIfError,
+        Self::Collapsed,
+        Self::Revalidated,
+        Self::Miss,
+        Self::Bypass,
+    ];
+
+    pub(super) fn label(self) -> &'static str {
+        match self {
+            Self::Hit => "hit",
+            Self::StaleWhileRevalidate => "stale_while_revalidate",
+            Self::StaleIfError => "stale_if_error",
+            Self::Collapsed => "collapsed",
+            Self::Revalidated => "revalidated",
+            Self::Miss => "miss",
+            Self::Bypass => "bypass",
+        }
+    }
+
+    pub(super) fn status(self) -> HeaderValue {
+        HeaderValue::from_static(match self {
+            Self::Hit => "larkwire; hit",
+            Self::StaleWhileRevalidate => "larkwire; hit; detail=stale-while-revalidate",
+            Self::StaleIfError => "larkwire; fwd=stale; detail=stale-if-error",
+            Self::Collapsed => "larkwire; fwd=miss; collapsed",
+            Self::Revalidated => "larkwire; fwd=stale; fwd-status=304",
+            Self::Miss => "larkwire; fwd=miss",
+            Self::Bypass => "larkwire; fwd=bypass",
+        })
+    }
+}
+
+impl Counts {
+    pub(super) fn add(&self, outcome: Outcome) {
+        self.0[outcome as usize].fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn get(&self, outcome: Outcome) -> u64 {
+        self.0[outcome as usize].load(Relaxed)
+    }
+}

@@ -1,0 +1,161 @@
+//! Whether a response may be given to other callers, and for how long. It has no I/O and no clock.
+
+use std::time::{Duration, SystemTime};
+
+use http::header::{AGE, CACHE_CONTROL, DATE, ETAG, EXPIRES, LAST_MODIFIED, SET_COOKIE, VARY};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use http_cache_semantics::{CacheOptions, CachePolicy};
+use larkwire::semantics;
+
+use super::directives::{Directive, directives, seconds};
+use crate::headers;
+
+/// On what terms a response is shared. Only [`Policy::of`] makes one, and nothing is stored without it.
+pub(super) struct Policy {
+    /// The request's fields that chose it.
+    vary: Vec<HeaderName>,
+    /// How old it was when it arrived.
+    initial_age: Duration,
+    lifetime: Duration,
+    stale_while_revalidate: Duration,
+    stale_if_error: Duration,
+}
+
+/// When a response's head came.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub(super) time: SystemTime,
+    /// Since its request left.
+    pub(super) delay: Duration,
+}
+
+/// Why a stored response may be used without asking a backend first.
+#[derive(Clone, Copy)]
+pub(super) enum Ground {
+    Fresh,
+    /// RFC 5861 section 3.
+    Revalidating,
+    /// RFC 5861 section 4.
+    Error,
+}
+
+impl Policy {
+    /// `None` for a response to a GET that is for its own caller alone, or that could never be used again.
+    pub(super) fn of(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Self> {
+        let has = |name| directive(fields, name).is_some();
+        // Any field may hold credentials, so every request counts as one with `authorization` (RFC 9111 section 3.5).
+        if !has("public") && !has("s-maxage") {
+            return None;
+        }
+        if is_personal(fields) || semantics::is_stream(fields) {
+            return None;
+        }
+        // `s-maxage` forbids only the stale use that the backend does not allow by name.
+        let may_be_stale = !has("no-cache") && !has("must-revalidate") && !has("proxy-revalidate");
+        let grace = |name| match directive(fields, name) {
+            Some(directive) if may_be_stale => directive.time(),
+            _ => Duration::ZERO,
+        };
+        let policy = Self {
+            vary: vary(fields)?,
+            initial_age: initial_age(fields, arrival),
+            lifetime: lifetime(status, fields, arrival)?,
+            stale_while_revalidate: grace("stale-while-revalidate"),
+            stale_if_error: grace("stale-if-error"),
+        };
+        let is_of_use = policy.serves_others()
+            || policy.allows(Ground::Error, policy.initial_age)
+            || fields.contains_key(ETAG)
+            || fields.contains_key(LAST_MODIFIED);
+        is_of_use.then_some(policy)
+    }
+
+    pub(super) fn vary(&self) -> &[HeaderName] {
+        &self.vary
+    }
+
+    pub(super) fn age_after(&self, stored_for: Duration) -> Duration {
+        self.initial_age + stored_for
+    }
+
+    pub(super) fn allows(&self, ground: Ground, age: Duration) -> bool {
+        let grace = match ground {
+            Ground::Fresh => Duration::ZERO,
+            Ground::Revalidating => self.stale_while_revalidate,
+            Ground::Error => self.stale_if_error,
+        };
+        age < self.lifetime + grace
+    }
+
+    /// Whether those who wait for such a response can have it when it comes.
+    pub(super) fn serves_others(&self) -> bool {
+        self.allows(Ground::Revalidating, self.initial_age)
+    }
+}
+
+/// The time in a field that holds one date.
+pub(super) fn date(value: &[u8]) -> Option<SystemTime> {
+    httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
+}
+
+fn all_directives(fields: &HeaderMap) -> impl Iterator<Item = Directive<'_>> {
+    fields.get_all(CACHE_CONTROL).into_iter().flat_map(|line| directives(line.as_bytes()))
+}
+
+/// The first of its name counts (RFC 9111 section 4.2.1).
+fn directive<'a>(fields: &'a HeaderMap, name: &str) -> Option<Directive<'a>> {
+    all_directives(fields).find(|directive| directive.is(name))
+}
+
+/// Whether any of it is meant for one caller. The words count wherever they stand, so no slip in a field's syntax hides them.
+fn is_personal(fields: &HeaderMap) -> bool {
+    let lines = fields.get_all(CACHE_CONTROL).into_iter();
+    let mut words =
+        lines.flat_map(|line| line.as_bytes().split(|&it| !it.is_ascii_alphanumeric() && it != b'-'));
+    words.any(|word| word.eq_ignore_ascii_case(b"private") || word.eq_ignore_ascii_case(b"no-store"))
+        || all_directives(fields).any(|directive| directive.is("no-cache") && directive.argument.is_some())
+        || fields.contains_key(SET_COOKIE)
+        || fields.contains_key("authentication-info")
+}
+
+/// `None` if no other request can be shown to match (RFC 9111 section 4.1).
+fn vary(fields: &HeaderMap) -> Option<Vec<HeaderName>> {
+    let names = headers::list(fields, VARY).filter(|name| !name.is_empty());
+    names.map(|name| if name == b"*" { None } else { HeaderName::from_bytes(name).ok() }).collect()
+}
+
+/// RFC 9111 section 4.2.3.
+fn initial_age(fields: &HeaderMap, arrival: Arrival) -> Duration {
+    let made = fields.get(DATE).and_then(|value| date(value.as_bytes()));
+    let apparent = made.and_then(|made| arrival.time.duration_since(made).ok()).unwrap_or_default();
+    // A date is cut to whole seconds, so a fraction is no sign of age.
+    let apparent = Duration::from_secs(apparent.as_secs());
+    match headers::list(fields, AGE).next().and_then(seconds) {
+        Some(stated) => apparent.max(stated + arrival.delay),
+        // It has passed through no cache, so the delay is the time that it took to make.
+        None => apparent,
+    }
+}
+
+/// `None` if a response of this status is never stored (RFC 9111 sections 3 and 4.2.1).
+///
+/// The library reads only lower-case directives with no quoted commas, so it is given them in that form.
+fn lifetime(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Duration> {
+    let stated = directive(fields, "s-maxage").or_else(|| directive(fields, "max-age"));
+    let control = match stated {
+        _ if directive(fields, "no-cache").is_some() => "public, no-cache".to_owned(),
+        Some(stated) => format!("public, max-age={}", stated.time().as_secs()),
+        None => "public".to_owned(),
+    };
+    let mut response = Response::new(());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::try_from(control).expect("it is ASCII"));
+    for name in [DATE, EXPIRES, LAST_MODIFIED] {
+        if let Some(value) = fields.get(&name) {
+            response.headers_mut().insert(name, value.clone());
+        }
+    }
+    let policy =
+        CachePolicy::new_options(&Request::new(()), &response, arrival.time, CacheOptions::default());
+    policy.is_storable().then(|| policy.time_to_live(arrival.time))
+}
