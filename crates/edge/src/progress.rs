@@ -26,40 +26,23 @@ struct Gauge {
     moved: AtomicBool,
     bytes: AtomicUsize,
     failed: AtomicBool,
-    /// Whether its reader is waiting for the client.
+    /// Whether its reader is waiting for the client or the spool.
     starved: AtomicBool,
     /// Whether the body has been dropped, as a connection does once it has sent all of it.
     ended: AtomicBool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Source {
-    Client,
-    Spool,
-}
-
 struct Gauged {
     body: Body,
-    source: Source,
     /// What is left of the latest frame.
     rest: Bytes,
     gauge: Arc<Gauge>,
 }
 
 impl Progress {
-    /// Gauges a body that comes from a client.
-    pub(crate) fn of_client(body: Body) -> (Body, Self) {
-        Self::gauge(body, Source::Client)
-    }
-
-    /// Gauges a body that the edge has all of.
-    pub(crate) fn of_own(body: Body) -> (Body, Self) {
-        Self::gauge(body, Source::Spool)
-    }
-
-    fn gauge(body: Body, source: Source) -> (Body, Self) {
+    pub(crate) fn of(body: Body) -> (Body, Self) {
         let gauge = Arc::<Gauge>::default();
-        (Body::new(Gauged { body, source, rest: Bytes::new(), gauge: gauge.clone() }), Self(Some(gauge)))
+        (Body::new(Gauged { body, rest: Bytes::new(), gauge: gauge.clone() }), Self(Some(gauge)))
     }
 
     /// How much has been taken from the body.
@@ -67,7 +50,7 @@ impl Progress {
         self.0.as_ref().map_or(0, |it| it.bytes.load(Relaxed))
     }
 
-    /// Whether it is the client that owes bytes.
+    /// Whether it is the client or the spool that owes bytes.
     pub(crate) fn is_starved(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.starved.load(Relaxed) && !it.ended.load(Relaxed))
     }
@@ -123,10 +106,10 @@ impl http_body::Body for Gauged {
     type Error = Error;
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let Self { body, source, rest, gauge } = self.get_mut();
+        let Self { body, rest, gauge } = self.get_mut();
         if rest.is_empty() {
             let frame = Pin::new(body).poll_frame(cx);
-            gauge.starved.store(frame.is_pending() && *source == Source::Client, Relaxed);
+            gauge.starved.store(frame.is_pending(), Relaxed);
             match ready!(frame) {
                 Some(Ok(frame)) if frame.is_data() => *rest = frame.into_data().unwrap_or_default(),
                 end => {

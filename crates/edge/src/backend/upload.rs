@@ -41,7 +41,7 @@ impl Upload {
 
     /// A body that comes from the client as it is sent.
     pub(crate) fn stream(body: Body) -> Self {
-        let (body, progress) = Progress::of_client(body);
+        let (body, progress) = Progress::of(body);
         Self { next: Some(body), whole: None, progress, departure: None }
     }
 
@@ -108,5 +108,5 @@ fn is_large(whole: &Whole) -> bool {
 }
 
 fn open(whole: &Whole) -> (Body, Progress) {
-    if is_large(whole) { Progress::of_own(whole.open()) } else { (whole.open(), Progress::default()) }
+    if is_large(whole) { Progress::of(whole.open()) } else { (whole.open(), Progress::default()) }
 }

@@ -59,13 +59,16 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
     let limit = *route.rules.body_timeout;
     let mut tape = Tape::new(route.share(head), head.length);
     let mut trailers = None;
-    while let Some(frame) = unless_stalled(limit, || false, body.frame()).await.ok_or(Refusal::SLOW_BODY)? {
+    loop {
+        let next = tokio::select! {
+            biased;
+            next = unless_stalled(limit, || false, body.frame()) => next.ok_or(Refusal::SLOW_BODY)?,
+            NoRoom = tape.crowded_out() => return Err(Refusal::NO_ROOM),
+        };
+        let Some(frame) = next else { break };
         match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?).into_data() {
             Ok(data) if tape.len() + data.len() as u64 > most => return Err(Refusal::TOO_LARGE),
-            Ok(data) => {
-                let kept = unless_stalled(limit, || false, tape.push(data)).await;
-                kept.unwrap_or(Err(NoRoom)).map_err(|NoRoom| Refusal::NO_ROOM)?;
-            }
+            Ok(data) => tape.push(data).await.map_err(|NoRoom| Refusal::NO_ROOM)?,
             Err(frame) => trailers = frame.into_trailers().ok().filter(|fields| !fields.is_empty()),
         }
     }

@@ -16,14 +16,17 @@ use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::room::{Amount, Room};
+use crate::progress::unless_stalled;
 
 /// How many calls may be at the disk at once. One that hangs must leave threads for looking up backends' names.
 const CALLS: usize = 32;
 /// A file's last block is charged when the file is made.
 const BLOCK_BYTES: u64 = 4096;
+/// A disk that takes this long over one call has hung.
+const LONGEST_CALL: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// One for an edge.
@@ -32,6 +35,7 @@ pub(crate) struct Disk {
     budget: u64,
     room: Mutex<Room>,
     calls: Arc<Semaphore>,
+    calls_begun: AtomicU64,
     complained: Mutex<Option<Instant>>,
 }
 
@@ -62,6 +66,7 @@ impl Disk {
             budget,
             room: Room::new(Amount { bytes: budget, files }).into(),
             calls: Semaphore::new(CALLS).into(),
+            calls_begun: 0.into(),
             complained: Mutex::default(),
         })
     }
@@ -82,6 +87,10 @@ impl Disk {
         self.room.lock().fits(peer, Amount { bytes: bytes.saturating_add(BLOCK_BYTES), files: 1 })
     }
 
+    pub(super) fn must_give_way(&self, peer: SocketAddr) -> bool {
+        self.room.lock().must_give_way(peer)
+    }
+
     pub(super) async fn create(self: &Arc<Self>, peer: SocketAddr) -> io::Result<Arc<SpoolFile>> {
         self.take(peer, Amount { bytes: BLOCK_BYTES, files: 1 })?;
         let claim = Claim { disk: self.clone(), peer, bytes: BLOCK_BYTES.into() };
@@ -93,16 +102,35 @@ impl Disk {
         if self.room.lock().take(peer, more) { Ok(()) } else { Err(io::ErrorKind::QuotaExceeded.into()) }
     }
 
+    /// A slow disk only makes its callers queue. One that has hung fails them.
     async fn call<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        let seen = AtomicU64::new(self.calls_begun.load(Relaxed));
+        let has_queue_moved = || {
+            let begun = self.calls_begun.load(Relaxed);
+            seen.swap(begun, Relaxed) != begun
+        };
+        let done = async {
+            let running = unless_stalled(LONGEST_CALL, has_queue_moved, self.begin(work)).await?;
+            unless_stalled(LONGEST_CALL, || false, running).await
+        };
+        let done = match done.await {
+            Some(done) => done?,
+            None => Err(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer")),
+        };
+        done.inspect_err(|error| self.complain(error))
+    }
+
+    /// Waits for a turn, and gives `work` a thread.
+    async fn begin<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
         let turn = self.calls.clone().acquire_owned().await.expect("it is never closed");
-        let work = move || {
+        self.calls_begun.fetch_add(1, Relaxed);
+        spawn_blocking(move || {
             let _turn = turn;
             work()
-        };
-        spawn_blocking(work).await?.inspect_err(|error| self.complain(error))
+        })
     }
 
     fn complain(&self, error: &io::Error) {
@@ -110,7 +138,7 @@ impl Disk {
         if last.is_none_or(|last| last.elapsed() >= COMPLAIN_EVERY) {
             *last = Some(Instant::now());
             let folder = self.folder.display();
-            tracing::error!(%folder, %error, "long bodies are refused: free some space, or set `spool_dir`");
+            tracing::error!(%folder, %error, "long bodies are refused: free some space, check the disk, or set `spool_dir`");
         }
     }
 }
@@ -154,16 +182,43 @@ impl Drop for SpoolFile {
         // With no runtime there is no worker to hold up.
         let (Some(open), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
         let disk = open.1.disk.clone();
-        let close = move || {
-            drop(open);
-            Ok(())
-        };
-        runtime.spawn(async move { disk.call(close).await });
+        // It waits with no limit, since giving up would close the file here.
+        runtime.spawn(async move { drop(disk.begin(move || drop(open)).await) });
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
         self.disk.room.lock().give_back(self.peer, Amount { bytes: *self.bytes.get_mut(), files: 1 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::sync::Barrier;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_disk_fails_its_calls_and_their_queue_and_is_used_again_once_it_answers() {
+        let disk = Disk::open(&std::env::temp_dir(), None).unwrap();
+        let thaw = Arc::new(Barrier::new(CALLS + 1));
+        let hung = (0..CALLS).map(|_| Some(thaw.clone()));
+        let calls = hung.chain([None]).map(|thaw| disk.call(move || Ok(thaw.map(|thaw| thaw.wait()))));
+        let mut calls = pin!(join_all(calls));
+        let mut ended = None;
+        for _ in 0..30 {
+            ended = ended.or_else(|| calls.as_mut().now_or_never());
+            tokio::time::advance(LONGEST_CALL / 16).await;
+        }
+        thaw.wait();
+        for call in ended.expect("the calls have no limit") {
+            assert_eq!(call.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        }
+        disk.call(|| Ok(())).await.unwrap();
     }
 }

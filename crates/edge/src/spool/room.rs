@@ -1,10 +1,13 @@
 //! Shares out the disk's budget, and the descriptors for its files. It has no I/O.
 //!
-//! A connection may hold as much as it leaves free. So one alone can have half, a crowd settles at equal shares, and
-//! some is always left for a newcomer.
+//! A connection may take as much as it leaves free. So one alone can have half, and a crowd settles at equal shares.
+//! Those that come in turn would each halve what is left, so one that came early must give way to them in the end.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+
+/// A connection gives way once it holds this many times what is free.
+const CROWDING: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Amount {
@@ -32,6 +35,11 @@ impl Room {
             more == 0 || held.saturating_add(more) <= free.saturating_sub(more)
         };
         fits(held.bytes, more.bytes, self.free.bytes) && fits(held.files, more.files, self.free.files)
+    }
+
+    pub(super) fn must_give_way(&self, peer: SocketAddr) -> bool {
+        let held = self.held.get(&peer).copied().unwrap_or_default();
+        held.bytes / CROWDING > self.free.bytes || held.files / CROWDING > self.free.files
     }
 
     /// Returns whether there was room.
@@ -82,6 +90,20 @@ mod tests {
             let mut room = Room::new(BUDGET);
             while (1..=1000).filter(|&port| room.take(peer(port), piece)).count() > 0 {}
             assert!(room.take(peer(0), piece));
+        }
+    }
+
+    #[test]
+    fn connections_that_come_in_turn_leave_a_newcomer_an_eighth_of_the_largest_share() {
+        let piece = Amount { bytes: 1 << 12, files: 0 };
+        let mut room = Room::new(BUDGET);
+        for port in 1..=100 {
+            while room.take(peer(port), piece) {}
+            while let Some((&who, &held)) = room.held.iter().find(|(who, _)| room.must_give_way(**who)) {
+                room.give_back(who, held);
+            }
+            let largest = room.held.values().map(|held| held.bytes).max().unwrap();
+            assert!(room.fits(peer(0), Amount { bytes: largest / 8, files: 0 }), "after {port}");
         }
     }
 

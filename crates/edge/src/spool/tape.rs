@@ -1,10 +1,12 @@
 //! Bytes whose start may be in a file, and whose end is in memory.
 
+use std::future::pending;
 use std::io;
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -12,6 +14,7 @@ use http::HeaderMap;
 use http_body::{Frame, SizeHint};
 use larkwire::Body;
 use larkwire::server::Hold;
+use tokio::time::sleep;
 
 use super::Share;
 use super::disk::SpoolFile;
@@ -22,6 +25,8 @@ pub(super) const MEMORY_BYTES: usize = 256 * 1024;
 const STEP_BYTES: usize = 64 * 1024;
 /// The server charges each request with a body for this much.
 const PAID_BYTES: usize = 8 * 1024;
+/// How often a tape that has stopped growing looks at the room.
+const CROWD_CHECK: Duration = Duration::from_millis(500);
 
 pub(crate) struct Tape {
     share: Share,
@@ -84,7 +89,8 @@ impl Tape {
     pub(crate) async fn push(&mut self, data: Bytes) -> Result<(), NoRoom> {
         if self.make_room(data.len()) {
             self.tail.data.extend_from_slice(&data);
-            return Ok(());
+            // A trickle may take hours to reach the file.
+            return if self.must_give_way() { Err(NoRoom) } else { Ok(()) };
         }
         let tail = Bytes::from(mem::take(&mut self.tail.data));
         let filed = Box::pin(self.file([tail.clone(), data.clone()])).await;
@@ -94,6 +100,19 @@ impl Tape {
         filed.map_err(|_| NoRoom)
     }
 
+    /// Waits until its connection holds so much of the disk that it must give way to others.
+    pub(crate) async fn crowded_out(&self) -> NoRoom {
+        if self.filed.is_none() {
+            return pending().await;
+        }
+        loop {
+            sleep(CROWD_CHECK).await;
+            if self.must_give_way() {
+                return NoRoom;
+            }
+        }
+    }
+
     /// Gives all that has been pushed, and starts again.
     pub(crate) fn take(&mut self) -> Spooled {
         let tail = mem::take(&mut self.tail);
@@ -101,6 +120,10 @@ impl Tape {
             filed: self.filed.take().map(|filed| Arc::new((filed, self.share.clone()))),
             tail: if tail.holds.is_empty() { tail.data.into() } else { Bytes::from_owner(tail) },
         }
+    }
+
+    fn must_give_way(&self) -> bool {
+        self.filed.is_some() && self.share.spool.0.must_give_way(self.share.peer)
     }
 
     /// Returns whether the tail can take `more`.

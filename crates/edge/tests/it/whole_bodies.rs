@@ -10,7 +10,8 @@ use larkwire_edge::Edge;
 
 use crate::http2::Backend;
 use crate::support::{
-    Mock, Site, channel, config, connect, folder, long_channel, one_route, payment, request, soon,
+    Answer, Mock, Site, channel, config, connect, eventually, folder, long_channel, one_route, payment,
+    request, soon,
 };
 
 /// No two places in it are alike, so a piece that is lost, repeated or moved shows.
@@ -129,6 +130,30 @@ async fn a_phone_that_has_used_its_share_of_the_disk_gets_503_and_others_do_not(
     assert_eq!(site.ask(put("a ride".into())).await.status, 200);
     let other = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
     assert_eq!(other.send(put(counting(1_000_000).into())).await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn unfinished_uploads_that_take_the_disk_in_turn_give_way_to_a_newcomer() {
+    let (site, mut backend) = site_with("spool_budget = '16MB'", "body_timeout = '1h'").await;
+    backend.always("");
+    let mut greedy = Vec::new();
+    for length in [7_900_000, 3_900_000, 1_900_000, 900_000] {
+        let before = spooled_bytes(&site).await;
+        let phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+        let (sender, body) = channel();
+        sender.send(Frame::data(vec![b'u'; length].into())).unwrap();
+        greedy.push((tokio::spawn(phone.send(request("PUT", "/", &[], body))), sender));
+        let has_come = async || {
+            greedy[0].0.is_finished() || spooled_bytes(&site).await > before + length as u64 - 70_000
+        };
+        eventually("the upload on disk", has_come).await;
+    }
+    let refusal = Answer::read(soon("the first to give way", &mut greedy[0].0).await.unwrap().unwrap()).await;
+    assert_eq!(refusal.gist(), (503, Some(Unavailable)));
+    eventually("its file to be freed", async || spooled_bytes(&site).await < 7_000_000).await;
+    assert_eq!(site.ask(request("PUT", "/", &[], counting(2_000_000))).await.status, 200);
+    assert!(greedy[1..].iter().all(|upload| !upload.0.is_finished()));
+    assert_eq!(backend.requests(), 1);
 }
 
 #[tokio::test]
