@@ -4,8 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::{fmt, io};
 
+use dns_lookup::{AddrInfoHints, LookupError, LookupErrorKind, SockType, getaddrinfo};
 use http::uri::Authority;
 use rustls::pki_types::ServerName;
+use tokio::task::spawn_blocking;
 
 /// A DNS name or an IP address, with a port.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,9 +37,21 @@ impl Host {
         Some(SocketAddr::new(self.name.parse::<IpAddr>().ok()?, self.port))
     }
 
-    pub(super) async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
-        Ok(tokio::net::lookup_host((&*self.name, self.port)).await?.collect())
+    pub(super) async fn look_up(&self) -> Result<Vec<SocketAddr>, LookupError> {
+        let Self { name, port } = self.clone();
+        let look_up = move || {
+            let hints = AddrInfoHints { socktype: SockType::Stream.into(), ..AddrInfoHints::default() };
+            let found = getaddrinfo(Some(&name), Some(&port.to_string()), Some(hints))?;
+            found.map(|entry| Ok(entry?.sockaddr)).collect()
+        };
+        spawn_blocking(look_up).await.map_err(io::Error::from)?
     }
+}
+
+/// Whether a name server has said that there is no such name. Apple's resolver gives the same code with no network,
+/// and Android's has one other code for both.
+pub(super) fn is_wrong_name(error: &LookupError) -> bool {
+    matches!(error.kind(), LookupErrorKind::NoName) && !cfg!(target_vendor = "apple")
 }
 
 impl fmt::Display for Host {

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::action::{Action, Candidate, LinkId, Transport};
 use super::echo::Echo;
-use super::edges::{Edge, Edges, Lookup, Target};
+use super::edges::{Edge, Edges, Lookup, LookupFailure, Target};
 use super::event::DialFailure;
 use super::network::Network;
 use super::vitals::Vitals;
@@ -124,13 +124,13 @@ impl Board {
         }
     }
 
-    pub(super) fn on_lookup(&mut self, host: Host, found: Option<Vec<SocketAddr>>) {
+    pub(super) fn on_lookup(&mut self, host: Host, found: Result<Vec<SocketAddr>, LookupFailure>) {
         self.lookups.remove(&host);
         let lookup = match found {
-            Some(addresses) => self.edges.update(self.now, &host, addresses),
-            None => {
+            Ok(addresses) => self.edges.update(self.now, &host, addresses),
+            Err(failure) => {
                 self.edges.put_last(&host);
-                Lookup::Failed
+                Lookup::Failed(failure)
             }
         };
         self.news.lookups.push(lookup);

@@ -60,10 +60,17 @@ impl Edge {
 /// What came of looking a name up.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lookup {
-    Failed,
+    Failed(LookupFailure),
     Found,
     /// The name has gained IPv6 or IPv4, as on a network that makes addresses up (RFC 6147).
     NewFamily,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::client) enum LookupFailure {
+    /// It may be that no name server was in reach.
+    Unanswered,
+    WrongName,
 }
 
 /// What is known of one address.

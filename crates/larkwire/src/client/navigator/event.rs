@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::action::LinkId;
 use super::echo::Echo;
-use super::edges::{Edge, Target};
+use super::edges::{Edge, LookupFailure, Target};
 use super::vitals::Vitals;
 use crate::client::host::Host;
 
@@ -13,8 +13,7 @@ pub(in crate::client) enum Event {
     /// A TCP dial has its connection, and has yet to finish TLS.
     Reached(LinkId),
     Dialled(LinkId, Result<Vitals, DialFailure>),
-    /// `None` if the lookup failed.
-    LookedUp(Host, Option<Vec<SocketAddr>>),
+    LookedUp(Host, Result<Vec<SocketAddr>, LookupFailure>),
     Echo(Echo),
     /// How many bytes a link carried when it was measured, and in what time.
     Measured(LinkId, (u64, Duration)),

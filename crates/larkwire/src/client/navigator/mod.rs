@@ -39,7 +39,7 @@ pub(super) use self::action::{Action, Candidate, Direction, LinkId, Transport};
 use self::board::Board;
 pub(super) use self::board::Settings;
 pub(super) use self::echo::Echo;
-pub(super) use self::edges::{Edge, Edges, Target};
+pub(super) use self::edges::{Edge, Edges, LookupFailure, Target};
 pub(super) use self::event::{DialFailure, Event};
 use self::lane::Lane;
 use self::parting::Parting;

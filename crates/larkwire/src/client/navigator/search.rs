@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use super::action::{Action, LinkId, Transport};
 use super::board::{Board, Stage};
 use super::echo::Echo;
-use super::edges::{Lookup, Target};
+use super::edges::{Lookup, LookupFailure, Target};
 use super::event::DialFailure;
 use crate::client::backoff::doubled;
 use crate::client::host::Host;
@@ -60,6 +60,8 @@ pub(super) struct Search {
     next_lookup: Instant,
     /// When this search last looked each name up.
     asked: HashMap<Host, Instant>,
+    /// The lookup of an edge has failed as it would in a tunnel.
+    may_yet_resolve: bool,
     /// Those under way, oldest first.
     dials: Vec<LinkId>,
     tried: HashMap<(Transport, SocketAddr), Tried>,
@@ -140,6 +142,7 @@ impl Search {
             leaving: None,
             next_lookup: now,
             asked: HashMap::new(),
+            may_yet_resolve: false,
             dials: Vec::new(),
             tried: HashMap::new(),
             quic: Blind::from(Some(first)),
@@ -269,7 +272,11 @@ impl Search {
         }
         for lookup in board.news.lookups.clone() {
             self.on_lookup(board, lookup);
-            has_bad_news |= lookup == Lookup::Failed;
+            if let Lookup::Failed(failure) = lookup {
+                has_bad_news = true;
+                // The app chose its edges' names with care, but a URI may hold any.
+                self.may_yet_resolve |= failure == LookupFailure::Unanswered && board.settings.has_edges;
+            }
         }
         for echo in &board.news.echoes {
             self.on_echo(board, echo);
@@ -321,7 +328,7 @@ impl Search {
             Lookup::Found if is_last && !self.has_dialled() && self.leaving.is_none() => {
                 self.quic.move_to(board.now);
             }
-            Lookup::Failed if is_last && self.has_unasked_names(board) => self.next_lookup = board.now,
+            Lookup::Failed(_) if is_last && self.has_unasked_names(board) => self.next_lookup = board.now,
             Lookup::NewFamily => {
                 // The other names are likely to have changed too, and nothing is known of the new addresses.
                 self.asked.clear();
@@ -331,7 +338,7 @@ impl Search {
                 self.quic.move_to(board.now);
                 self.tcp.move_to(board.now + QUIC_HEAD_START);
             }
-            Lookup::Found | Lookup::Failed => {}
+            Lookup::Found | Lookup::Failed(_) => {}
         }
     }
 
@@ -453,9 +460,11 @@ impl Search {
             self.tried(Transport::Quic, target.address).failure == Some(DialFailure::Untrusted)
                 && (self.tcp.next.is_none() || self.tried(Transport::Tcp, target.address).failure.is_some())
         };
-        board.open_lookups() == 0
-            && !self.has_unasked_names(board)
-            && self.candidates(board).iter().all(is_closed)
+        if board.open_lookups() > 0 || self.has_unasked_names(board) {
+            return false;
+        }
+        let candidates = self.candidates(board);
+        if candidates.is_empty() { !self.may_yet_resolve } else { candidates.iter().all(is_closed) }
     }
 
     /// `wait`, unless the outage is a long one.

@@ -84,7 +84,7 @@ fn an_address_that_a_name_gains_while_nothing_answers_is_soon_dialled() {
         let resolve_to = |address: &'static str| {
             move |action: &Action| match action {
                 Action::LookUp(host) => {
-                    Some(Event::LookedUp(host.clone(), Some(vec![address.parse().unwrap()])))
+                    Some(Event::LookedUp(host.clone(), Ok(vec![address.parse().unwrap()])))
                 }
                 _ => None,
             }
@@ -99,6 +99,30 @@ fn an_address_that_a_name_gains_while_nothing_answers_is_soon_dialled() {
             action => dialled(action).is_some_and(|it| it.target.address.is_ipv6()),
         };
         assert!(after.iter().any(|(_, action)| is_tried(action)), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_app_that_starts_in_a_tunnel_waits_for_its_edges_names_and_a_wrong_name_fails_at_once() {
+    let resolve = |found: Result<&'static str, LookupFailure>| {
+        move |action: &Action| match action {
+            Action::LookUp(host) => {
+                Some(Event::LookedUp(host.clone(), found.map(|address| vec![address.parse().unwrap()])))
+            }
+            _ => None,
+        }
+    };
+    let fails = |(_, action): &(Duration, Action)| matches!(action, Action::FailWaiting(_));
+    for count in [1, 3, 20] {
+        let start = || Bench::new(edges((0..count).map(|number| format!("edge{number}.test")), 1), true, 1);
+        assert!(start().run(SECOND / 10, resolve(Err(LookupFailure::WrongName))).iter().any(fails));
+
+        let mut bench = start();
+        let in_tunnel = bench.run(40 * SECOND, resolve(Err(LookupFailure::Unanswered)));
+        assert!(!in_tunnel.iter().any(fails) && bench.navigator.is_offline());
+        assert!(in_tunnel.len() < count + 60, "{} lookups", in_tunnel.len());
+        let after = bench.run(2 * SECOND, resolve(Ok("192.0.2.1:443")));
+        assert!(after.iter().any(|(_, action)| dialled(action).is_some()));
     }
 }
 

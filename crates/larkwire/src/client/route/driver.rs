@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dns_lookup::LookupError;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -16,9 +17,9 @@ use tokio::time::{Instant, sleep_until};
 use super::measure::measure;
 use super::prober::Prober;
 use super::state::{Job, Shared};
-use crate::client::host::Host;
+use crate::client::host::{Host, is_wrong_name};
 use crate::client::link::Link;
-use crate::client::navigator::{DialFailure, Event, LinkId, Transport};
+use crate::client::navigator::{DialFailure, Event, LinkId, LookupFailure, Transport};
 use crate::{Error, ErrorKind, Outcome};
 
 pub(super) struct Driver {
@@ -32,7 +33,7 @@ pub(super) struct Driver {
 enum Done {
     Reached(LinkId),
     Dialled(LinkId, Transport, Result<Link, Error>),
-    LookedUp(Host, io::Result<Vec<SocketAddr>>),
+    LookedUp(Host, Result<Vec<SocketAddr>, LookupError>),
     Measured(LinkId, (u64, Duration)),
 }
 
@@ -134,11 +135,13 @@ impl Driver {
                 state.note_failure(error, Some(transport));
                 Event::Dialled(id, Err(failure))
             }
-            Done::LookedUp(host, Ok(found)) => Event::LookedUp(host, Some(found)),
+            Done::LookedUp(host, Ok(found)) => Event::LookedUp(host, Ok(found)),
             Done::LookedUp(host, Err(error)) => {
-                let cause = format!("cannot look up {}: {error}", host.name);
+                let failure =
+                    if is_wrong_name(&error) { LookupFailure::WrongName } else { LookupFailure::Unanswered };
+                let cause = format!("cannot look up {}: {}", host.name, io::Error::from(error));
                 state.note_failure(Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause), None);
-                Event::LookedUp(host, None)
+                Event::LookedUp(host, Err(failure))
             }
             Done::Measured(id, measured) => Event::Measured(id, measured),
         };
