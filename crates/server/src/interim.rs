@@ -2,10 +2,10 @@
 
 use std::sync::Weak;
 
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use larkwire_h3::StreamId;
 use larkwire_runtime::driver::Session;
-use larkwire_runtime::sickness::SICK;
+use larkwire_runtime::sickness::{SICK, TELL};
 use tokio::sync::mpsc;
 
 use super::heads;
@@ -17,7 +17,7 @@ pub struct Interim(Stream);
 #[derive(Clone)]
 enum Stream {
     Http3(Weak<Session>, StreamId),
-    Http2(mpsc::Sender<Response<()>>),
+    Http2 { queue: mpsc::Sender<Response<()>>, asks_about_sickness: bool },
 }
 
 impl Interim {
@@ -25,15 +25,15 @@ impl Interim {
         Self(Stream::Http3(session, id))
     }
 
-    pub(super) fn http2(queue: mpsc::Sender<Response<()>>) -> Self {
-        Self(Stream::Http2(queue))
+    pub(super) fn http2(queue: mpsc::Sender<Response<()>>, request: &HeaderMap) -> Self {
+        Self(Stream::Http2 { queue, asks_about_sickness: request.get(SICK) == Some(&TELL) })
     }
 
     /// Says that nothing behind the server answers, so that Larkwire's client tries a read at another edge too.
     ///
-    /// It is sent only over HTTP/3, since some older clients of HTTP/2 take a 102 for the final response.
+    /// Over HTTP/2 the request must have asked for it, since some older clients take a 102 for the final response.
     pub fn say_sick(&self) {
-        if matches!(self.0, Stream::Http3(..)) {
+        if matches!(self.0, Stream::Http3(..) | Stream::Http2 { asks_about_sickness: true, .. }) {
             let mut notice = Response::new(());
             *notice.status_mut() = StatusCode::PROCESSING;
             notice.headers_mut().insert(SICK, HeaderValue::from_static("?1"));
@@ -45,7 +45,7 @@ impl Interim {
     pub fn send(&self, response: Response<()>) {
         let is_sent = match &self.0 {
             _ if !response.status().is_informational() => false,
-            Stream::Http2(queue) => queue.try_send(response).is_ok(),
+            Stream::Http2 { queue, .. } => queue.try_send(response).is_ok(),
             Stream::Http3(session, id) => session.upgrade().is_some_and(|session| {
                 let fields = heads::response_fields(&response.into_parts().0, None);
                 session.update(|state, now| state.h3.send_response(now, *id, &fields, false)).is_ok()

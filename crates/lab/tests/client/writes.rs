@@ -1,9 +1,12 @@
 //! A write with no key that may have run is not sent again, as a late copy could undo a later write.
 
+use std::time::Duration;
+
 use http::{Request, Response};
 use larkwire::client::SafeToRunLate;
 use larkwire::payment::Verdict;
-use larkwire::{Body, Outcome};
+use larkwire::{Body, ErrorKind, Outcome, Timeouts};
+use tokio::time::Instant;
 
 use crate::payments::verdict;
 use crate::world::{Visit, World, ok, pass, slowly, trickle};
@@ -97,4 +100,21 @@ async fn the_mark_lets_a_put_or_delete_fail_over_and_no_post() {
             "{method}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_stream_counts_towards_the_deadline() {
+    let world = World::new(1, async |_, _| std::future::pending().await);
+    let phone = world.connected_phone().await;
+    let within = |seconds| {
+        let mut request = write("PUT");
+        let head = Duration::from_secs(seconds);
+        request.extensions_mut().insert(Timeouts { head, ..Timeouts::default() });
+        phone.fetch(request)
+    };
+    let _holding_every_stream = Vec::from_iter((0..1100).map(|_| within(5)));
+    pass(100).await;
+    let began = Instant::now();
+    assert_eq!(within(8).await.unwrap().unwrap_err().kind(), ErrorKind::Timeout);
+    assert!(began.elapsed() < Duration::from_millis(8100), "{:?}", began.elapsed());
 }

@@ -1,14 +1,15 @@
 //! Every edge that the app names can be reached, and only those.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use http::{Response, Version};
+use http::{Request, Response, Version};
 use larkwire::client::Builder;
-use larkwire::{ErrorKind, Server};
+use larkwire::server::Interim;
+use larkwire::{Body, ErrorKind, Server};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use tokio::io::AsyncReadExt;
@@ -165,4 +166,28 @@ async fn over_http1_a_write_takes_no_connection_that_has_rested() {
     assert_eq!(fetch(&client, post("/", "")).await.unwrap(), "right");
     sleep(Duration::from_millis(3200)).await;
     assert_eq!(fetch(&client, post("/", "")).await.unwrap(), "right");
+}
+
+#[tokio::test]
+async fn a_read_goes_round_a_sick_edge_over_either_wire() {
+    for wire in [Version::HTTP_3, Version::HTTP_2] {
+        let site = Site::new();
+        let sick_one = Arc::new(OnceLock::new());
+        let servers = [0, 1].map(|number| {
+            let sick_one = sick_one.clone();
+            site.serve_with(move |request| {
+                let is_sick = *sick_one.get_or_init(|| number) == number;
+                async move {
+                    if is_sick {
+                        request.extensions().get::<Interim>().unwrap().say_sick();
+                        std::future::pending::<()>().await;
+                    }
+                    Response::new("well".into())
+                }
+            })
+        });
+        let client = site.over(wire, servers[0].local_addr()).edge(servers[1].local_addr()).build().unwrap();
+        let read = fetch(&client, Request::get("https://api.test/").body(Body::empty()).unwrap());
+        assert_eq!(timeout(PATIENCE, read).await.expect("the read stayed").unwrap(), "well", "{wire:?}");
+    }
 }

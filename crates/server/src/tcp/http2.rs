@@ -200,7 +200,8 @@ where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
     let (queue, mut interim) = mpsc::channel(MAX_INTERIM);
-    request.extensions_mut().insert(Interim::http2(queue));
+    let sender = Interim::http2(queue, request.headers());
+    request.extensions_mut().insert(sender);
     let (id, is_head) = (respond.stream_id().as_u32(), request.method() == Method::HEAD);
     let (mut answer, mut interim_sent) = (pin!(client.answer(request, Some(admission))), 0);
     let mut response = None;

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::errors::{from_hyper, from_unsent, unsent};
 use super::flushes::{self, Flushes, Waiter};
 use super::liveness::OpenRequest;
-use super::{Answer, Dialer, Stream, framing};
+use super::{Answer, Dialer, Stream};
 use crate::client::moment::Moment;
 use crate::rewritten::Rewritten;
 use crate::{Body, Error, ErrorKind};
@@ -39,18 +39,12 @@ impl Http1 {
         Ok(Self { idle: Arc::new(Mutex::new(vec![(handshake(stream, dialer).await?, Moment::now())])) })
     }
 
-    pub(super) async fn exchange(
-        &self,
-        mut request: Request<Body>,
-        dialer: &Dialer,
-        open: OpenRequest,
-    ) -> Result<Answer, Error> {
-        to_origin_form(&mut request);
-        let request = framing::frame(request).await?;
+    /// Waits for a connection that can take a request.
+    pub(super) async fn place(&self, is_read: bool, dialer: &Dialer) -> Result<Connection, Error> {
         let reused = {
             let mut idle = self.idle.lock();
             idle.retain(|((sender, _), _)| !sender.is_closed());
-            idle.pop_if(|(_, rested)| request.method().is_safe() || rested.elapsed() <= LONGEST_REST)
+            idle.pop_if(|(_, rested)| is_read || rested.elapsed() <= LONGEST_REST)
         };
         let (mut sender, waiter) = match reused {
             Some((reused, _)) => reused,
@@ -60,6 +54,16 @@ impl Http1 {
             }
         };
         sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
+        Ok((sender, waiter))
+    }
+
+    pub(super) async fn exchange(
+        &self,
+        (mut sender, waiter): Connection,
+        mut request: Request<Body>,
+        open: OpenRequest,
+    ) -> Result<Answer, Error> {
+        to_origin_form(&mut request);
         let (tell, written) = oneshot::channel();
         let request = request.map(|body| flushes::tell_when_written(body, waiter.clone(), tell));
         let response = sender.try_send_request(request).await.map_err(from_unsent)?;

@@ -9,12 +9,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::client::{Connection, SendRequest};
+use h2::RecvStream;
+use h2::client::{Connection, ResponseFuture, SendRequest};
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire_h3::Config;
+use larkwire_runtime::sickness::{SICK, TELL};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -25,6 +27,7 @@ use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::{Answer, Dialer, Stream};
 use crate::http2::{check_http2_sections, mark_never_indexed, receive, send_http2_body};
+use crate::sick_notice::SickNotice;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// What a server is taken to allow until it has said. It would refuse any that are past its limit.
@@ -166,6 +169,10 @@ impl Sender {
         let (Self { mut sender, place }, (mut head, body)) = (self, request.into_parts());
         head.headers.values_mut().for_each(semantics::trim);
         let is_head = head.method == Method::HEAD;
+        let sick_notice = head.extensions.remove::<SickNotice>();
+        if sick_notice.is_some() {
+            head.headers.insert(SICK, TELL);
+        }
         let sent = sender.send_request(Request::from_parts(head, ()), body.is_end_stream());
         let (response, mut sending) =
             sent.map_err(|error| match error.reason().is_some() || error.is_io() {
@@ -184,6 +191,7 @@ impl Sender {
             }))
         });
 
+        let response = final_response(response, sick_notice);
         let (mut head, stream) =
             response.await.map_err(|error| faults.explain(from_response(error)))?.into_parts();
         mark_never_indexed(&mut head.headers);
@@ -208,6 +216,20 @@ impl Sender {
         let body = if is_void { Body::empty() } else { Body::new(download) };
         Ok((Response::from_parts(head, body), Box::pin(delivered)))
     }
+}
+
+async fn final_response(
+    mut response: ResponseFuture,
+    sick_notice: Option<SickNotice>,
+) -> Result<Response<RecvStream>, h2::Error> {
+    while let Some(SickNotice(notice)) = &sick_notice
+        && let Some(interim) = poll_fn(|cx| response.poll_informational(cx)).await
+    {
+        if interim?.headers().contains_key(SICK) {
+            notice.notify_one();
+        }
+    }
+    response.await
 }
 
 /// What the client knows of a stream's failure, and h2 does not.

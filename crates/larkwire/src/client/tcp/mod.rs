@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either};
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
@@ -132,16 +132,28 @@ impl Tcp {
         let is_untimed = request.extensions().get::<UntimedBody>().is_some();
         let stream_limit = request.extensions().get::<StreamLimit>().copied();
         let request = request.map(|body| progress.watch(body));
-        let response = match &self.version {
-            Version::Http1(http1) => {
-                progress.bound(timeouts.head, http1.exchange(request, &self.dialer, open)).await
-            }
-            Version::Http2(http2) => {
-                let late = || unsent(ErrorKind::Timeout, "no stream was free before the deadline");
-                let sender = progress.bound(timeouts.head, http2.place(open)).await.ok_or_else(late)??;
-                progress.bound(timeouts.head, sender.exchange(request, timeouts.body_stall)).await
-            }
+        let asked = Instant::now();
+        let place = async {
+            Ok::<_, Error>(match &self.version {
+                Version::Http1(http1) => {
+                    let request = framing::frame(request).await?;
+                    let connection = http1.place(request.method().is_safe(), &self.dialer).await?;
+                    Either::Left(http1.exchange(connection, request, open))
+                }
+                Version::Http2(http2) => {
+                    Either::Right(http2.place(open).await?.exchange(request, timeouts.body_stall))
+                }
+            })
         };
+        let placed = progress.bound(timeouts.head, place).await;
+        // An upload's progress starts the limit again, which must not give back the wait for a place.
+        let left = timeouts.head.saturating_sub(asked.elapsed());
+        let exchange = match placed {
+            Some(exchange) if !left.is_zero() => exchange?,
+            _ => return Err(unsent(ErrorKind::Timeout, "no stream was free before the deadline")),
+        };
+        progress.advance();
+        let response = progress.bound(left, exchange).await;
         let late = || {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };

@@ -32,7 +32,7 @@ impl Progress {
         self.0.clone()
     }
 
-    fn advance(&self) {
+    pub(super) fn advance(&self) {
         *self.0.lock() = Instant::now();
     }
 
