@@ -338,3 +338,17 @@ async fn by_default_a_long_poll_a_slow_payment_and_a_stream_that_begins_late_all
         assert_eq!(body.unwrap().unwrap(), "onetwo");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn whoever_feeds_a_repeatable_stream_hears_of_its_end_though_the_response_is_unread() {
+    let mut world = World::new(2, async |_, request: Request<Body>| Response::new(request.into_body()));
+    let phone = world.connected_phone().await;
+    let (writer, mut pieces) = tokio::sync::mpsc::channel(1);
+    let body = streamed(futures_util::stream::poll_fn(move |cx| pieces.poll_recv(cx)));
+    writer.send(Ok("first".into())).await.unwrap();
+    let unread = phone.client.send(get().map(|_| body)).await.unwrap();
+    world.kill(phone.edge());
+    writer.send(Ok("second".into())).await.unwrap();
+    tokio::time::timeout(crate::world::longest_wait(), writer.closed()).await.expect("the writer would hang");
+    assert_eq!(unread.into_body().bytes(100).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+}

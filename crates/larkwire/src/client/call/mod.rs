@@ -171,7 +171,8 @@ impl Call {
             Err(error) => hedges.last_chance().await.ok_or(error)?,
         };
         self.past = Past::Answered;
-        if !self.may_repeat() {
+        // A later attempt begins only when the response is read, and the writer of an open upload cannot wait for that.
+        if !self.may_duplicate() {
             self.body.end_replays();
         }
         self.route.budget.earn();
