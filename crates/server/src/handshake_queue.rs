@@ -60,6 +60,12 @@ impl HandshakeQueue {
         Some(if now - since < STALE { Decision::Accept(incoming) } else { Decision::Ignore(incoming) })
     }
 
+    /// Whether one more handshake may be kept through a tunnel, while so many are `handshaking`. Forged ones thus hold
+    /// only a quarter of the places for long.
+    pub(super) fn can_afford_to_wait(&self, handshaking: usize) -> bool {
+        handshaking < self.unproven_limit / 4
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }

@@ -341,7 +341,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         }
         match endpoint.accept(incoming, now, &settings.protocol.quic, outbox.buffer()) {
             Ok((handle, quic)) => {
-                let h3 = larkwire_h3::Connection::new(quic, settings.protocol, now);
+                let mut h3 = larkwire_h3::Connection::new(quic, settings.protocol, now);
+                if self.handshakes.can_afford_to_wait(self.dispatcher.handshaking()) {
+                    h3.wait_long_for_handshake();
+                }
                 self.dispatcher.insert(Connection::new(self.driver.insert(handle, h3), account, now));
             }
             Err(error) => {

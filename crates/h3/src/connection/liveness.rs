@@ -39,6 +39,8 @@ const SHORTEST_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// The clocks of a connection. None of them runs while it is idle.
 pub(super) struct Liveness {
     started: Instant,
+    /// A server can afford a long handshake, though the client's address may be forged.
+    can_afford_to_wait: bool,
     /// Silence before this moment does not count: no request was open, or we were not running.
     listening_since: Instant,
     /// When a datagram last arrived or a ping last left.
@@ -65,6 +67,7 @@ impl Liveness {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             started: now,
+            can_afford_to_wait: false,
             listening_since: now,
             last_contact: now,
             last_progress: now,
@@ -178,6 +181,11 @@ impl Connection {
         (liveness.last_opened, liveness.pace, request.opened) = (now, Duration::ZERO, Some(now));
         request.inbound.deadline = liveness.after(now, request.timeouts.head);
         self.requests.insert(id, Box::new(request));
+    }
+
+    /// Has a server allow the handshake as long as if the client had answered from its address.
+    pub fn wait_long_for_handshake(&mut self) {
+        self.liveness.can_afford_to_wait = true;
     }
 
     /// The longest recent silence that the peer ended.
@@ -310,9 +318,9 @@ impl Connection {
             return None;
         }
         let mut limit = self.config.handshake_limit;
-        if self.is_server() && self.quic.has_peer_answered() {
-            // The address is no forgery. A third-party client doubles its wait after each loss, and may already have
-            // sent requests, which would all fail.
+        if self.is_server() && (self.quic.has_peer_answered() || self.liveness.can_afford_to_wait) {
+            // The client may have entered a tunnel, or be one that doubles its wait after each loss. It may already
+            // have sent requests, which would all fail.
             limit = limit.max(self.config.silence_limit.min(LONGEST_HANDSHAKE));
         }
         self.liveness.started.checked_add(limit)

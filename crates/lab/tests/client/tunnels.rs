@@ -322,6 +322,20 @@ async fn a_fade_at_any_moment_of_the_handshake_loses_no_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_a_tunnel() {
+    for edges in [1, 2] {
+        for (after_ms, for_ms) in (0..300).step_by(30).flat_map(|ms| [(ms, 12_000), (ms, 40_000)]) {
+            let world = world(edges);
+            let phone = world.phone();
+            let (written, ()) = tokio::join!(timed_write(&phone), enter_tunnel(&phone, after_ms, for_ms));
+            let took = written.unwrap_or_else(|error| panic!("{for_ms} ms from {after_ms}: {error}"));
+            assert!(took < Duration::from_millis(for_ms + 1500), "{for_ms} ms from {after_ms}: {took:?}");
+            assert_eq!(world.seen().len(), 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_leave_a_path_that_lets_udp_only_trickle() {
     let mut world = world(1);
     world.link.rates.up_kbit = 200;
@@ -338,7 +352,8 @@ async fn uploads_leave_a_path_that_lets_udp_only_trickle() {
 
 #[tokio::test(start_paused = true)]
 async fn an_app_that_itself_sends_only_a_trickle_stays_on_quic() {
-    for link in [LinkSpec::clean(), LinkSpec::city()] {
+    let far = |ms| LinkSpec { rtt: Duration::from_millis(ms), ..LinkSpec::clean() };
+    for link in [LinkSpec::clean(), LinkSpec::city(), far(550), far(650), far(800)] {
         let mut world = world(1);
         world.link = link;
         let phone = world.connected_phone().await;

@@ -62,8 +62,10 @@ impl Watch {
         } else {
             let up = after.acknowledged_bytes - before.acknowledged_bytes;
             self.up.note(up, after.lost_bytes >= before.lost_bytes + FULL_PACKET, length);
-            // With less than a period's worth waiting, the app sets the pace, and TCP would be no faster.
-            if after.backlog_bytes < up {
+            // With less than a period's worth waiting behind what is on its way, the app sets the pace, and TCP would
+            // be no faster.
+            let on_its_way = up as f64 * vitals.hearing.rtt.div_duration_f64(length);
+            if after.backlog_bytes < up + on_its_way as u64 {
                 self.up.slow.clear();
             }
             let down = after.received_bytes - before.received_bytes;
