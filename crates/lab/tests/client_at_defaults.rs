@@ -1,19 +1,29 @@
 //! The client's fault tests, again with no silence limit, where a request's deadline is its bound.
 
-#![expect(dead_code, reason = "the other tests use the rest of the world and its network")]
-
+#[path = "client/balancing.rs"]
+mod balancing;
 #[path = "client/battery.rs"]
 mod battery;
 #[path = "client/chaos.rs"]
 mod chaos;
+#[path = "client/city.rs"]
+mod city;
+#[path = "client/detection.rs"]
+mod detection;
 #[path = "client/double_runs.rs"]
 mod double_runs;
 #[path = "client/failover.rs"]
 mod failover;
 #[path = "client/http3.rs"]
 mod http3;
+#[path = "client/metrics.rs"]
+mod metrics;
 #[path = "client/network/mod.rs"]
 mod network;
+#[path = "client/one_phone.rs"]
+mod one_phone;
+#[path = "client/order.rs"]
+mod order;
 #[path = "client/payments.rs"]
 mod payments;
 #[path = "client/rests.rs"]
@@ -24,6 +34,8 @@ mod retries;
 mod scope;
 #[path = "client/spare_ids.rs"]
 mod spare_ids;
+#[path = "client/steering.rs"]
+mod steering;
 #[path = "client/suspension.rs"]
 mod suspension;
 #[path = "client/suspicion.rs"]

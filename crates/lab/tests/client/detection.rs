@@ -268,7 +268,8 @@ async fn a_recorded_link_makes_no_new_connection_to_its_only_edge() {
 #[tokio::test(start_paused = true)]
 async fn a_long_silence_fails_only_the_requests_that_have_waited_the_limit() {
     let world = world(1, LinkSpec::clean(), 0);
-    let phone = world.connected_phone().await;
+    let phone = world.phone_of([0], |builder| builder.silence_limit(10 * SECOND));
+    phone.client.connect().await.unwrap();
     phone.radio.set_in_tunnel(true);
     let (entered, early) = (Instant::now(), phone.fetch(get()));
     pass(8000).await;

@@ -17,7 +17,7 @@ fn numbered(number: u32, priority: &str) -> Request<Body> {
 }
 
 fn numbers_seen(world: &World) -> Vec<u32> {
-    world.seen().iter().map(|(_, head)| head.uri.path()[1..].parse().unwrap()).collect()
+    world.seen().iter().filter_map(|(_, head)| head.uri.path()[1..].parse().ok()).collect()
 }
 
 #[tokio::test(start_paused = true)]
