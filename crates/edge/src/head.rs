@@ -1,22 +1,23 @@
-//! A request's head as backends get it: cleaned, and spelt out once as HTTP/1.1 lines.
+//! A request's head as backends get it: the ordered list of fields that its client sent, cleaned in place.
 //!
-//! That is the form in which most backends take it, and the smallest in which to keep it for a second try.
+//! It has this one form from the route on. Each kind of connection spells it out as it writes, and nothing reads that text.
 
 use std::io::Write;
 use std::net::IpAddr;
 
+use bytes::Bytes;
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use http_body::Body as _;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
-use larkwire::{Body, HeaderList, Sensitivity, semantics};
+use larkwire::{Body, Field, HeaderList, Sensitivity, message, semantics};
 use larkwire_h3::Profile;
 
 use crate::headers::{self, Removed};
 
-/// Room for the lines that the edge adds, less the host's name.
-const ADDED_BYTES: usize = 144;
+/// The fields that the edge adds, less the host's name, at the most.
+const ADDED_BYTES: usize = 64 + 5 * size_of::<Field>();
 
 pub(crate) struct Head {
     pub(crate) method: Method,
@@ -26,7 +27,7 @@ pub(crate) struct Head {
     raw_target: Option<Box<RawTarget>>,
     /// Present if the client asks for a WebSocket.
     pub(crate) upgrade: Option<Upgrade>,
-    /// The length that the client declared. Framing is left out of the lines, as each connection adds its own.
+    /// The length that the client declared. Framing is left out of the fields, as each connection adds its own.
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
     pub(crate) profile: Profile,
@@ -35,7 +36,10 @@ pub(crate) struct Head {
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
     pub(crate) allowance: Option<Allowance>,
-    lines: Lines,
+    /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
+    fields: Vec<Field>,
+    /// The memory that `fields` keep. They share it with those that were removed.
+    held_bytes: usize,
 }
 
 /// How a request crosses the edge.
@@ -47,18 +51,6 @@ pub(crate) enum Flow {
     Stream,
 }
 
-/// Each is `name: value` and CRLF. No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see
-/// to that.
-#[derive(Default)]
-struct Lines {
-    text: Vec<u8>,
-    /// Where those lines start that no later hop may index (RFC 9204 section 7.1.3).
-    never_indexed: Vec<usize>,
-}
-
-/// A name, a value, and whether it may never be indexed.
-type Line<'a> = (&'a [u8], &'a [u8], bool);
-
 impl Head {
     /// Whether the edge looks a request's field up by name. Over HTTP/3 no others are put in a map.
     pub(crate) fn is_looked_up(name: &[u8]) -> bool {
@@ -66,38 +58,32 @@ impl Head {
             || name.starts_with(b"larkwire-")
     }
 
-    /// Cleans a request for `host`, and says where it came from.
-    pub(crate) fn forward(request: &Parts, host: &Authority, peer: &Peer, flow: Flow) -> Self {
-        let (removed, host) = (Removed::from_request(&request.headers), host.as_str().as_bytes());
-        let added = ADDED_BYTES + 2 * host.len();
-        let mut lines = match request.extensions.get() {
-            Some(HeaderList(fields)) => {
-                let lines = fields.iter().map(|field| {
-                    (&field.name[..], &field.value[..], field.sensitivity == Sensitivity::NeverIndex)
-                });
-                Lines::clean(lines, &removed, added)
-            }
-            None => {
-                let lines = (request.headers.keys())
-                    .flat_map(|name| request.headers.get_all(name).iter().map(move |value| (name, value)))
-                    .map(|(name, value)| (name.as_ref(), value.as_bytes(), value.is_sensitive()));
-                Lines::clean(lines.collect::<Vec<_>>().into_iter(), &removed, added)
-            }
+    /// Takes the fields of a request whose URI is absolute, cleans them, and says where it came from.
+    pub(crate) fn forward(request: &mut Parts, peer: &Peer, flow: Flow) -> Self {
+        let host = request.uri.authority().map_or("", Authority::as_str);
+        let removed = Removed::from_request(&request.headers);
+        let mut fields = match request.extensions.get_mut() {
+            Some(HeaderList(fields)) => std::mem::take(fields),
+            None => message::fields(&[], &request.headers, None, None),
         };
+        let mut held_bytes = bytes_of(&fields) + ADDED_BYTES + host.len();
+        clean(&mut fields, &removed);
+        held_bytes += join_cookies(&mut fields);
         let takes_trailers = headers::takes_trailers(&request.headers);
+        fields.reserve_exact(4 + usize::from(takes_trailers));
         if takes_trailers {
-            lines.push(b"te", b"trailers");
+            fields.push(Field::new("te", "trailers"));
         }
-        lines.push_address(b"x-forwarded-for", peer.addr.ip());
-        lines.push(b"x-forwarded-proto", b"https");
-        lines.push(b"x-forwarded-host", host);
+        fields.push(Field::new("x-forwarded-for", spell_address(peer.addr.ip())));
+        fields.push(Field::new("x-forwarded-proto", "https"));
+        fields.push(Field::new("x-forwarded-host", Bytes::copy_from_slice(host.as_bytes())));
         // RFC 9110 section 7.6.3
         let via = match peer.protocol {
             Protocol::Http3 => "3 larkwire",
             Protocol::Http2 => "2 larkwire",
             Protocol::Http1 => "1.1 larkwire",
         };
-        lines.push(b"via", via.as_bytes());
+        fields.push(Field::new("via", via));
         Self {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
@@ -112,14 +98,14 @@ impl Head {
                 .filter(|_| request.method == Method::GET && headers::is_websocket(&request.headers)),
             interim: request.extensions.get().cloned(),
             allowance: request.extensions.get().cloned(),
-            lines,
+            fields,
+            held_bytes,
             ..Self::bare(request.method.clone(), request.uri.clone())
         }
     }
 
     /// A request of the edge's own, with no fields.
     pub(crate) fn bare(method: Method, uri: Uri) -> Self {
-        let lines = Lines::default();
         Self {
             profile: semantics::profile(&method, &HeaderMap::new()),
             method,
@@ -132,7 +118,8 @@ impl Head {
             peer: None,
             interim: None,
             allowance: None,
-            lines,
+            fields: Vec::new(),
+            held_bytes: 0,
         }
     }
 
@@ -159,148 +146,118 @@ impl Head {
 
     /// Gives the first field of this name another value, which must be a valid one.
     pub(crate) fn replace(&mut self, name: &HeaderName, value: &[u8]) {
-        let mut start = 0;
-        for line in self.lines.text.split_inclusive(|&byte| byte == b'\n') {
-            if line.strip_prefix(name.as_str().as_bytes()).is_some_and(|rest| rest.starts_with(b":")) {
-                let old = start + name.as_str().len() + 2..start + line.len() - 2;
-                for later in self.lines.never_indexed.iter_mut().filter(|it| **it > start) {
-                    *later = *later + value.len() - old.len();
-                }
-                self.lines.text.splice(old, value.iter().copied());
-                return;
-            }
-            start += line.len();
+        if let Some(field) = self.fields.iter_mut().find(|field| field.name == name.as_str()) {
+            field.value = Bytes::copy_from_slice(value);
         }
     }
 
-    /// The fields as HTTP/1.1 has them, less `host` and framing.
-    pub(crate) fn text(&self) -> &[u8] {
-        &self.lines.text
-    }
-
-    /// Whether its credentials are of a kind that logs in the whole connection (RFC 9110 section 3.3, RFC 4559).
-    pub(crate) fn logs_in_connection(&self) -> bool {
-        const NAME: &[u8] = b"authorization: ";
-        const SCHEMES: [&[u8]; 4] = [b"ntlm", b"nego", b"kerberos", b"pku2u"];
-        memchr::memmem::find_iter(self.text(), NAME).any(|at| {
-            let value = &self.text()[at + NAME.len()..];
-            SCHEMES.iter().any(|it| value.get(..it.len()).is_some_and(|start| start.eq_ignore_ascii_case(it)))
-        })
-    }
-
-    /// Each field's name and value, in order.
+    /// Names and values in the order in which they came, less `host` and framing. Names are in lower case.
     pub(crate) fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.lines.text.split_inclusive(|&byte| byte == b'\n').map(|line| {
-            let colon = line.iter().position(|&byte| byte == b':').expect("a line has a name");
-            (&line[..colon], &line[colon + 2..line.len() - 2])
-        })
+        self.fields.iter().map(|field| (&field.name[..], &field.value[..]))
     }
 
+    /// The value of each field of this name, which must be in lower case.
     pub(crate) fn values(&self, name: &[u8]) -> impl Iterator<Item = &[u8]> {
         self.fields().filter(move |field| field.0 == name).map(|field| field.1)
     }
 
+    /// The memory that it keeps, beyond its own size.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Whether its credentials are of a kind that logs in the whole connection (RFC 9110 section 3.3, RFC 4559).
+    pub(crate) fn logs_in_connection(&self) -> bool {
+        const SCHEMES: [&[u8]; 4] = [b"ntlm", b"nego", b"kerberos", b"pku2u"];
+        // A gateway may take them from a field such as `x-original-authorization`.
+        self.fields.iter().filter(|field| field.name.ends_with(b"authorization")).any(
+            |Field { value, .. }| {
+                SCHEMES
+                    .iter()
+                    .any(|it| value.get(..it.len()).is_some_and(|start| start.eq_ignore_ascii_case(it)))
+            },
+        )
+    }
+
     /// A copy of a GET that does not depend on its client, with the fields to `keep` and one more.
-    pub(crate) fn detached(&self, keep: impl Fn(&[u8]) -> bool, added: Option<(&[u8], &[u8])>) -> Self {
-        let mut lines = Lines::default();
-        let mut start = 0;
-        for (name, value) in self.fields() {
-            if keep(name) {
-                lines
-                    .never_indexed
-                    .extend(self.lines.never_indexed.contains(&start).then_some(lines.text.len()));
-                lines.push(name, value);
-            }
-            start += name.len() + value.len() + 4;
-        }
-        added.into_iter().for_each(|(name, value)| lines.push(name, value));
+    pub(crate) fn detached(
+        &self,
+        keep: impl Fn(&[u8]) -> bool,
+        added: Option<(&'static [u8], &[u8])>,
+    ) -> Self {
+        let mut fields = Vec::with_capacity(self.fields.len() + 1);
+        fields.extend(self.fields.iter().filter(|field| keep(&field.name)).cloned());
+        let kept = fields.len();
+        fields.extend(added.map(|(name, value)| Field::new(name, Bytes::copy_from_slice(value))));
         Self {
             raw_target: self.raw_target.clone(),
             takes_trailers: self.takes_trailers,
             peer: self.peer,
             profile: self.profile,
-            lines,
+            held_bytes: self.held_bytes + bytes_of(&fields[kept..]),
+            fields,
             ..Self::bare(Method::GET, self.uri.clone())
         }
     }
 
-    /// The same fields as a map.
+    /// The same fields, for a library that takes a map. The values are copies, since a header table keeps some for long.
     pub(crate) fn header_map(&self) -> HeaderMap {
-        let mut start = 0;
-        let field = |line: &[u8]| {
-            let colon = line.iter().position(|&byte| byte == b':').expect("a line has a name");
-            let name = HeaderName::from_lowercase(&line[..colon]).expect("names were checked");
-            let mut value =
-                HeaderValue::from_bytes(&line[colon + 2..line.len() - 2]).expect("values were checked");
-            value.set_sensitive(self.lines.never_indexed.binary_search(&start).is_ok());
-            start += line.len();
+        let entry = |field: &Field| {
+            let name = message::header_name(&field.name).expect("names were checked");
+            let mut value = HeaderValue::from_bytes(&field.value).expect("values were checked");
+            value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
             (name, value)
         };
-        self.lines.text.split_inclusive(|&byte| byte == b'\n').map(field).collect()
+        self.fields.iter().map(entry).collect()
     }
 }
 
-impl Lines {
-    /// Keeps the fields that may cross the edge, in their order, and leaves `room` for more.
-    ///
-    /// Whitespace around a value is no part of it (RFC 9110 section 5.5). HTTP/1.1 loses it on the way here, so
-    /// keeping it would make one key two, and to an HTTP/2 backend it is malformed (RFC 9113 section 8.2.1).
-    fn clean<'a>(fields: impl Iterator<Item = Line<'a>> + Clone, removed: &Removed, room: usize) -> Self {
-        let bytes: usize = fields.clone().map(|(name, value, _)| name.len() + value.len() + 4).sum();
-        let mut fields = fields
-            .map(|(name, value, never_index)| (name, value.trim_ascii(), never_index))
-            .filter(|&(name, value, _)| !(value.is_empty() && name == b"cookie"));
-        let mut lines = Self { text: Vec::with_capacity(bytes + room), never_indexed: Vec::new() };
-        let mut has_cookie = false;
-        while let Some((name, value, mut never_index)) = fields.next() {
-            let is_cookie = name == b"cookie";
-            if matches!(name, [b':', ..] | b"content-length") || removed.has(name) || is_cookie && has_cookie
-            {
-                continue;
-            }
-            let start = lines.text.len();
-            lines.push(name, value);
-            if is_cookie {
-                // RFC 9114 section 4.2.1
-                has_cookie = true;
-                for (_, crumb, secret) in fields.clone().filter(|(name, ..)| name == b"cookie") {
-                    lines.text.truncate(lines.text.len() - 2);
-                    lines.text.extend_from_slice(b"; ");
-                    lines.end_with(crumb);
-                    never_index |= secret;
-                }
-            }
-            lines.never_indexed.extend(never_index.then_some(start));
+fn bytes_of(fields: &[Field]) -> usize {
+    fields.iter().map(|field| size_of::<Field>() + field.name.len() + field.value.len()).sum()
+}
+
+/// Keeps the fields that may cross the edge, in their order.
+///
+/// Whitespace around a value is no part of it (RFC 9110 section 5.5). HTTP/1.1 loses it on the way here, so
+/// keeping it would make one key two, and to an HTTP/2 backend it is malformed (RFC 9113 section 8.2.1).
+fn clean(fields: &mut Vec<Field>, removed: &Removed) {
+    fields.retain_mut(|Field { name, value, .. }| {
+        if matches!(&name[..], [b':', ..] | b"content-length") || removed.has(name) {
+            return false;
         }
-        lines
-    }
-
-    fn push(&mut self, name: &[u8], value: &[u8]) {
-        self.begin_with(name);
-        self.end_with(value);
-    }
-
-    fn push_address(&mut self, name: &[u8], address: IpAddr) {
-        self.begin_with(name);
-        match address {
-            // `fmt` would take longer than all of the other lines.
-            IpAddr::V4(address) => {
-                for (octet, end) in address.octets().into_iter().zip([".", ".", ".", "\r\n"]) {
-                    self.text.extend_from_slice(itoa::Buffer::new().format(octet).as_bytes());
-                    self.text.extend_from_slice(end.as_bytes());
-                }
-            }
-            IpAddr::V6(address) => write!(self.text, "{address}\r\n").expect("a vector takes any bytes"),
+        if value.trim_ascii().len() < value.len() {
+            *value = value.slice_ref(value.trim_ascii());
         }
-    }
+        !(value.is_empty() && *name == "cookie")
+    });
+}
 
-    fn begin_with(&mut self, name: &[u8]) {
-        self.text.extend_from_slice(name);
-        self.text.extend_from_slice(b": ");
-    }
+/// Leaves one `cookie` field, in the place of the first (RFC 9114 section 4.2.1). Returns the bytes that this copied.
+fn join_cookies(fields: &mut Vec<Field>) -> usize {
+    let mut places = (0..fields.len()).filter(|&at| fields[at].name == "cookie");
+    let [Some(first), Some(_)] = [places.next(), places.next()] else { return 0 };
+    let crumbs: Vec<_> = fields.extract_if(first.., |field| field.name == "cookie").collect();
+    let joined = crumbs.iter().map(|crumb| &crumb.value[..]).collect::<Vec<_>>().join(&b"; "[..]);
+    let sensitivity = crumbs.iter().map(|crumb| crumb.sensitivity).max().unwrap_or_default();
+    fields.insert(first, Field::new("cookie", joined).with_sensitivity(sensitivity));
+    fields[first].value.len()
+}
 
-    fn end_with(&mut self, value: &[u8]) {
-        self.text.extend_from_slice(value);
-        self.text.extend_from_slice(b"\r\n");
-    }
+fn spell_address(address: IpAddr) -> Bytes {
+    const LONGEST: usize = 45;
+    let mut text = [0; LONGEST];
+    let mut rest = &mut text[..];
+    let written = match address {
+        // `fmt` would take longer than all of the other fields.
+        IpAddr::V4(address) => {
+            address.octets().into_iter().zip([".", ".", ".", ""]).try_for_each(|(octet, end)| {
+                rest.write_all(itoa::Buffer::new().format(octet).as_bytes())?;
+                rest.write_all(end.as_bytes())
+            })
+        }
+        IpAddr::V6(address) => write!(rest, "{address}"),
+    };
+    written.expect("no address is longer");
+    let length = LONGEST - rest.len();
+    Bytes::copy_from_slice(&text[..length])
 }

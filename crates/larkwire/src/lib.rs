@@ -10,9 +10,9 @@ mod stream_limit;
 pub use larkwire_h3 as proto;
 pub use larkwire_h3::{Field, HeaderBytes, Sensitivity, Timeouts};
 pub use larkwire_runtime::{Body, BoxError, Error, ErrorKind, HeaderList, Outcome, net, payment, tls};
-use larkwire_runtime::{delivery, driver, http2, message, probe, rewritten, shedding, untimed};
+use larkwire_runtime::{delivery, driver, http2, probe, rewritten, shedding, untimed};
 #[doc(hidden)]
-pub use larkwire_runtime::{semantics, whole_writes};
+pub use larkwire_runtime::{message, semantics, whole_writes};
 #[cfg(feature = "server")]
 pub use larkwire_server::{self as server, Server};
 

@@ -72,7 +72,7 @@ pub fn header_map_of<'a>(fields: impl Iterator<Item = &'a Field> + Clone) -> Res
 }
 
 /// The same few names come with every message. Sharing them spares two allocations each.
-fn header_name(text: &[u8]) -> Result<HeaderName, http::Error> {
+pub fn header_name(text: &[u8]) -> Result<HeaderName, http::Error> {
     const SLOTS: usize = 256;
     const LONGEST: usize = 64;
     thread_local! {

@@ -357,7 +357,8 @@ async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, B
 pub(super) fn is_large(head: &Head) -> bool {
     let host = head.uri.authority().map_or("", |host| host.as_str());
     let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.target()];
-    coded_size(head.text()) + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
+    let sizes = head.fields().map(|(name, value)| FIELD_BYTES + coded_size(name) + coded_size(value));
+    sizes.sum::<usize>() + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
 }
 
 /// The same for trailers.
@@ -368,12 +369,10 @@ pub(super) fn are_large(trailers: &HeaderMap) -> bool {
     sizes.sum::<usize>() > HARMLESS_HEAD_BYTES
 }
 
-/// No less than `text` takes, plain or in the Huffman code that h2 always uses (RFC 7541 appendix B), and the
-/// overhead of a field for each line.
+/// No less than `text` takes, plain or in the Huffman code that h2 always uses (RFC 7541 appendix B).
 fn coded_size(text: &[u8]) -> usize {
     let size = |byte: &u8| match byte {
-        b'\n' => FIELD_BYTES,
-        b'\r' | b' ' | b'%' | b'&' | b'*' | b','..=b';' | b'=' | b'A'..=b'Z' | b'_' | b'a'..=b'z' => 1,
+        b' ' | b'%' | b'&' | b'*' | b','..=b';' | b'=' | b'A'..=b'Z' | b'_' | b'a'..=b'z' => 1,
         // These may be percent-encoded first.
         b'"' | b'<' | b'>' | b'`' | b'\\' => 3,
         b'!'..=b'~' => 2,

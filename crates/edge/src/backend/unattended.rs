@@ -59,7 +59,7 @@ impl Caretaker {
             departure: upload.departure(),
             limit,
             allowance: head.allowance.clone(),
-            charge: TASK_BYTES + head.text().len(),
+            charge: TASK_BYTES + head.held_bytes(),
         }
     }
 

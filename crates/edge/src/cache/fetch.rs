@@ -100,7 +100,7 @@ impl Fetch {
     }
 
     async fn fetch(&self, mut asker: Asker) {
-        let _held = self.share.count(self.request.text().len());
+        let _held = self.share.count(self.request.held_bytes());
         let sent = Instant::now();
         let upload = Upload::whole(Whole::default());
         let Relayed { response, ending } =

@@ -129,7 +129,7 @@ impl Payments {
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
         // The task outlives a request that is cancelled, and with that the request's own charge.
-        let charge = keyed.reserve(TASK_BYTES + head.text().len()).await?;
+        let charge = keyed.reserve(TASK_BYTES + head.held_bytes()).await?;
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;

@@ -87,7 +87,7 @@ impl tower_service::Service<Request<Body>> for Proxy {
             visit.log(peer, &parts);
         }
         drop(live);
-        match route::job(&parts, &body, &peer, route) {
+        match route::job(&mut parts, &body, &peer, route) {
             Err(refusal) => Box::pin(ready(worker.finish(&visit, Err(refusal)))),
             Ok(Job::Stamp) => Box::pin(ready(worker.finish(&visit, worker.stamp()))),
             Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(&visit, Ok(no_content())))),

@@ -45,7 +45,7 @@ pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Ref
 
 /// Checks a request against its route's rules, and cleans its head.
 pub(super) fn job(
-    parts: &Parts,
+    parts: &mut Parts,
     content: &Body,
     peer: &Peer,
     route: Result<Arc<Route>, Refusal>,
@@ -82,7 +82,7 @@ pub(super) fn job(
     }
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
-    let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer, flow);
+    let head = Head::forward(parts, peer, flow);
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
         invite_body(parts);

@@ -63,13 +63,17 @@ impl Writer {
         let target = head.target();
         let host = head.uri.authority().map_or("", Authority::as_str);
         let whole = body.as_bytes().map(Bytes::len);
-        let room = target.len() + host.len() + head.text().len() + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
+        let lines: usize = head.fields().map(|(name, value)| name.len() + value.len() + 4).sum();
+        let room = target.len() + host.len() + lines + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
         let mut out = SPARE.take();
         out.reserve_exact(room + 96);
         // RFC 9112 section 3.2.1
         let space: &[u8] = if target.starts_with(b"/") { b" " } else { b" /" };
         let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
-        put(&[head.method.as_str().as_bytes(), space, target, b" HTTP/1.1\r\n", head.text()]);
+        put(&[head.method.as_str().as_bytes(), space, target, b" HTTP/1.1\r\n"]);
+        for (name, value) in head.fields() {
+            put(&[name, b": ", value, b"\r\n"]);
+        }
         put(&[b"host: ", host.as_bytes(), b"\r\n"]);
         if head.takes_trailers {
             // RFC 9110 section 10.1.4
