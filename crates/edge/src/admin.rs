@@ -1,6 +1,5 @@
 //! Metrics, health, readiness and purges, over plain HTTP on the admin address.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -119,14 +118,29 @@ fn read_workers(edge: &Running, snapshot: &Snapshot) {
     for live in &edge.workers {
         let routes: Vec<_> = live.lock().routes.iter().cloned().collect();
         routes.iter().for_each(|route| route.meter.flush());
-        let mut seen = BTreeSet::new();
-        for pool in routes.iter().map(|route| &route.pool).filter(|pool| seen.insert(&pool.name)) {
-            for upstream in pool.upstreams() {
-                let labels = [&pool.name, &upstream.backend.name];
-                up.with_label_values(&labels).set((upstream.backend.health() == Health::Up).into());
-                waiting.with_label_values(&labels).add(upstream.waiting() as i64);
-                open.with_label_values(&labels).add(upstream.open() as i64);
-            }
+    }
+    let members = snapshot.gauges(
+        "larkwire_pool_backends",
+        "Backends that a pool's list, file and names give",
+        &["pool"],
+    );
+    let failing = snapshot.gauges(
+        "larkwire_pool_lookups_failing",
+        "Names and files whose last good answer is in use",
+        &["pool"],
+    );
+    for pool in edge.backends.rosters() {
+        let present = pool.members();
+        members.with_label_values(&[&pool.name]).set(present.len() as i64);
+        failing.with_label_values(&[&pool.name]).set(pool.failing_sources() as i64);
+        for backend in present.iter().map(|member| &member.backend) {
+            up.with_label_values(&[&pool.name, &backend.name]).set((backend.health() == Health::Up).into());
+        }
+        for upstream in present.iter().chain(&pool.leavers()).flat_map(|member| &member.upstreams) {
+            let labels = [&pool.name, &upstream.backend.name];
+            upstream.flush_counts();
+            waiting.with_label_values(&labels).add(upstream.waiting() as i64);
+            open.with_label_values(&labels).add(upstream.open() as i64);
         }
     }
 }

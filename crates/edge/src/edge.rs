@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin;
-use crate::backend::{Backends, Pool, Upstream};
+use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
 use crate::head::Head;
@@ -226,14 +226,11 @@ fn install_routes(
     metrics: &Metrics,
 ) {
     let backends = config.pools.iter().map(|(name, pool)| {
-        (name.as_str(), backends.start((name, pool), |url| metrics.backend(name, url), workers.len()))
+        (name.as_str(), backends.configure(name, pool, &metrics.backends, workers.len()))
     });
     let backends: BTreeMap<&str, Vec<_>> = backends.collect();
     for (index, worker) in workers.iter().enumerate() {
-        let pool = |name, members: &[Vec<Arc<Upstream>>]| {
-            Arc::new(Pool::new(name, members.iter().map(|upstreams| upstreams[index].clone()).collect()))
-        };
-        let pools = backends.iter().map(|(&name, members)| (name, pool(name, members))).collect();
+        let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
         let spool = Arc::new(Spool(disk.clone()));
         let live = Live {
             routes: Routes::new(config, &pools, &spool, metrics),

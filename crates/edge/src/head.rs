@@ -123,6 +123,13 @@ impl Head {
         }
     }
 
+    /// The same with `fields`.
+    pub(crate) fn own(method: Method, uri: Uri, fields: &[(&'static str, &'static str)]) -> Self {
+        let mut head = Self::bare(method, uri);
+        head.fields.extend(fields.iter().map(|&(name, value)| Field::new(name, value)));
+        head
+    }
+
     /// The `content-length` of `body`. An empty one has none, unless the method expects content (RFC 9110 section 8.6).
     pub(crate) fn length_to_state(&self, body: &Body) -> Option<u64> {
         let states_zero =

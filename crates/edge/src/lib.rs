@@ -18,6 +18,7 @@ mod admin;
 mod backend;
 mod buffer;
 mod cache;
+mod canary;
 mod config;
 mod edge;
 mod head;

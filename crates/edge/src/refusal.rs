@@ -50,6 +50,8 @@ refusals! {
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
     NO_ROOM: Unavailable, 503, "no_room", "The edge has no room for the request body now. This attempt was not processed.";
     BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";
+    ROUTE_BUSY: Unavailable, 503, "route_busy", "This route has used up its share of the backends. This attempt was not processed.";
+    NO_BACKENDS: Unavailable, 503, "no_backends", "This route's pool has no backends: its list, file or DNS names give none. This attempt was not processed.";
     BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
     LEDGER_SETTINGS: Unavailable, 503, "ledger_settings", "This route's settings disagree with the ledger, as the edge's log explains. This attempt was not processed.";

@@ -13,10 +13,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use http::Method;
 use http::uri::Authority;
+use http::{HeaderName, Method};
 
-use crate::backend::{Delivery, Pool, Relayed, Upload};
+use crate::backend::{Delivery, Pool, Relayed, Upload, Usage};
+use crate::canary::{Choice, Split};
 use crate::config::{Config, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
@@ -32,6 +33,10 @@ pub(crate) struct Routes(Vec<Arc<Route>>);
 pub(crate) struct Route {
     pub(crate) rules: RouteSettings,
     pub(crate) pool: Arc<Pool>,
+    usage: Arc<Usage>,
+    /// The same route with each canary's pool. Only those in [`Routes`] have any.
+    canaries: Vec<Arc<Route>>,
+    split: Split,
     pub(crate) users: Option<Arc<Users>>,
     pub(crate) meter: Arc<RouteMeter>,
     spool: Arc<Spool>,
@@ -45,27 +50,37 @@ impl Routes {
         metrics: &Metrics,
     ) -> Self {
         let routes = config.routes.iter().map(|route| {
-            let rules = route.settings.clone();
+            let rules = &route.settings;
             let meter = Arc::new(metrics.route(&rules.name()));
-            Arc::new(Route {
-                rules,
-                pool: pools[&*route.pool].clone(),
-                users: route.users.clone(),
-                meter,
-                spool: spool.clone(),
-            })
+            let with_pool = |name: &str, canaries| {
+                Arc::new(Route {
+                    rules: rules.clone(),
+                    pool: pools[name].clone(),
+                    usage: pools[name].usage(rules.name()),
+                    canaries,
+                    split: Split::default(),
+                    users: route.users.clone(),
+                    meter: meter.clone(),
+                    spool: spool.clone(),
+                })
+            };
+            let canaries = rules.canary.iter().map(|canary| with_pool(canary.pool.as_ref(), Vec::new()));
+            with_pool(&route.pool, canaries.collect())
         });
         let mut routes: Vec<_> = routes.collect();
-        routes.sort_by_key(|route| (route.rules.host.is_none(), Reverse(route.rules.path.len())));
+        routes.sort_by_key(|route| Reverse((route.rules.host_rank(), route.rules.path.len())));
         Self(routes)
     }
 
-    /// The longest prefix among the routes of this host, or else among those that name no host.
-    pub(crate) fn find(
+    /// The longest prefix among the routes of this host, or else of the narrowest wildcard that has one, or else of no host.
+    ///
+    /// The route that it gives has the pool for this request, whose headers `field` looks up.
+    pub(crate) fn find<'a>(
         &self,
         method: &Method,
         authority: &Authority,
         path: &str,
+        field: impl Fn(&HeaderName) -> Option<&'a [u8]>,
     ) -> Result<Arc<Route>, Refusal> {
         let host = host_name(authority);
         let route = self.find_loosely(host, path)?;
@@ -81,7 +96,8 @@ impl Routes {
             }
         }
 
-        let (mut chosen, mut seen) = (route.clone(), Vec::new());
+        let mut chosen = route.or_canary(field).clone();
+        let mut seen = Vec::new();
         for reading in readings.into_iter().flatten().chain([path]).filter(|it| it.contains(['.', '%'])) {
             let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
             let in_folder = without_script(&loose);
@@ -91,7 +107,8 @@ impl Routes {
                     continue;
                 }
                 seen.push(Arc::as_ptr(other));
-                let shares_pool = Arc::ptr_eq(&other.pool, &route.pool);
+                let shares_pool =
+                    other.pools().any(|theirs| route.pools().any(|own| Arc::ptr_eq(own, theirs)));
                 // Whatever follows a script fits a route that this one was carved from.
                 let is_carved_out = starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
                 if other.protects_more_than(route) {
@@ -119,8 +136,7 @@ impl Routes {
 
     fn longest(&self, host: &str, path: &[u8], ends: &[u8]) -> Option<&Arc<Route>> {
         self.0.iter().find(|route| {
-            route.rules.host.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(host))
-                && starts_with(path, route, ends, <[u8]>::eq_ignore_ascii_case)
+            route.rules.takes_host(host) && starts_with(path, route, ends, <[u8]>::eq_ignore_ascii_case)
         })
     }
 }
@@ -133,13 +149,33 @@ impl Route {
         upload: Upload,
         delivery: Delivery,
     ) -> impl Future<Output = Result<Relayed, Refusal>> {
-        self.pool.send(head, upload, delivery, &self.rules, || self.share(head))
+        self.pool.send(head, upload, delivery, &self.rules, &self.usage, || self.share(head))
     }
 
     /// The memory and disk that a client's request may keep bodies in.
     pub(crate) fn share(&self, head: &Head) -> Share {
         let peer = head.peer.expect("only clients' requests are routed");
         Share::new(self.spool.clone(), peer.addr, head.allowance.clone())
+    }
+
+    /// A canary with no healthy backend gets only the requests that ask for it.
+    fn or_canary<'a>(self: &Arc<Self>, field: impl Fn(&HeaderName) -> Option<&'a [u8]>) -> &Arc<Self> {
+        if self.canaries.is_empty() {
+            return self;
+        }
+        match self.split.choose(&self.rules, field) {
+            Some(Choice::ByHeader(index)) => &self.canaries[index],
+            Some(Choice::ByShare(index))
+                if self.canaries[index].pool.has_healthy() || !self.pool.has_healthy() =>
+            {
+                &self.canaries[index]
+            }
+            Some(Choice::ByShare(_)) | None => self,
+        }
+    }
+
+    fn pools(&self) -> impl Iterator<Item = &Arc<Pool>> {
+        self.canaries.iter().map(|canary| &canary.pool).chain([&self.pool])
     }
 
     /// For a path that may reach the handler of either route: what one demands, and only what both allow.
@@ -176,6 +212,9 @@ impl Route {
         Self {
             rules,
             pool: self.pool.clone(),
+            usage: self.usage.clone(),
+            canaries: Vec::new(),
+            split: Split::default(),
             users: names_user.users.clone(),
             meter: self.meter.clone(),
             spool: self.spool.clone(),

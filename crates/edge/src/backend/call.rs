@@ -25,6 +25,7 @@ use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
 use super::upload::{Content, Upload};
 use super::upstream::Slot;
+use super::usage::Usage;
 use super::{descriptors, http2};
 use crate::config::RouteSettings;
 use crate::head::{Flow, Head};
@@ -47,6 +48,7 @@ pub(super) struct Call<'a> {
     pub(super) head: &'a Head,
     pub(super) delivery: Delivery,
     pub(super) rules: &'a RouteSettings,
+    pub(super) usage: &'a Arc<Usage>,
 }
 
 /// A request at one backend.
@@ -91,13 +93,19 @@ impl Call<'_> {
         let mut room = None;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let mut attempt =
-                match self.pool.pick(self.head, self.delivery, upload.content() == Content::Stream, &tried) {
-                    Ok(slot) => Attempt { slot, sent: OnceLock::new() },
-                    Err(refusal) => return give_up(refusal),
-                };
-            if self.head.upgrade.is_some() && attempt.slot.backend().dialer.url.http2 {
-                return Err(Refusal::BAD_UPGRADE);
+            let mut attempt = match self.pool.pick(
+                self.head,
+                self.delivery,
+                upload.content() == Content::Stream,
+                &tried,
+                self.usage,
+            ) {
+                Ok(slot) => Attempt { slot, sent: OnceLock::new() },
+                Err(Refusal::NO_BACKENDS) if Box::pin(self.pool.is_filled()).await => continue,
+                Err(refusal) => return give_up(refusal),
+            };
+            if let Some(refusal) = self.misfit(attempt.slot.backend(), &upload) {
+                return give_up(refusal);
             }
             // Once the request has left, nothing can refuse what its backend sends ahead. A payment's task reads at once.
             if let Some(allowance) =
@@ -126,7 +134,7 @@ impl Call<'_> {
             let slot = &mut attempt.slot;
             match (waited, connection) {
                 (Waited::Ended(Ok(Ok(response))), Some(connection)) => {
-                    self.pool.hedges.on_answer(slot.answered(response.status()));
+                    self.usage.hedges.on_answer(slot.answered(response.status()));
                     let answer = Answer { head: response, connection, slot: attempt.slot };
                     break match copy.filter(|_| grade(&answer) == Grade::Unserved) {
                         Some(copy) => Box::pin(self.ask_another(answer, copy)).await,
@@ -134,7 +142,7 @@ impl Call<'_> {
                     };
                 }
                 (Waited::Overtaken(answer), _) => {
-                    self.pool.hedges.on_answer(slot.overtaken());
+                    self.usage.hedges.on_answer(slot.overtaken());
                     break *answer;
                 }
                 (Waited::Ended(Err(error)), _) if descriptors::is_shortage(&error) => {
@@ -209,7 +217,7 @@ impl Call<'_> {
         let terms = Terms {
             delivery: self.delivery,
             expect,
-            leftover: if backend.dialer.url.http2 { Leftover::Nothing } else { upload.leftover() },
+            leftover: if backend.is_http2() { Leftover::Nothing } else { upload.leftover() },
             reads_body_first: self.rules.backend_reads_body_first && !head.method.is_safe(),
         };
         let takes = if before != Before::Nothing || is_alone {
@@ -219,7 +227,7 @@ impl Call<'_> {
         };
         let sharing = match is_alone {
             true => Sharing::Never,
-            false if backend.dialer.url.http2 && (before == Before::Breakage || http2::is_large(head)) => {
+            false if backend.is_http2() && (before == Before::Breakage || http2::is_large(head)) => {
                 Sharing::InTurn
             }
             false => Sharing::AtOnce,
@@ -242,6 +250,16 @@ impl Call<'_> {
         Ok(sent)
     }
 
+    /// Why the backend's protocol cannot carry the request. The pool may have changed since that was first checked.
+    fn misfit(&self, backend: &Backend, upload: &Upload) -> Option<Refusal> {
+        match backend.is_http2() {
+            true if self.head.upgrade.is_some() => Some(Refusal::BAD_UPGRADE),
+            true if !http2::has_room_for(&self.head.uri) => Some(Refusal::LONG_TARGET),
+            false if upload.has_trailers() => Some(Refusal::BAD_TRAILERS),
+            _ => None,
+        }
+    }
+
     fn lane(&self) -> Lane {
         match self.head.flow {
             _ if self.delivery == Delivery::Keyed => Lane::Payments,
@@ -252,12 +270,12 @@ impl Call<'_> {
     }
 
     fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {
-        let may_hedge = self.pool.upstreams().len() > 1 && self.rules.hedge && self.head.upgrade.is_none();
+        let may_hedge = self.pool.has_several() && self.rules.hedge && self.head.upgrade.is_none();
         upload.copy(self.delivery.harmless().filter(|_| may_hedge)?)
     }
 
     fn first_look(&self) -> Duration {
-        self.pool.hedges.delay().min(FIRST_LOOK).min(self.rules.head_timeout())
+        self.usage.hedges.delay().min(FIRST_LOOK).min(self.rules.head_timeout())
     }
 
     /// Waits for an attempt that is late. Given a `copy` of the body, it may send a hedge meanwhile.
@@ -328,11 +346,11 @@ impl Call<'_> {
             if !is_out && now - hedged_at > HEDGE_LIMIT {
                 hedge = None;
             }
-            let is_late = age >= self.pool.hedges.delay();
+            let is_late = age >= self.usage.hedges.delay();
             if let Some(copy) = copy
                 && hedge.is_none()
                 && has_peer
-                && (is_out && !was_out || is_late && !was_late && self.pool.hedges.try_spend())
+                && (is_out && !was_out || is_late && !was_late && self.usage.hedges.try_spend())
             {
                 (hedge, hedged_at, was_out) =
                     (Some(Box::pin(self.hedge(backend, copy.clone()))), now, is_out);
@@ -372,7 +390,7 @@ impl Call<'_> {
     async fn ask_another(&self, first: Answer, copy: Whole) -> Answer {
         let backend = first.slot.backend();
         let is_allowed = self.pool.has_healthy_besides(backend)
-            && (backend.health() != Health::Up || self.pool.hedges.try_spend());
+            && (backend.health() != Health::Up || self.usage.hedges.try_spend());
         match is_allowed {
             true => timeout(HEDGE_LIMIT, self.hedge(backend, copy)).await.ok().flatten().unwrap_or(first),
             false => first,
@@ -382,7 +400,7 @@ impl Call<'_> {
     /// One attempt at any backend but `first`. A failure is no answer.
     async fn hedge(&self, first: &Arc<Backend>, copy: Whole) -> Option<Answer> {
         let mut upload = Upload::whole(copy);
-        let slot = self.pool.pick_for_hedge(self.head, first)?;
+        let slot = self.pool.pick_for_hedge(self.head, first, self.usage)?;
         let (mut attempt, mut connection) = (Attempt { slot, sent: OnceLock::new() }, None);
         first.meter.hedges.inc();
         match self.exchange(&attempt, &mut upload, Before::Nothing, &mut connection).await.ok()? {

@@ -13,25 +13,34 @@ use http::uri::Scheme;
 use http_body::Frame;
 use larkwire::server::Allowance;
 use larkwire::{Body, BoxError};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 
+use super::endpoint::Endpoint;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
 use super::transport::{Ending, Io, SendError, Uploaded, piece_bytes};
-use crate::config::{BackendUrl, PoolConfig};
+use crate::config::{Address, PoolConfig};
 use crate::head::Head;
 use crate::progress::unless_stalled;
 
 /// How much of a request may wait unsent in the kernel. With megabytes there, a slow reader would look stalled.
 const UNSENT_BYTES: u32 = 32 * 1024;
+/// A Unix socket whose queue is full turns a connection down, where TCP would try again.
+const QUEUE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Opens connections to one backend.
 pub(super) struct Dialer {
-    pub(super) url: BackendUrl,
+    pub(super) endpoint: Endpoint,
+    manner: Mutex<Manner>,
+}
+
+/// What a reload can change of a [`Dialer`].
+struct Manner {
     tls: Option<(TlsConnector, String)>,
     timeout: Duration,
 }
@@ -58,23 +67,37 @@ impl Unprocessed {
     }
 }
 
+impl Manner {
+    fn new(endpoint: &Endpoint, pool: &PoolConfig) -> Self {
+        let mut manner = Self { tls: None, timeout: *pool.settings.connect_timeout };
+        if endpoint.scheme.tls
+            && let Some(tls) = &pool.tls
+        {
+            let name = pool.settings.server_name.as_ref().map_or(endpoint.host(), |name| name.as_str());
+            let config = tls.config(&[if endpoint.scheme.http2 { b"h2" } else { b"http/1.1" }]);
+            manner.tls = Some((config.into(), name.to_owned()));
+        }
+        manner
+    }
+}
+
 impl Dialer {
-    pub(super) fn new(url: &BackendUrl, pool: &PoolConfig) -> Self {
-        let tls = pool.tls.as_ref().filter(|_| url.tls).map(|tls| {
-            let name = pool.settings.server_name.as_ref().map_or(url.host(), |name| name.as_str());
-            (tls.config(&[if url.http2 { b"h2" } else { b"http/1.1" }]).into(), name.to_owned())
-        });
-        Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout }
+    pub(super) fn new(endpoint: Endpoint, pool: &PoolConfig) -> Self {
+        Self { manner: Manner::new(&endpoint, pool).into(), endpoint }
+    }
+
+    pub(super) fn configure(&self, pool: &PoolConfig) {
+        *self.manner.lock() = Manner::new(&self.endpoint, pool);
     }
 
     /// An HTTP/2 connection is closed if it ignores a ping for `silence_limit` while the backend takes new ones.
     pub(super) async fn dial(self: &Arc<Self>, silence_limit: Option<Duration>) -> io::Result<Connection> {
         let open = async {
             let io = self.open_io().await?;
-            if !self.url.http2 {
+            if !self.endpoint.scheme.http2 {
                 return Ok(Connection::Http1(Box::new(Http1::new(io))));
             }
-            let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };
+            let scheme = if self.endpoint.scheme.tls { Scheme::HTTPS } else { Scheme::HTTP };
             let dialer = self.clone();
             let give_up = move || dialer.clone().outlive(silence_limit);
             Ok(Connection::Http2(Http2::open(io, scheme, give_up).await.map_err(io::Error::other)?, None))
@@ -98,25 +121,38 @@ impl Dialer {
 
     /// Waits for `connect_timeout`, not counting a pause of the edge.
     pub(super) async fn in_time<T>(&self, step: impl Future<Output = T>) -> io::Result<T> {
-        unless_stalled(self.timeout, || false, step).await.ok_or(io::ErrorKind::TimedOut.into())
+        let timeout = self.manner.lock().timeout;
+        unless_stalled(timeout, || false, step).await.ok_or(io::ErrorKind::TimedOut.into())
     }
 
     /// The most that a connection reads ahead of a response's client.
     pub(super) fn read_ahead(&self) -> usize {
-        if self.url.http2 || self.url.tls { WINDOW_BYTES as usize } else { 0 }
+        if self.endpoint.scheme.http2 || self.endpoint.scheme.tls { WINDOW_BYTES as usize } else { 0 }
     }
 
     async fn open_io(&self) -> io::Result<Io> {
-        let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
+        let tcp = match &self.endpoint.address {
+            Address::Tcp(address) => TcpStream::connect(address).await?,
+            Address::Unix(path) => loop {
+                match UnixStream::connect(path).await {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => sleep(QUEUE_PAUSE).await,
+                    opened => return opened.map(Io::Unix),
+                }
+            },
+        };
         tcp.set_nodelay(true)?;
         socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
         // until an operator has settled it as not run. It would also hold the port for a minute.
         tcp.set_zero_linger()?;
-        let Some((connector, name)) = &self.tls else { return Ok(Io::Tcp(tcp)) };
-        let tls =
-            connector.connect(ServerName::try_from(name.clone()).map_err(io::Error::other)?, tcp).await?;
-        if self.url.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
+        if !self.endpoint.scheme.tls {
+            return Ok(Io::Tcp(tcp));
+        }
+        let Some((connector, name)) = self.manner.lock().tls.clone() else {
+            return Err(io::Error::other("the system has no roots for TLS: set the pool's `ca`"));
+        };
+        let tls = connector.connect(ServerName::try_from(name).map_err(io::Error::other)?, tcp).await?;
+        if self.endpoint.scheme.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(io::Error::other("the backend does not offer HTTP/2: use https:// for it"));
         }
         Ok(Io::Tls(Box::new(tls)))

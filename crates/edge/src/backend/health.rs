@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
+use arc_swap::{ArcSwap, Guard};
 use http::Method;
 use http::uri::Authority;
 use larkwire::Body;
@@ -17,11 +18,12 @@ use parking_lot::Mutex;
 
 use super::closing::Closing;
 use super::connection::{Connection, Dialer};
-use super::descriptors;
+use super::endpoint::Endpoint;
 use super::expect::{Expect, Habit};
 use super::probe::Probing;
 use super::transport::SendError;
-use crate::config::{BackendUrl, PoolConfig, PoolSettings, RouteSettings};
+use super::{descriptors, grpc_health};
+use crate::config::{PoolConfig, RouteSettings};
 use crate::head::Head;
 use crate::metrics::BackendMeter;
 use crate::progress::unless_stalled;
@@ -31,11 +33,11 @@ pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Backend {
     pub(crate) name: String,
     pub(super) dialer: Arc<Dialer>,
-    pub(super) settings: PoolSettings,
+    config: ArcSwap<PoolConfig>,
     pub(super) habit: Habit,
     pub(super) probing: Probing,
     pub(super) closing: Closing,
-    pub(super) meter: BackendMeter,
+    pub(super) meter: Arc<BackendMeter>,
     /// By its probes and connections alone.
     health: AtomicU8,
     /// The host of a request that it has answered, or else of one that was meant for it.
@@ -49,6 +51,8 @@ pub(crate) struct Backend {
     ignores_probes: AtomicBool,
     /// It has said nothing to requests either.
     is_mute: AtomicBool,
+    /// It has joined a pool that works without it, and has yet to pass a probe.
+    is_unproven: AtomicBool,
 }
 
 const NO_TRIAL: u8 = 0;
@@ -56,8 +60,9 @@ const SAFE_TRIAL: u8 = 1;
 const ANY_TRIAL: u8 = 2;
 
 /// Ordered from the first choice to the last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
+    #[default]
     Up,
     /// It is alive, but much worse than its peers.
     Ejected,
@@ -70,16 +75,17 @@ pub(crate) enum Health {
 impl Backend {
     /// It is as healthy as the `earlier` backend at its URL. If that was ejected, it is until it passes a probe.
     pub(super) fn new(
-        url: &BackendUrl,
-        pool: &PoolConfig,
-        meter: BackendMeter,
+        endpoint: Endpoint,
+        config: Arc<PoolConfig>,
+        meter: Arc<BackendMeter>,
         closing: Closing,
         earlier: Option<&Self>,
     ) -> Self {
         Self {
-            name: url.to_string(),
-            dialer: Arc::new(Dialer::new(url, pool)),
-            settings: pool.settings.clone(),
+            name: endpoint.url(),
+            dialer: Arc::new(Dialer::new(endpoint, &config)),
+            config: config.into(),
+            is_unproven: false.into(),
             health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
             has_served: false.into(),
@@ -93,6 +99,29 @@ impl Backend {
             ejected: AtomicBool::new(false),
             trial: AtomicU8::new(NO_TRIAL),
         }
+    }
+
+    pub(super) fn config(&self) -> Guard<Arc<PoolConfig>> {
+        self.config.load()
+    }
+
+    pub(super) fn configure(&self, config: &Arc<PoolConfig>) {
+        if !Arc::ptr_eq(&self.config(), config) {
+            self.dialer.configure(config);
+            self.config.store(config.clone());
+        }
+    }
+
+    pub(super) fn is_http2(&self) -> bool {
+        self.dialer.endpoint.scheme.http2
+    }
+
+    pub(super) fn is_unproven(&self) -> bool {
+        self.is_unproven.load(Relaxed)
+    }
+
+    pub(super) fn set_unproven(&self, is_unproven: bool) {
+        self.is_unproven.store(is_unproven, Relaxed);
     }
 
     pub(super) fn ignores_probes(&self) -> bool {
@@ -122,7 +151,7 @@ impl Backend {
 
     /// How a request that has a body, and may run only once, uses `expect: 100-continue`.
     pub(super) fn expect(&self, rules: &RouteSettings) -> Expect {
-        if self.settings.expect_continue && !self.dialer.url.http2 {
+        if !self.is_http2() && self.config().settings.expect_continue {
             self.habit.expect(rules)
         } else {
             Expect::No
@@ -182,7 +211,7 @@ impl Backend {
 
     /// It has answered a request, which is as good as a probe unless it has a health path.
     pub(super) fn on_heard(&self) {
-        if self.settings.health_path.is_none() && self.liveness() == Health::Failing {
+        if self.liveness() == Health::Failing && !self.config().settings.has_health_check() {
             self.set_health(Health::Up, &"it answered a request");
         }
     }
@@ -190,7 +219,11 @@ impl Backend {
     /// Whether to probe it now, when it has just been `heard` from, or been `silent` while requests waited.
     pub(super) fn wants_probe(&self, heard: bool, silent: bool) -> bool {
         let is_suspect = self.suspect.load(Relaxed) && !heard;
-        self.settings.health_path.is_some() || silent || is_suspect || self.liveness() != Health::Up
+        self.config().settings.has_health_check()
+            || self.is_unproven()
+            || silent
+            || is_suspect
+            || self.liveness() != Health::Up
     }
 
     /// Lets the next failure be logged.
@@ -226,31 +259,46 @@ impl Backend {
 
     pub(super) fn probe_head(&self, path: Option<&str>) -> Head {
         let served = self.served_host.lock().clone().filter(|_| path.is_none());
+        let config = self.config();
         let named =
-            self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
+            config.settings.server_name.as_ref().map_or(self.dialer.endpoint.authority.as_str(), |name| name);
         let host = served.as_ref().map_or(named, Authority::as_str);
         let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
         let uri = format!("https://{host}{}", path.unwrap_or("/"));
         Head::bare(method, uri.parse().expect("the host and the path were checked"))
     }
 
-    /// A health path must answer 2xx. Without one, any answer to `OPTIONS /` shows life.
+    /// A health path must answer 2xx, and gRPC's check `SERVING`. Without either, any answer to `OPTIONS /` shows life.
     async fn ask(&self, mut connection: Connection) -> Result<(), String> {
-        let path = self.settings.health_path.as_ref().map(|path| path.as_str());
-        let head = self.probe_head(path);
-        let answer =
-            unless_stalled(PROBE_TIMEOUT, || false, connection.send(&head, Body::empty(), Expect::No)).await;
-        self.ignores_probes.store(answer.is_none(), Relaxed);
-        Err(match answer {
-            Some(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
-            Some(Ok(response)) => format!("its health path answered {}", response.status()),
-            Some(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
-            Some(Err(_)) => "it turned its probe down".into(),
-            None => "its probe got no answer".into(),
-        })
+        let settings = &self.config.load_full().settings;
+        let path = settings.health_path.as_ref().map(|path| path.as_str());
+        let (head, body) = match &settings.grpc_health {
+            Some(service) => {
+                let uri = self.probe_head(Some(grpc_health::PATH)).uri;
+                (Head::own(Method::POST, uri, &grpc_health::FIELDS), grpc_health::question(service))
+            }
+            None => (self.probe_head(path), Body::empty()),
+        };
+        let exchange = async {
+            match connection.send(&head, body, Expect::No).await {
+                Ok(response) if settings.grpc_health.is_some() => {
+                    grpc_health::judge(response, &mut connection).await
+                }
+                Ok(response) if path.is_none() || response.status().is_success() => Ok(()),
+                Ok(response) => Err(format!("its health path answered {}", response.status())),
+                Err(SendError::Failed(error)) => Err(format!("its probe failed: {error}")),
+                Err(_) => Err("it turned its probe down".into()),
+            }
+        };
+        let outcome = unless_stalled(PROBE_TIMEOUT, || false, exchange).await;
+        self.ignores_probes.store(outcome.is_none(), Relaxed);
+        outcome.unwrap_or_else(|| Err("its probe got no answer".into()))
     }
 
     fn set_health(&self, health: Health, cause: &dyn Display) {
+        if health == Health::Up && self.is_unproven() {
+            self.set_unproven(false);
+        }
         if health != Health::Failing {
             self.ignores_probes.store(false, Relaxed);
             self.set_mute(false);

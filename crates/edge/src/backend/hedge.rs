@@ -39,7 +39,7 @@ impl From<StatusCode> for Grade {
     }
 }
 
-/// The delay and the budget of one pool on one worker. Only that worker writes to it.
+/// The delay and the budget of one route on one worker. Only that worker writes to it.
 pub(super) struct Hedges {
     delay_us: AtomicU32,
     credit: AtomicU32,

@@ -262,10 +262,15 @@ impl Drop for Http2 {
     }
 }
 
+/// Whether a request for `uri` can be written.
+pub(super) fn has_room_for(uri: &Uri) -> bool {
+    escaped_target(uri).is_none_or(|target| target.is_ok())
+}
+
 /// The path and query with their bytes beyond ASCII percent-encoded, if they have any. That may make them too long.
 ///
 /// No URI has such bytes (RFC 3986 section 2), and some servers end all streams of a connection over them.
-pub(super) fn escaped_target(uri: &Uri) -> Option<Result<PathAndQuery, InvalidUri>> {
+fn escaped_target(uri: &Uri) -> Option<Result<PathAndQuery, InvalidUri>> {
     let target = uri.path_and_query().filter(|target| !target.as_str().is_ascii())?;
     Some(utf8_percent_encode(target.as_str(), CONTROLS).to_string().try_into())
 }

@@ -1,6 +1,7 @@
 //! Looks at a pool ten times a second, to judge its backends and to close spare connections.
 
-use std::sync::{Arc, Weak};
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use larkwire::server::Ailments;
@@ -9,7 +10,7 @@ use tokio::task::JoinHandle;
 use super::descriptors;
 use super::health::{Backend, Health, PROBE_TIMEOUT};
 use super::outlier::{Cause, Outliers, Sample, Standing};
-use super::upstream::Upstream;
+use super::roster::{Member, Roster};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Less than [`SLOW_PROBE`], so that a probe always has a whole look in which the edge ran.
@@ -29,7 +30,7 @@ const MUTE_MEMORY: Duration = Duration::from_secs(30);
 
 struct Monitored {
     backend: Arc<Backend>,
-    upstreams: Vec<Weak<Upstream>>,
+    member: Arc<Member>,
     /// Since when it has owed an answer and given none.
     silent_since: Option<Instant>,
     /// When a request first waited that it has not been heard since, and when one last did.
@@ -39,58 +40,79 @@ struct Monitored {
     trial_since: Option<Instant>,
 }
 
-/// Watches a pool's members, each an upstream for each worker, while one is in use.
-pub(super) fn start(members: &[Vec<Arc<Upstream>>], ailments: Ailments) {
-    let monitored = |upstreams: &Vec<Arc<Upstream>>| Monitored {
-        backend: upstreams[0].backend.clone(),
-        upstreams: upstreams.iter().map(Arc::downgrade).collect(),
-        silent_since: None,
-        unheard: None,
-        probe: None,
-        trial_since: None,
-    };
-    tokio::spawn(watch(members.iter().map(monitored).collect(), ailments));
+/// Watches a pool while it is in use.
+pub(super) fn start(roster: Arc<Roster>, ailments: Ailments) {
+    tokio::spawn(watch(roster, ailments));
 }
 
-async fn watch(mut pool: Vec<Monitored>, ailments: Ailments) {
+async fn watch(roster: Arc<Roster>, ailments: Ailments) {
     let mut ailment = None;
-    let mut outliers = Outliers::new(pool.len());
+    let mut pool = Vec::new();
+    let mut outliers = Outliers::new(0);
     let (mut now, mut looked) = (Instant::now(), Instant::now());
     for look in 0.. {
-        if pool.iter().flat_map(|it| &it.upstreams).all(|upstream| upstream.strong_count() == 0) {
+        if !roster.is_in_use() {
             return;
         }
+        roster.tick();
+        pool = rearrange(pool, roster.members(), &mut outliers);
         if descriptors::are_scarce() {
             descriptors::close_idle();
         }
         // Its clock stands still while the edge does not run, which is no silence of a backend.
         now += std::mem::replace(&mut looked, Instant::now()).elapsed().min(LONGEST_LOOK);
-        let has_peer = |pool: &[Monitored], index| {
-            pool.iter().enumerate().any(|(at, it)| at != index && it.backend.health() == Health::Up)
-        };
+        let is_up = |it: &Monitored| usize::from(it.backend.health() == Health::Up);
+        let mut up: usize = pool.iter().map(is_up).sum();
         let mut looks = Vec::with_capacity(pool.len());
-        for index in 0..pool.len() {
-            let has_peer = has_peer(&pool, index);
-            let sample = pool[index].look(now, has_peer, look % SWEEP_EVERY_LOOKS == 0);
-            looks.push((sample, pool[index].backend.health() <= Health::Ejected));
+        for monitored in &mut pool {
+            let sample = monitored.look(now, up > is_up(monitored), look % SWEEP_EVERY_LOOKS == 0);
+            looks.push((sample, monitored.backend.health() <= Health::Ejected));
         }
-        for (index, standing) in outliers.judge(now, &looks).into_iter().enumerate() {
-            let has_peer = has_peer(&pool, index);
-            pool[index].apply(now, standing, has_peer, &looks[index].0);
+        let standings = outliers.judge(now, &looks);
+        for ((monitored, standing), (sample, _)) in pool.iter_mut().zip(standings).zip(&looks) {
+            let peers_up = up.saturating_sub(is_up(monitored));
+            monitored.apply(now, standing, peers_up > 0, sample);
+            up = peers_up + is_up(monitored);
         }
-        let is_sick = pool.iter().all(|it| it.backend.is_gone());
+        let has_trials = pool.iter().any(|it| it.trial_since.is_some());
+        roster.pools().iter().flatten().for_each(|it| it.set_has_trials(has_trials));
+        let is_sick = roster.is_essential() && pool.iter().all(|it| it.backend.is_gone());
         if is_sick != ailment.is_some() {
             ailment = is_sick.then(|| ailments.report());
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        let next_look = tokio::time::Instant::now() + LOOK_EVERY;
+        while tokio::time::timeout_at(next_look, roster.changed.notified()).await.is_ok() {
+            roster.refresh();
+        }
     }
 }
 
+/// Keeps what is known of the backends that are still `members`.
+fn rearrange(pool: Vec<Monitored>, members: Vec<Arc<Member>>, outliers: &mut Outliers) -> Vec<Monitored> {
+    if pool.iter().map(|it| Arc::as_ptr(&it.member)).eq(members.iter().map(Arc::as_ptr)) {
+        return pool;
+    }
+    let mut known: HashMap<_, _> =
+        pool.into_iter().enumerate().map(|it| (Arc::as_ptr(&it.1.member), it)).collect();
+    let keep = |member: Arc<Member>| match known.remove(&Arc::as_ptr(&member)) {
+        Some((place, monitored)) => (Some(place), monitored),
+        None => (None, Monitored::new(member)),
+    };
+    let (places, pool): (Vec<_>, _) = members.into_iter().map(keep).unzip();
+    outliers.rearrange(&places);
+    pool
+}
+
 impl Monitored {
+    fn new(member: Arc<Member>) -> Self {
+        let backend = member.backend.clone();
+        Self { backend, member, silent_since: None, unheard: None, probe: None, trial_since: None }
+    }
+
     /// Gathers what the workers have seen, and starts a probe if one is due.
     fn look(&mut self, now: Instant, has_peer: bool, sweep: bool) -> Sample {
         let (mut sample, mut heard, mut waiting) = (Sample::default(), false, false);
-        for upstream in self.upstreams.iter().filter_map(Weak::upgrade) {
+        for upstream in &self.member.upstreams {
             // An outage may have ended them with no word, and the probe that ends it passes on a new one.
             if self.backend.health() > Health::Ejected {
                 upstream.retire_all();
@@ -124,7 +146,7 @@ impl Monitored {
     /// A probe that is ignored is too little, and so is a request that waits: it may be a long poll.
     fn judge_muteness(&mut self, now: Instant, heard: bool, waiting: bool) {
         if self.backend.is_mute() {
-            // It was so before a reload.
+            // It may have been so in another pool.
             self.unheard.get_or_insert((now.checked_sub(PROBE_TIMEOUT).unwrap_or(now), now));
         }
         if waiting {

@@ -174,6 +174,12 @@ impl Outliers {
         Self(vec![Member::default(); backends])
     }
 
+    /// The pool has changed. Each of its backends is given by where it was before, unless it is new.
+    pub(super) fn rearrange(&mut self, places: &[Option<usize>]) {
+        self.0 =
+            places.iter().map(|place| place.map_or_else(Member::default, |it| self.0[it].clone())).collect();
+    }
+
     /// Takes in what has happened at each backend since the last look, which should be 100 ms ago, and whether it is alive.
     pub(super) fn judge(&mut self, now: Instant, looks: &[(Sample, bool)]) -> Vec<Standing> {
         // All are brought up to date first, or a change that strikes all would eject those that are judged early.

@@ -1,16 +1,25 @@
-//! Picks a backend for a request.
+//! Picks a backend for a request, and says truly why if there is none.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 
+use arc_swap::ArcSwap;
 use http::HeaderMap;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
+use super::closing::Closing;
 use super::delivery::Delivery;
 use super::health::{Backend, Health};
-use super::hedge::Hedges;
+use super::lineup::Lineup;
+use super::strain;
 use super::upstream::{Slot, Upstream};
+use super::usage::{Places, Usage};
+use crate::config::PoolSettings;
 use crate::head::Head;
 use crate::refusal::Refusal;
 
@@ -18,9 +27,14 @@ use crate::refusal::Refusal;
 #[repr(align(128))]
 pub(crate) struct Pool {
     pub(crate) name: String,
-    upstreams: Vec<Arc<Upstream>>,
+    lineup: ArcSwap<Lineup>,
+    changed: Notify,
     turn: AtomicUsize,
-    pub(super) hedges: Hedges,
+    /// Whether an ejected backend may be due a trial.
+    has_trials: AtomicBool,
+    /// By each route's name.
+    usages: Mutex<BTreeMap<String, Weak<Usage>>>,
+    closing: Closing,
 }
 
 /// Where a request has been already.
@@ -33,32 +47,85 @@ pub(super) struct Tried {
 }
 
 impl Pool {
-    pub(crate) fn new(name: &str, upstreams: Vec<Arc<Upstream>>) -> Self {
-        Self { name: name.into(), upstreams, turn: AtomicUsize::new(0), hedges: Hedges::default() }
+    pub(super) fn new(name: &str, closing: Closing) -> Self {
+        Self {
+            name: name.into(),
+            lineup: ArcSwap::from_pointee(Lineup::new(Vec::new(), &PoolSettings::default(), false)),
+            changed: Notify::new(),
+            turn: AtomicUsize::new(0),
+            has_trials: false.into(),
+            usages: Mutex::default(),
+            closing,
+        }
     }
 
-    pub(crate) fn upstreams(&self) -> &[Arc<Upstream>] {
-        &self.upstreams
+    /// A route keeps its own across reloads.
+    pub(crate) fn usage(&self, route: String) -> Arc<Usage> {
+        let mut usages = self.usages.lock();
+        usages.retain(|_, usage| usage.strong_count() > 0);
+        let known = usages.entry(route).or_default();
+        let usage = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&usage);
+        usage
     }
 
     /// Whether every one of its backends can be sent these after a body with a length, as HTTP/1.1 has no way to.
     pub(crate) fn can_deliver(&self, trailers: &HeaderMap) -> bool {
-        self.upstreams.iter().all(|upstream| upstream.backend.dialer.url.http2)
-            && !super::http2::are_large(trailers)
-    }
-
-    /// The tasks that a drain waits for.
-    pub(super) fn tasks(&self) -> &TaskTracker {
-        &self.upstreams[0].backend.closing.tasks
+        !self.lineup.load().has_http1 && !super::http2::are_large(trailers)
     }
 
     /// Whether a request for `uri` can be written to every one of its backends.
     pub(crate) fn has_room_for(&self, uri: &http::Uri) -> bool {
-        self.upstreams.iter().all(|upstream| !upstream.backend.dialer.url.http2)
-            || super::http2::escaped_target(uri).is_none_or(|target| target.is_ok())
+        super::http2::has_room_for(uri) || !self.lineup.load().has_http2
     }
 
-    /// Takes a slot at the healthiest backend with the fewest requests waiting, or at one that is due a trial.
+    /// Whether none of its backends is expected to answer.
+    pub(super) fn is_sick(&self) -> bool {
+        self.lineup.load().upstreams().all(|upstream| upstream.backend.is_gone())
+    }
+
+    pub(crate) fn has_healthy(&self) -> bool {
+        self.lineup.load().upstreams().any(|upstream| upstream.backend.health() == Health::Up)
+    }
+
+    pub(super) fn has_healthy_besides(&self, backend: &Arc<Backend>) -> bool {
+        let lineup = self.lineup.load();
+        lineup.upstreams().any(|it| !Arc::ptr_eq(backend, &it.backend) && it.backend.health() == Health::Up)
+    }
+
+    pub(super) fn has_several(&self) -> bool {
+        self.lineup.load().upstreams().len() > 1
+    }
+
+    pub(super) fn set_lineup(&self, lineup: Lineup) {
+        self.lineup.store(Arc::new(lineup));
+        self.changed.notify_waiters();
+    }
+
+    pub(super) fn set_has_trials(&self, has_trials: bool) {
+        if self.has_trials.load(Relaxed) != has_trials {
+            self.has_trials.store(has_trials, Relaxed);
+        }
+    }
+
+    /// The tasks that a drain waits for.
+    pub(super) fn tasks(&self) -> &TaskTracker {
+        &self.closing.tasks
+    }
+
+    /// Waits for any names that are being looked up for the first time. Returns whether it has backends then.
+    pub(super) async fn is_filled(&self) -> bool {
+        loop {
+            let changed = self.changed.notified();
+            let lineup = self.lineup.load_full();
+            let Some(limit) = lineup.lookup_limit else { return lineup.upstreams().len() > 0 };
+            if timeout(limit, changed).await.is_err() {
+                return false;
+            }
+        }
+    }
+
+    /// Takes a slot at the best backend, or at one that is due a trial.
     ///
     /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.
     pub(super) fn pick(
@@ -67,61 +134,73 @@ impl Pool {
         delivery: Delivery,
         is_streamed: bool,
         tried: &Tried,
+        usage: &Arc<Usage>,
     ) -> Result<Slot, Refusal> {
-        let can_wait = || delivery.harmless().is_some() && head.profile.is_background();
-        let uploader = head.peer.filter(|_| is_streamed).map(|peer| peer.addr);
-        let usable = |upstream: &&Arc<Upstream>| {
+        let lineup = self.lineup.load();
+        let is_harmless = delivery.harmless().is_some();
+        let uploader = if is_streamed { head.peer.map(|peer| peer.addr) } else { None };
+        let admit = |upstream: &Arc<Upstream>| {
+            if !self.is_within_share(&lineup, upstream, usage) {
+                return Err(Refusal::ROUTE_BUSY);
+            }
+            let can_wait = is_harmless && head.profile.is_background();
+            upstream.admit(lineup.limits, usage, can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)
+        };
+        let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
             (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)
-                && (delivery.harmless().is_some() || !upstream.backend.is_mute())
+                && (is_harmless || !upstream.backend.is_mute())
                 && !is_among(upstream, &tried.unreachable)
         };
-        let mut untried = self.upstreams.iter().filter(usable).filter(|it| !is_among(it, &tried.failed));
-        let trial = untried.find(|it| it.backend.take_trial(delivery.harmless().is_some()));
-        if let Some(slot) = trial.and_then(|upstream| upstream.admit(can_wait, uploader)) {
+        let has_failed = |upstream: &Upstream| is_among(upstream, &tried.failed);
+        if self.has_trials.load(Relaxed)
+            && let Some(due) = lineup
+                .upstreams()
+                .find(|it| is_usable(it) && !has_failed(it) && it.backend.take_trial(is_harmless))
+            && let Ok(slot) = admit(due)
+        {
             return Ok(slot.into_trial());
         }
-        let Some(best) = self.best(usable, &tried.failed) else {
-            self.upstreams.iter().for_each(|upstream| upstream.backend.note_host(head, false));
-            return Err(Refusal::BACKEND_DOWN);
-        };
-        best.admit(can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)
+        match lineup.best(self.turn.fetch_add(1, Relaxed), is_usable, has_failed) {
+            Some(best) => admit(best)
+                .map_err(|refusal| if strain::is_strained() { Refusal::EDGE_BUSY } else { refusal }),
+            None if lineup.upstreams().len() == 0 => Err(Refusal::NO_BACKENDS),
+            None => {
+                lineup.upstreams().for_each(|upstream| upstream.backend.note_host(head, false));
+                Err(Refusal::BACKEND_DOWN)
+            }
+        }
     }
 
-    pub(super) fn pick_for_hedge(&self, head: &Head, first: &Arc<Backend>) -> Option<Slot> {
-        self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend), &[])?
-            .admit(|| head.profile.is_background(), None)
-    }
-
-    /// Whether none of its backends is expected to answer.
-    pub(super) fn is_sick(&self) -> bool {
-        self.upstreams.iter().all(|upstream| upstream.backend.is_gone())
-    }
-
-    pub(super) fn has_healthy_besides(&self, backend: &Arc<Backend>) -> bool {
-        self.upstreams
-            .iter()
-            .any(|it| !Arc::ptr_eq(backend, &it.backend) && it.backend.health() == Health::Up)
-    }
-
-    /// Equals take turns.
-    fn best(
+    pub(super) fn pick_for_hedge(
         &self,
-        usable: impl FnMut(&&Arc<Upstream>) -> bool,
-        failed: &[Arc<Backend>],
-    ) -> Option<&Arc<Upstream>> {
-        let (after, from) = self.upstreams.split_at(self.turn.fetch_add(1, Relaxed) % self.upstreams.len());
-        let usable = from.iter().chain(after).filter(usable);
-        usable.min_by_key(|upstream| {
-            let health = upstream.backend.health();
-            (
-                health > Health::Ejected,
-                is_among(upstream, failed),
-                health,
-                upstream.is_full(),
-                upstream.load(),
-            )
-        })
+        head: &Head,
+        first: &Arc<Backend>,
+        usage: &Arc<Usage>,
+    ) -> Option<Slot> {
+        let lineup = self.lineup.load();
+        let is_other = |upstream: &Upstream| !Arc::ptr_eq(first, &upstream.backend);
+        let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false)?;
+        if !self.is_within_share(&lineup, best, usage) {
+            return None;
+        }
+        best.admit(lineup.limits, usage, head.profile.is_background(), None)
+    }
+
+    /// The route is taken to have as large a part of this backend's places as of the pool's.
+    fn is_within_share(&self, lineup: &Lineup, upstream: &Upstream, usage: &Usage) -> bool {
+        if !upstream.is_filled_to(lineup.limits, 2) {
+            return true;
+        }
+        let routes = self.usages.lock().values().filter(|usage| usage.strong_count() > 0).count();
+        let fits = |limit, own: &AtomicUsize, count: fn(&Upstream) -> usize| {
+            let all: usize = lineup.upstreams().map(|it| count(it)).sum();
+            let taken = count(upstream);
+            Places { limit, taken, own: own.load(Relaxed).min(all) * taken / all.max(1) }
+                .are_within_share(routes)
+        };
+        fits(lineup.limits.waiting, &usage.waiting, Upstream::waiting)
+            && fits(lineup.limits.open, &usage.open, Upstream::open)
     }
 }
 

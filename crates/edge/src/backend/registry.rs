@@ -1,4 +1,4 @@
-//! What an edge keeps of its backends from one config to the next.
+//! An edge's pools, from one config to the next.
 
 use std::sync::{Arc, Weak};
 
@@ -7,57 +7,58 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::closing::Closing;
-use super::health::Backend;
-use super::upstream::Upstream;
-use super::{descriptors, monitor};
-use crate::config::{BackendUrl, PoolConfig};
-use crate::metrics::BackendMeter;
+use super::monitor;
+use super::pool::Pool;
+use super::roster::Roster;
+use crate::config::PoolConfig;
+use crate::metrics::BackendMeters;
 
 #[derive(Default)]
 pub(crate) struct Backends {
-    /// Each with the name of its pool, the newest last.
-    upstreams: Mutex<Vec<(String, Weak<Upstream>)>>,
+    /// Each lasts while a route or a request uses it.
+    rosters: Mutex<Vec<Weak<Roster>>>,
     closing: Closing,
     /// One for each pool that has no backend to answer.
     pub(crate) ailments: Ailments,
 }
 
 impl Backends {
-    /// Makes each of a pool's backends an upstream for each worker, and watches them while one is in use.
-    pub(crate) fn start(
+    /// Gives each worker's view of the pool of this name, which is started if it is new.
+    pub(crate) fn configure(
         &self,
-        (name, pool): (&str, &PoolConfig),
-        meter: impl Fn(&BackendUrl) -> BackendMeter,
+        name: &str,
+        config: &PoolConfig,
+        meters: &Arc<BackendMeters>,
         workers: usize,
-    ) -> Vec<Vec<Arc<Upstream>>> {
-        let mut known = self.upstreams.lock();
-        known.retain(|(_, upstream)| upstream.strong_count() > 0);
-        let member = |url: &BackendUrl| {
-            let same_url = known.iter().filter_map(|(pool, it)| Some((pool, it.upgrade()?.backend.clone())));
-            let same_url = same_url.filter(|(_, it)| it.name == url.to_string());
-            // The pool may have been renamed. One that asks for another health path judges for itself.
-            let earlier = same_url
-                .filter(|(other, it)| {
-                    *other == name
-                        || it.settings.health_path.as_deref() == pool.settings.health_path.as_deref()
-                })
-                .max_by_key(|(other, _)| *other == name);
-            let earlier = earlier.as_ref().map(|(_, backend)| &**backend);
-            let backend = Arc::new(Backend::new(url, pool, meter(url), self.closing.clone(), earlier));
-            Vec::from_iter((0..workers).map(|_| Arc::new(Upstream::new(backend.clone()))))
-        };
-        let members: Vec<_> = pool.settings.backends.iter().map(member).collect();
-        for upstream in members.iter().flatten() {
-            descriptors::register(upstream);
-            known.push((name.to_owned(), Arc::downgrade(upstream)));
+    ) -> Vec<Arc<Pool>> {
+        let config = Arc::new(config.clone());
+        let rosters = self.rosters();
+        let known: Vec<_> = rosters.iter().flat_map(|roster| roster.members()).collect();
+        for roster in rosters.iter().filter(|roster| roster.name == name) {
+            if let Some(pools) = roster.pools() {
+                roster.configure(config, &known);
+                return pools;
+            }
         }
-        monitor::start(&members, self.ailments.clone());
-        members
+        let (roster, pools) =
+            Roster::new(name, config, workers, self.closing.clone(), meters.clone(), &known);
+        self.rosters.lock().push(Arc::downgrade(&roster));
+        monitor::start(roster, self.ailments.clone());
+        pools
+    }
+
+    /// The newest is last.
+    pub(crate) fn rosters(&self) -> Vec<Arc<Roster>> {
+        let mut rosters = self.rosters.lock();
+        rosters.retain(|roster| roster.strong_count() > 0);
+        rosters.iter().filter_map(Weak::upgrade).filter(|roster| roster.is_in_use()).collect()
     }
 
     /// Ends a drain. It waits until every backend has read the bodies that it has answered, or until `deadline`.
     pub(crate) async fn close(&self, deadline: Instant) {
-        self.upstreams.lock().iter().filter_map(|(_, it)| it.upgrade()).for_each(|it| it.retire_all());
+        for member in self.rosters().iter().flat_map(|roster| [roster.members(), roster.leavers()].concat()) {
+            member.upstreams.iter().for_each(|upstream| upstream.retire_all());
+        }
         self.closing.tasks.close();
         let _ = timeout_at(deadline, self.closing.tasks.wait()).await;
     }

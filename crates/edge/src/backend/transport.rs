@@ -20,7 +20,6 @@ const BLIND_READ_BYTES: usize = 8 * 1024;
 pub(super) enum Io {
     Tcp(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
-    #[expect(dead_code)]
     Unix(UnixStream),
 }
 

@@ -57,6 +57,10 @@ impl Upload {
         }
     }
 
+    pub(super) fn has_trailers(&self) -> bool {
+        self.whole.as_ref().is_some_and(|whole| whole.trailers.is_some())
+    }
+
     pub(super) fn leftover(&self) -> Leftover {
         Leftover::of(self.whole.as_ref())
     }

@@ -22,8 +22,10 @@ use super::http1::Http1;
 use super::http2::Http2;
 use super::lanes::{Company, Lanes, Sharing};
 use super::outlier::Sample;
-use super::probe;
 use super::reuse::{Reuse, Takes};
+use super::usage::Usage;
+use super::{probe, strain};
+use crate::metrics::Counts;
 
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
@@ -40,12 +42,26 @@ pub(crate) struct Upstream {
     open: AtomicUsize,
     /// How many of those have a streamed body, for each client's connection.
     uploads: Mutex<HashMap<SocketAddr, usize>>,
-    record: Mutex<Record>,
+    books: Mutex<Books>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
     lanes: Mutex<Lanes>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one for its lane.
     dialing: [tokio::sync::Mutex<()>; 4],
+}
+
+/// The most requests that one worker has at one backend.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub(super) waiting: usize,
+    pub(super) open: usize,
+}
+
+#[derive(Default)]
+struct Books {
+    record: Record,
+    /// Made by the worker, so that its buckets do not lie beside another's.
+    counts: Option<Counts>,
 }
 
 /// What has happened since the monitor's last look.
@@ -66,6 +82,7 @@ pub(super) enum Afterwards {
 /// One request's place in an upstream, given up on drop.
 pub(super) struct Slot {
     upstream: Arc<Upstream>,
+    usage: Arc<Usage>,
     is_unanswered: bool,
     is_waiting: AtomicBool,
     uploader: Option<SocketAddr>,
@@ -81,7 +98,7 @@ impl Upstream {
             waiting: AtomicUsize::new(0),
             uploads: Mutex::default(),
             open: AtomicUsize::new(0),
-            record: Mutex::default(),
+            books: Mutex::default(),
             idle: Mutex::default(),
             lanes: Mutex::default(),
             dialing: Default::default(),
@@ -101,33 +118,33 @@ impl Upstream {
         self.open.load(Relaxed)
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.is_filled_to(4)
-    }
-
     /// The last quarter of an upstream is kept for requests that cannot wait.
     ///
     /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client's
     /// connection no more places than it leaves to the others.
     pub(super) fn admit(
         self: &Arc<Self>,
-        can_wait: impl FnOnce() -> bool,
+        limits: Limits,
+        usage: &Arc<Usage>,
+        can_wait: bool,
         uploader: Option<SocketAddr>,
     ) -> Option<Slot> {
-        if self.is_filled_to(3) && (self.is_full() || can_wait()) {
+        if self.is_filled_to(limits, if can_wait { 3 } else { 4 }) {
             return None;
         }
         if let Some(uploader) = uploader {
-            let (most, mut uploads) = (self.backend.settings.max_open.get(), self.uploads.lock());
-            if uploads.get(&uploader).unwrap_or(&0) + self.open() >= most - most / 4 {
+            let mut uploads = self.uploads.lock();
+            if uploads.get(&uploader).unwrap_or(&0) + self.open() >= limits.open - limits.open / 4 {
                 return None;
             }
             *uploads.entry(uploader).or_default() += 1;
         }
         self.unanswered.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
+        usage.open.fetch_add(1, Relaxed);
         let slot = Slot {
             upstream: self.clone(),
+            usage: usage.clone(),
             is_unanswered: true,
             is_waiting: false.into(),
             uploader,
@@ -135,6 +152,7 @@ impl Upstream {
             is_trial: false,
         };
         slot.set_waiting(uploader.is_none());
+        strain::observe(slot.started);
         Some(slot)
     }
 
@@ -144,22 +162,25 @@ impl Upstream {
     }
 
     pub(super) fn take_record(&self) -> Record {
-        mem::take(&mut self.record.lock())
+        mem::take(&mut self.books.lock().record)
+    }
+
+    /// Adds its counts of statuses and waits to the backend's.
+    pub(crate) fn flush_counts(&self) {
+        self.books.lock().counts.iter().for_each(Counts::flush);
     }
 
     /// Closes connections that have been idle too long, or that the backend has closed.
     pub(super) fn sweep(&self) {
-        let limit = *self.backend.settings.idle_timeout;
+        let limit = *self.backend.config().settings.idle_timeout;
         self.idle.lock().retain_mut(|(connection, used)| {
             used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
         self.lanes.lock().sweep(limit);
     }
 
-    fn is_filled_to(&self, quarters: usize) -> bool {
-        let limits = &self.backend.settings;
-        self.waiting() * 4 / quarters >= limits.max_waiting.get()
-            || self.open() * 4 / quarters >= limits.max_open.get()
+    pub(super) fn is_filled_to(&self, limits: Limits, quarters: usize) -> bool {
+        self.waiting() * 4 / quarters >= limits.waiting || self.open() * 4 / quarters >= limits.open
     }
 
     fn take_idle(&self, takes: Takes) -> Option<Box<Http1>> {
@@ -223,7 +244,7 @@ impl Upstream {
         }
         let dialer = &self.backend.dialer;
         let _dialing =
-            match dialer.url.http2 && company.upload.is_none() && company.sharing == Sharing::AtOnce {
+            match self.backend.is_http2() && company.upload.is_none() && company.sharing == Sharing::AtOnce {
                 true => Some(dialer.in_time(self.dialing[company.lane as usize].lock()).await?),
                 false => None,
             };
@@ -277,7 +298,7 @@ impl Slot {
     /// An HTTP/2 connection that has just been heard is as good as a new one, since a close says what it left unprocessed.
     pub(super) async fn connect(&self, takes: Takes, company: &Company) -> io::Result<Connection> {
         let mut rested = None;
-        if self.upstream.backend.dialer.url.http2 {
+        if self.upstream.backend.is_http2() {
             rested = self.upstream.share(company, Takes::Any);
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
                 return Ok(Connection::Http2(connection, None));
@@ -298,10 +319,15 @@ impl Slot {
 
     /// Says whether it is the backend that the request waits for.
     pub(super) fn set_waiting(&self, is_waiting: bool) {
-        match (self.is_waiting.swap(is_waiting, Relaxed), is_waiting) {
-            (false, true) => _ = self.upstream.waiting.fetch_add(1, Relaxed),
-            (true, false) => _ = self.upstream.waiting.fetch_sub(1, Relaxed),
-            _ => {}
+        if self.is_waiting.swap(is_waiting, Relaxed) == is_waiting {
+            return;
+        }
+        for count in [&self.upstream.waiting, &self.usage.waiting] {
+            if is_waiting {
+                count.fetch_add(1, Relaxed);
+            } else {
+                count.fetch_sub(1, Relaxed);
+            }
         }
     }
 
@@ -309,7 +335,9 @@ impl Slot {
     pub(super) fn answered(&mut self, status: StatusCode) -> Duration {
         self.set_waiting(false);
         self.upstream.unanswered.fetch_sub(mem::take(&mut self.is_unanswered).into(), Relaxed);
-        let (waited, mut record) = (self.started.elapsed(), self.upstream.record.lock());
+        let waited = self.started.elapsed();
+        let Books { record, counts } = &mut *self.upstream.books.lock();
+        counts.get_or_insert_with(|| self.upstream.backend.meter.counts()).record(status, waited);
         record.heard = true;
         match status.as_u16() {
             500 | 502..=504 => record.sample.add_error(),
@@ -320,7 +348,8 @@ impl Slot {
 
     /// Another backend has answered first. Returns the wait, which is the least that this one would have taken.
     pub(super) fn overtaken(&self) -> Duration {
-        let (waited, mut record) = (self.started.elapsed(), self.upstream.record.lock());
+        let waited = self.started.elapsed();
+        let record = &mut self.upstream.books.lock().record;
         if self.is_trial {
             record.sample.add_error()
         } else {
@@ -330,7 +359,7 @@ impl Slot {
     }
 
     pub(super) fn failed(&self, error: &dyn Display) {
-        self.upstream.record.lock().sample.add_error();
+        self.upstream.books.lock().record.sample.add_error();
         self.upstream.backend.suspect(error);
     }
 

@@ -13,7 +13,8 @@ use toml::Spanned;
 
 use super::values::Location;
 use super::{
-    Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings, STATE_REFUSALS,
+    BackendsFile, Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings,
+    STATE_REFUSALS,
 };
 use crate::users::Users;
 
@@ -34,10 +35,13 @@ impl Source<'_> {
 
     pub(super) fn check(&self, file: File) -> Result<Config, ConfigError> {
         let listen = file.listen.ok_or_else(|| self.missing("listen = \"0.0.0.0:443\""))?;
-        let pools = (file.pool.iter())
+        let mut pools: BTreeMap<_, _> = (file.pool.iter())
             .map(|(name, pool)| Ok((name.clone(), self.pool(pool)?)))
             .collect::<Result<_, _>>()?;
         let routes = self.routes(&file)?;
+        for (name, pool) in &mut pools {
+            pool.is_essential = routes.iter().any(|route| route.pool == *name);
+        }
         self.check_memory(&file)?;
         if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
             let advice = "this build cannot write traces: build it with `--features qlog`";
@@ -125,22 +129,50 @@ impl Source<'_> {
 
     fn pool(&self, pool: &Spanned<PoolSettings>) -> Result<PoolConfig, ConfigError> {
         let settings = pool.as_ref().clone();
-        if settings.backends.is_empty() {
-            return Err(self.error(Some(pool.span()), "add `backends = [\"http://HOST:PORT\"]` to this pool"));
-        }
-        let tls = match (settings.backends.iter().any(|url| url.tls), &settings.ca) {
-            (false, None) => None,
-            (false, Some(ca)) => {
+        settings.check().map_err(|cause| self.error(Some(pool.span()), cause))?;
+        let list = |path: &Path| {
+            let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+            Ok::<_, String>(BackendsFile { path: path.into(), backends: settings.parse_list(&text)? })
+        };
+        let file = settings.backends_file.as_ref().map(|path| self.read(path, list)).transpose()?;
+        let has_tls = settings.backends.iter().flatten().any(|url| url.scheme.tls);
+        let mut roots = None;
+        let tls = match &settings.ca {
+            Some(ca) if !has_tls && file.is_none() => {
                 return Err(
                     self.error(Some(ca.span()), "no backend of this pool uses TLS (https:// or h2://)")
                 );
             }
-            (true, Some(ca)) => Some(self.read(ca, |path| ClientTls::from_pem_file(path))?),
-            (true, None) => {
+            Some(ca) => {
+                let pem = roots.insert(self.read(ca, |path| fs::read(path))?);
+                Some(self.read(ca, |_| ClientTls::from_pem(pem))?)
+            }
+            None if has_tls => {
                 Some(ClientTls::platform().map_err(|error| self.error(Some(pool.span()), error))?)
             }
+            // The file may never list one with TLS. If it does, its dials name the lack.
+            None if file.is_some() => ClientTls::platform().ok(),
+            None => None,
         };
-        Ok(PoolConfig { settings, tls })
+        Ok(PoolConfig { settings, tls, roots, file, is_essential: false })
+    }
+
+    fn check_canaries(&self, route: &RouteSettings, own_pool: &str, file: &File) -> Result<(), ConfigError> {
+        let mut taken = 0.0;
+        for canary in &route.canary {
+            let place = Some(canary.pool.span());
+            let others: Vec<_> =
+                file.pool.keys().map(String::as_str).filter(|name| *name != own_pool).collect();
+            if !others.contains(&canary.pool.as_ref().as_str()) {
+                return Err(self.error(
+                    place,
+                    format!("name one of the pools besides the route's own: {}", others.join(", ")),
+                ));
+            }
+            canary.check(taken, route.backend_deduplicates).map_err(|cause| self.error(place, cause))?;
+            taken += canary.percent.unwrap_or(0.0);
+        }
+        Ok(())
     }
 
     fn routes(&self, file: &File) -> Result<Vec<RouteConfig>, ConfigError> {
@@ -162,7 +194,9 @@ impl Source<'_> {
             let users = (settings.user.as_ref())
                 .map(|user| self.read(&user.jwks, |path| Users::load(path, user).map(Arc::new)))
                 .transpose()?;
-            Ok(RouteConfig { pool: self.pool_of(route, file)?, settings, users })
+            let pool = self.pool_of(route, file)?;
+            self.check_canaries(&settings, &pool, file)?;
+            Ok(RouteConfig { pool, settings, users })
         };
         file.route.iter().map(check).collect()
     }

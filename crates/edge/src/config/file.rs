@@ -12,9 +12,8 @@ use larkwire_h3 as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{
-    BackendUrl, CacheBudget, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target,
-};
+use super::pools::{CanarySettings, PoolSettings};
+use super::values::{CacheBudget, Header, Hosts, Locations, Prefix, RefusedStatus, Span, TableBytes};
 use crate::users::UserSettings;
 
 #[derive(Clone, Deserialize)]
@@ -131,40 +130,12 @@ impl Http3Settings {
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub(crate) struct PoolSettings {
-    pub(crate) backends: Vec<BackendUrl>,
-    pub(crate) ca: Option<Spanned<PathBuf>>,
-    pub(crate) server_name: Option<Host>,
-    pub(crate) health_path: Option<Target>,
-    pub(crate) connect_timeout: Span,
-    pub(crate) idle_timeout: Span,
-    pub(crate) expect_continue: bool,
-    pub(crate) max_waiting: NonZeroUsize,
-    pub(crate) max_open: NonZeroUsize,
-}
-
-impl Default for PoolSettings {
-    fn default() -> Self {
-        Self {
-            backends: Vec::new(),
-            ca: None,
-            server_name: None,
-            health_path: None,
-            connect_timeout: Span::secs(2),
-            idle_timeout: Span::secs(30),
-            expect_continue: true,
-            max_waiting: const { NonZeroUsize::new(1024).unwrap() },
-            max_open: const { NonZeroUsize::new(16_384).unwrap() },
-        }
-    }
-}
-
-#[derive(Clone, Deserialize)]
-#[serde(default, deny_unknown_fields)]
 pub(crate) struct RouteSettings {
-    pub(crate) host: Option<Host>,
+    pub(crate) host: Option<Hosts>,
     pub(crate) path: Prefix,
     pub(crate) pool: Option<Spanned<String>>,
+    pub(crate) canary: Vec<CanarySettings>,
+    pub(crate) split_by: Option<Header>,
     head_timeout: Option<Span>,
     pub(crate) body_timeout: Span,
     pub(crate) stream_timeout: Span,
@@ -201,6 +172,15 @@ impl RouteSettings {
         self.refused_statuses.iter().flatten().any(|refused| **refused == status)
     }
 
+    pub(crate) fn takes_host(&self, host: &str) -> bool {
+        self.host.as_ref().is_none_or(|hosts| hosts.matches(host))
+    }
+
+    /// Of the routes that take a host, those of the highest rank are tried first.
+    pub(crate) fn host_rank(&self) -> usize {
+        self.host.as_ref().map_or(0, Hosts::rank)
+    }
+
     /// Its host and prefix, for logs and metrics.
     pub(crate) fn name(&self) -> String {
         format!("{}{}/", self.host.as_ref().map_or("", |host| host.as_str()), *self.path)
@@ -233,6 +213,8 @@ impl Default for RouteSettings {
             host: None,
             path: Prefix(String::new()),
             pool: None,
+            canary: Vec::new(),
+            split_by: None,
             head_timeout: None,
             body_timeout: Span::secs(60),
             stream_timeout: Span::secs(3600),

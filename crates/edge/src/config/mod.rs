@@ -1,7 +1,9 @@
 //! Turns flags or a TOML file into a checked [`Config`].
 
+mod backend_url;
 mod check;
 mod file;
+mod pools;
 mod values;
 
 use std::collections::BTreeMap;
@@ -15,9 +17,11 @@ use bytesize::ByteSize;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
+pub use self::backend_url::BackendUrl;
+pub(crate) use self::backend_url::{Address, Place, Scheme};
 use self::check::Source;
-pub(crate) use self::file::{File, PoolSettings, RouteSettings};
-pub use self::values::BackendUrl;
+pub(crate) use self::file::{File, RouteSettings};
+pub(crate) use self::pools::{CanarySettings, PoolSettings};
 use self::values::{CacheBudget, Prefix, RefusedStatus};
 pub(crate) use self::values::{Header, host_name};
 use crate::users::Users;
@@ -74,8 +78,26 @@ pub struct ConfigError(pub(crate) String);
 #[derive(Clone)]
 pub(crate) struct PoolConfig {
     pub(crate) settings: PoolSettings,
-    /// Present if any of the backends uses TLS.
+    /// Present if any of the backends may use TLS.
     pub(crate) tls: Option<ClientTls>,
+    /// The text of `ca`.
+    roots: Option<Vec<u8>>,
+    pub(crate) file: Option<BackendsFile>,
+    /// Whether it is a route's own pool, and not only a canary.
+    pub(crate) is_essential: bool,
+}
+
+/// A pool's `backends_file`, as it was when the config was read.
+#[derive(Clone)]
+pub(crate) struct BackendsFile {
+    pub(crate) path: PathBuf,
+    pub(crate) backends: Vec<BackendUrl>,
+}
+
+impl PoolConfig {
+    pub(crate) fn has_same_trust(&self, other: &Self) -> bool {
+        self.roots == other.roots && self.settings.server_name == other.settings.server_name
+    }
 }
 
 #[derive(Clone)]
@@ -107,7 +129,10 @@ impl Config {
             Spanned::new(0..0, value)
         }
         let defaults = File::default();
-        let pool = PoolSettings { backends: flags.backends, ..PoolSettings::default() };
+        let pool = PoolSettings {
+            backends: (!flags.backends.is_empty()).then_some(flags.backends),
+            ..PoolSettings::default()
+        };
         let mut route = RouteSettings::default();
         if let Some(codes) = flags.refused_statuses {
             let statuses: Result<_, _> = codes.into_iter().map(RefusedStatus::try_from).collect();

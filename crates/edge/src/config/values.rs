@@ -1,76 +1,12 @@
 //! Settings that check themselves while the file is read, so that an error keeps its line.
 
-use std::fmt;
 use std::ops::Deref;
-use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use http::uri::{Authority, PathAndQuery};
-use http::{HeaderName, StatusCode, Uri};
+use http::{HeaderName, StatusCode};
 use serde::{Deserialize, Deserializer, de};
-
-/// Where a backend listens and what it speaks.
-///
-/// The scheme is `http` or `https` for HTTP/1.1, and `h2c` or `h2` for HTTP/2 without and with TLS.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub struct BackendUrl {
-    pub(crate) authority: Authority,
-    pub(crate) http2: bool,
-    pub(crate) tls: bool,
-}
-
-/// Each scheme, and whether it means HTTP/2 and TLS.
-const SCHEMES: [(&str, bool, bool); 4] =
-    [("http", false, false), ("https", false, true), ("h2c", true, false), ("h2", true, true)];
-
-impl BackendUrl {
-    pub(crate) fn host(&self) -> &str {
-        self.authority.host().trim_matches(['[', ']'])
-    }
-
-    pub(crate) fn port(&self) -> u16 {
-        self.authority.port_u16().unwrap_or(if self.tls { 443 } else { 80 })
-    }
-}
-
-impl FromStr for BackendUrl {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        const FORM: &str = "write a backend as http://HOST:PORT (or https://, h2c://, h2://)";
-        let uri: Uri = text.parse().map_err(|_| FORM)?;
-        let scheme = uri.scheme_str().ok_or(FORM)?;
-        let (_, http2, tls) = SCHEMES.into_iter().find(|known| known.0 == scheme).ok_or(FORM)?;
-        let authority = uri.authority().filter(|it| !it.host().is_empty()).ok_or(FORM)?.clone();
-        if authority.as_str().contains('@') {
-            return Err("a backend URL cannot hold a user name or password".into());
-        }
-        if authority.port_u16().is_none() && authority.as_str() != authority.host() {
-            return Err(format!("the port of `{text}` is not a number up to 65535"));
-        }
-        if uri.path() != "/" || uri.query().is_some() {
-            return Err(format!("requests keep their own path, so end `{text}` after the port"));
-        }
-        Ok(Self { authority, http2, tls })
-    }
-}
-
-impl TryFrom<String> for BackendUrl {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-impl fmt::Display for BackendUrl {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let scheme = SCHEMES.iter().find(|known| (known.1, known.2) == (self.http2, self.tls));
-        write!(f, "{}://{}", scheme.expect("all four pairs are listed").0, self.authority)
-    }
-}
 
 /// Declares a wrapper that is read as `$raw` and checked by `$check`.
 macro_rules! checked {
@@ -143,6 +79,31 @@ checked! {
             }
             _ => Err(format!("`{text}` is not a host name with no scheme, port or wildcard")),
         }
+    }
+}
+
+checked! {
+    /// A [`Host`], or `*.` and a name, which stands for every name below that.
+    Hosts(String) from "String", |text: String| {
+        let name = text.strip_prefix("*.").unwrap_or(&text);
+        match Host::try_from(name.to_owned()) {
+            Ok(host) if name == text => Ok(host.0),
+            Ok(host) if !host.is_empty() && !host.starts_with(['.', '[']) => Ok(format!("*.{}", host.0)),
+            _ => Err(format!("`{text}` is not a host name with no scheme or port, or a wildcard such as \"*.example.com\"")),
+        }
+    }
+}
+
+impl Hosts {
+    pub(crate) fn matches(&self, host: &str) -> bool {
+        let Some(suffix) = self.strip_prefix('*') else { return self.eq_ignore_ascii_case(host) };
+        host.len() > suffix.len()
+            && host.as_bytes()[host.len() - suffix.len()..].eq_ignore_ascii_case(suffix.as_bytes())
+    }
+
+    /// Of two that match a host, the narrower has the higher rank.
+    pub(crate) fn rank(&self) -> usize {
+        if self.starts_with('*') { self.len() } else { usize::MAX }
     }
 }
 

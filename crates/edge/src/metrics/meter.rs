@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use prometheus::local::{LocalHistogram, LocalIntCounter};
 use prometheus::{Histogram, IntCounter};
 
+pub(super) const CLASSES: [&str; 4] = ["2xx", "3xx", "4xx", "5xx"];
+
 /// One worker's counts for one route, since the last scrape.
 pub(crate) struct RouteMeter {
     /// From 2xx to 5xx.
@@ -16,9 +18,26 @@ pub(crate) struct RouteMeter {
     counts: Mutex<Option<Counts>>,
 }
 
-struct Counts {
+/// Statuses and waits that one worker has yet to add to the totals.
+pub(crate) struct Counts {
     classes: [LocalIntCounter; 4],
     waits: LocalHistogram,
+}
+
+impl Counts {
+    pub(super) fn new(classes: &[IntCounter; 4], waits: &Histogram) -> Self {
+        Self { classes: classes.each_ref().map(IntCounter::local), waits: waits.local() }
+    }
+
+    pub(crate) fn record(&self, status: StatusCode, waited: Duration) {
+        self.classes[usize::from(status.as_u16() / 100).clamp(2, 5) - 2].inc();
+        self.waits.observe(waited.as_secs_f64());
+    }
+
+    pub(crate) fn flush(&self) {
+        self.classes.iter().for_each(LocalIntCounter::flush);
+        self.waits.flush();
+    }
 }
 
 impl RouteMeter {
@@ -27,20 +46,15 @@ impl RouteMeter {
     }
 
     pub(crate) fn record(&self, status: StatusCode, waited: Duration) {
-        let new =
-            || Counts { classes: self.classes.each_ref().map(IntCounter::local), waits: self.waits.local() };
-        let mut counts = self.counts.lock();
-        let counts = counts.get_or_insert_with(new);
-        counts.classes[usize::from(status.as_u16() / 100).clamp(2, 5) - 2].inc();
-        counts.waits.observe(waited.as_secs_f64());
+        self.counts
+            .lock()
+            .get_or_insert_with(|| Counts::new(&self.classes, &self.waits))
+            .record(status, waited);
     }
 
     /// Adds the counts to the edge's totals.
     pub(crate) fn flush(&self) {
-        if let Some(counts) = &*self.counts.lock() {
-            counts.classes.iter().for_each(LocalIntCounter::flush);
-            counts.waits.flush();
-        }
+        self.counts.lock().iter().for_each(Counts::flush);
     }
 }
 

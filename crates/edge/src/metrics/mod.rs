@@ -1,7 +1,10 @@
 //! The edge's Prometheus metrics. `docs/operations.md` explains each one.
 
+mod backends;
 mod meter;
 mod transport;
+
+use std::sync::Arc;
 
 use prometheus::core::Collector;
 use prometheus::{
@@ -9,8 +12,8 @@ use prometheus::{
     TextEncoder,
 };
 
-pub(crate) use self::meter::RouteMeter;
-use crate::config::BackendUrl;
+pub(crate) use self::backends::{BackendMeter, BackendMeters};
+pub(crate) use self::meter::{Counts, RouteMeter};
 use crate::refusal::Refusal;
 
 const WAIT_BUCKETS: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 25.0];
@@ -21,17 +24,10 @@ pub(crate) struct Metrics {
     responses: IntCounterVec,
     waits: HistogramVec,
     refusals: IntCounterVec,
-    backend_failures: IntCounterVec,
-    backend_hedges: IntCounterVec,
+    pub(crate) backends: Arc<BackendMeters>,
     payments_at_step: IntGaugeVec,
     pub(crate) payments_executed: IntCounter,
     pub(crate) payments_left_in_doubt: IntCounter,
-}
-
-/// One backend's counters.
-pub(crate) struct BackendMeter {
-    pub(crate) failures: IntCounter,
-    pub(crate) hedges: IntCounter,
 }
 
 /// Where a keyed request is waiting.
@@ -58,6 +54,26 @@ impl Metrics {
         let waits =
             HistogramOpts::new("larkwire_response_head_seconds", "From request head to response head");
         let steps = Opts::new("larkwire_payments_at_step", "Keyed requests in flight");
+        let backend_waits = HistogramOpts::new(
+            "larkwire_backend_response_head_seconds",
+            "From picking a backend to its response head",
+        );
+        let labels = ["pool", "backend"];
+        let backends = BackendMeters {
+            failures: counters("larkwire_backend_failures_total", "Failed tries", &labels),
+            hedges: counters(
+                "larkwire_backend_hedges_total",
+                "Requests that were late or failed at this backend, and were sent to another too",
+                &labels,
+            ),
+            responses: counters(
+                "larkwire_backend_responses_total",
+                "Responses of a backend",
+                &["pool", "backend", "status"],
+            ),
+            waits: add(&registry, HistogramVec::new(backend_waits.buckets(WAIT_BUCKETS.into()), &labels)),
+            known: Default::default(),
+        };
         let metrics = Self {
             responses: counters("larkwire_responses_total", "Responses on a route", &["route", "status"]),
             waits: add(&registry, HistogramVec::new(waits.buckets(WAIT_BUCKETS.into()), &["route"])),
@@ -66,16 +82,7 @@ impl Metrics {
                 "Answers of the edge's own",
                 &["verdict", "reason"],
             ),
-            backend_failures: counters(
-                "larkwire_backend_failures_total",
-                "Failed tries",
-                &["pool", "backend"],
-            ),
-            backend_hedges: counters(
-                "larkwire_backend_hedges_total",
-                "Requests that were late or failed at this backend, and were sent to another too",
-                &["pool", "backend"],
-            ),
+            backends: Arc::new(backends),
             payments_at_step: add(&registry, IntGaugeVec::new(steps, &["step"])),
             payments_executed: counter("larkwire_payments_executed_total", "Keys run and settled"),
             payments_left_in_doubt: counter(
@@ -95,14 +102,8 @@ impl Metrics {
     }
 
     pub(crate) fn route(&self, name: &str) -> RouteMeter {
-        let classes =
-            ["2xx", "3xx", "4xx", "5xx"].map(|class| self.responses.with_label_values(&[name, class]));
+        let classes = meter::CLASSES.map(|class| self.responses.with_label_values(&[name, class]));
         RouteMeter::new(&classes, &self.waits.with_label_values(&[name]))
-    }
-
-    pub(crate) fn backend(&self, pool: &str, url: &BackendUrl) -> BackendMeter {
-        let counter = |counters: &IntCounterVec| counters.with_label_values(&[pool, &url.to_string()]);
-        BackendMeter { failures: counter(&self.backend_failures), hedges: counter(&self.backend_hedges) }
     }
 
     pub(crate) fn refused(&self, refusal: Refusal) {
@@ -121,6 +122,7 @@ impl Metrics {
 
     /// Everything, in Prometheus's text format.
     pub(crate) fn render(&self, snapshot: &Snapshot) -> String {
+        self.backends.forget_gone();
         let families = [self.registry.gather(), snapshot.0.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect("gathered families are named and not empty")
     }

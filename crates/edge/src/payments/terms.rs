@@ -152,17 +152,16 @@ fn issuer(route: &RouteSettings) -> Option<Issuer<'_>> {
     Some(user.issuer.as_deref().map_or(Issuer::Signer(user.jwks.as_ref()), Issuer::Named))
 }
 
-/// The routes that a request for `host` can take: its own, and those with no host that none of its own covers.
+/// The routes that a request for `host` can take: those that no route for a narrower set of hosts covers.
 fn serving<'a>(routes: &'a [RouteSettings], host: &'a str) -> impl Iterator<Item = &'a RouteSettings> {
-    let is_own = move |route: &RouteSettings| route.host.as_ref().is_some_and(|name| name.as_str() == host);
+    let matching = move || routes.iter().filter(move |route| route.takes_host(host));
     let covers = |outer: &RouteSettings, inner: &RouteSettings| {
         inner
             .path
             .strip_prefix(outer.path.as_str())
             .is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     };
-    routes.iter().filter(move |route| match route.host {
-        Some(_) => is_own(route),
-        None => !routes.iter().any(|outer| is_own(outer) && covers(outer, route)),
+    matching().filter(move |route| {
+        !matching().any(|outer| outer.host_rank() > route.host_rank() && covers(outer, route))
     })
 }

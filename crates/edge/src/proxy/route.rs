@@ -7,12 +7,12 @@ use std::sync::Arc;
 use http::header::{EXPECT, HOST};
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{Method, Response, StatusCode, Uri};
+use http::{HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
-use larkwire::{Body, semantics};
+use larkwire::{Body, HeaderList, semantics};
 
 use super::body;
 use crate::head::{Flow, Head};
@@ -35,12 +35,21 @@ pub(super) enum Job {
 /// Makes the request's URI absolute, and finds its route.
 pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Refusal> {
     let host = make_absolute(parts)?;
-    let route = routes.find(&parts.method, &host, parts.uri.path())?;
+    let route = routes.find(&parts.method, &host, parts.uri.path(), |name| field(parts, name))?;
     // The route's limits are the only ones, as they are over TCP.
     if let Some(limit) = parts.extensions.get::<UploadLimit>() {
         limit.lift();
     }
     Ok(route)
+}
+
+/// The first value of a header, which over HTTP/3 may not be in the map.
+fn field<'a>(parts: &'a Parts, name: &HeaderName) -> Option<&'a [u8]> {
+    if let Some(value) = parts.headers.get(name) {
+        return Some(value.as_bytes());
+    }
+    let HeaderList(fields) = parts.extensions.get()?;
+    fields.iter().find(|field| field.name == name.as_str()).map(|field| &field.value[..])
 }
 
 /// Checks a request against its route's rules, and cleans its head.

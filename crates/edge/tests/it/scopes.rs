@@ -244,6 +244,24 @@ async fn a_reload_that_would_disagree_with_a_per_user_host_is_refused() {
 }
 
 #[tokio::test]
+async fn a_wildcard_route_is_held_to_the_scope_of_each_host_that_it_takes() {
+    let (riders, drivers, backend) = (Issuer::new(), Issuer::new(), paying_backend());
+    let wildcard = format!("host = '*.test'\n{SUB}");
+    let site = Site::start_in(per_user().await, &riders.route(&backend, &wildcard)).await;
+    let reload = |rules: &str| site.edge.reload(&config(site.folder.path(), &riders.route(&backend, rules)));
+    let two_issuers =
+        format!("{wildcard}\n[[route]]\nhost = 'api.test'\npath = '/payout'\n{}", drivers.rules(SUB));
+    for rules in ["host = '*.test'", &format!("host = '*.test'\n{EMAIL}"), &two_issuers] {
+        reload(rules).expect_err(rules);
+    }
+    // The wildcard covers the route that has no host.
+    reload(&format!("{EMAIL}\n[[route]]\n{wildcard}")).unwrap();
+    for user in ["7", "8"] {
+        assert_eq!(verdict(&site, riders.payment_of(user)).await, None);
+    }
+}
+
+#[tokio::test]
 async fn a_per_user_host_has_one_issuer_and_a_shared_one_any_number() {
     for (folder, expected) in [(folder(), None), (per_user().await, Some(Unavailable))] {
         let (riders, drivers, backend) = (Issuer::new(), Issuer::new(), paying_backend());

@@ -15,7 +15,7 @@ const TOO_MANY: u64 = 1 << 30;
 /// Whether the requests under a route require a key.
 #[derive(Clone, Copy, Debug)]
 pub struct KeyRule<'a> {
-    /// With no port and no final dot. `None` stands for any host.
+    /// With no port and no final dot. `None` stands for any host. It may begin with `*.`.
     pub host: Option<&'a str>,
     /// Whole segments with no slash at the end, so the root is empty.
     pub prefix: &'a str,
@@ -26,6 +26,11 @@ pub struct KeyRule<'a> {
 impl KeyRule<'_> {
     /// The settings for an edge with these routes.
     pub fn to_settings(rules: &[Self]) -> Vec<(u64, u64)> {
+        // Phones look a host up by its whole name, so they have to ask.
+        let is_wildcard = |rule: &Self| rule.host.is_some_and(|host| host.starts_with('*'));
+        if rules.iter().any(is_wildcard) && rules.iter().any(|rule| rule.requires_key) {
+            return vec![(SETTING_KEY_RULES, TOO_MANY)];
+        }
         let matters = |rule: &&Self| {
             rule.requires_key || rules.iter().any(|other| other.requires_key && rule.overrides(other))
         };
@@ -94,6 +99,12 @@ mod tests {
         for uri in ["api.test/", "api.test/payroll", "api.test/pay/quote/7", "old.test/pay", "api.test/v2"] {
             assert_eq!(is_required(&rules, &format!("https://{uri}")), Some(false), "{uri}");
         }
+    }
+
+    #[test]
+    fn phones_ask_where_a_wildcard_could_decide() {
+        let rule = KeyRule { host: Some("*.bank.test"), prefix: "/pay", requires_key: true };
+        assert_eq!(is_required(&[rule], "https://eu.bank.test/pay"), None);
     }
 
     #[test]

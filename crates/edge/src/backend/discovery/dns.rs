@@ -1,0 +1,278 @@
+//! Follows the A and AAAA records of a name, or its SRV records and those of their targets.
+//!
+//! Each question keeps its own last good answer, so trouble with one takes no address away.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hickory_resolver::config::{NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts};
+use hickory_resolver::net::runtime::TokioRuntimeProvider;
+use hickory_resolver::proto::op::Query;
+use hickory_resolver::proto::rr::{Name, RData, Record, RecordType};
+use hickory_resolver::{Hosts, TokioResolver, system_conf};
+use http::uri::Authority;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::backend::endpoint::{Endpoint, Listing};
+use crate::config::{Address, BackendUrl, Place};
+
+/// The bounds on a TTL. Docker gives 600 s to addresses that change at any time.
+const SHORTEST_TTL: Duration = Duration::from_secs(1);
+const LONGEST_TTL: Duration = Duration::from_secs(30);
+/// A server that is starting may deny a name, so that counts only when it has been said this often in a row.
+const DENIALS: u8 = 3;
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Once one family of addresses has come, the other is waited for this long. Some servers drop questions for AAAA.
+const OTHER_FAMILY: Duration = Duration::from_millis(500);
+const TARGETS_AT_ONCE: usize = 16;
+const FAMILIES: [RecordType; 2] = [RecordType::A, RecordType::AAAA];
+
+type Answers = HashMap<(Name, RecordType), Answer>;
+
+#[derive(Clone)]
+struct Answer {
+    /// With its search domain. Later questions name it, or a failure here would pass for the next domain's denial.
+    full_name: Name,
+    records: Vec<RData>,
+    denials: u8,
+}
+
+/// One look at all of a URL's records.
+struct Round<'a> {
+    resolver: TokioResolver,
+    hosts: Hosts,
+    earlier: &'a Answers,
+    found: Mutex<Found>,
+}
+
+struct Found {
+    answers: Answers,
+    ttl: Duration,
+    trouble: Option<String>,
+}
+
+/// With no `resolvers`, those of the system are asked. While it `is_urgent`, no TTL is waited for.
+pub(super) async fn follow(
+    url: BackendUrl,
+    resolvers: Vec<SocketAddr>,
+    is_urgent: Arc<AtomicBool>,
+    report: impl Fn(Result<Vec<Listing>, String>),
+) {
+    let mut answers = Answers::new();
+    loop {
+        let mut ttl = SHORTEST_TTL;
+        match look_up(&url, resolvers.clone(), &answers).await {
+            Ok((listings, found)) => {
+                if found.trouble.is_none() || !listings.is_empty() && differ(&answers, &found.answers) {
+                    report(Ok(listings));
+                }
+                match found.trouble {
+                    Some(cause) => report(Err(cause)),
+                    None => ttl = found.ttl,
+                }
+                answers = found.answers;
+            }
+            Err(cause) => report(Err(cause)),
+        }
+        let due = Instant::now() + ttl;
+        sleep(SHORTEST_TTL).await;
+        while Instant::now() < due && !is_urgent.load(Relaxed) {
+            sleep(SHORTEST_TTL).await;
+        }
+    }
+}
+
+fn differ(old: &Answers, new: &Answers) -> bool {
+    old.len() != new.len()
+        || new.iter().any(|(question, new)| old.get(question).is_none_or(|old| old.records != new.records))
+}
+
+async fn look_up(
+    url: &BackendUrl,
+    resolvers: Vec<SocketAddr>,
+    earlier: &Answers,
+) -> Result<(Vec<Listing>, Found), String> {
+    let made =
+        tokio::task::spawn_blocking(move || (resolver(&resolvers), Hosts::from_system().unwrap_or_default()));
+    let (resolver, hosts) = made.await.map_err(|error| error.to_string())?;
+    let found = Found { answers: Answers::new(), ttl: LONGEST_TTL, trouble: None };
+    let round = Round { resolver: resolver?, hosts, earlier, found: found.into() };
+    let authority = authority(url).map_err(|error| error.to_string())?;
+    let endpoint = |ip, port| Endpoint {
+        scheme: url.scheme,
+        address: Address::Tcp(SocketAddr::new(ip, port)),
+        authority: authority.clone(),
+    };
+    let listings = match &url.place {
+        Place::At(address) => vec![Endpoint::at(url.scheme, address.clone()).into()],
+        Place::Host(name, port) => {
+            round.addresses(name).await.into_iter().map(|ip| endpoint(ip, *port).into()).collect()
+        }
+        Place::Service(name) => round.service(name, endpoint).await,
+    };
+    Ok((listings, round.found.into_inner()))
+}
+
+/// It is made for each round, so that it caches nothing and a change of `resolv.conf` is followed.
+fn resolver(addresses: &[SocketAddr]) -> Result<TokioResolver, String> {
+    let server = |address: &SocketAddr| {
+        let mut server = NameServerConfig::udp_and_tcp(address.ip());
+        server.connections.iter_mut().for_each(|connection| connection.port = address.port());
+        server
+    };
+    let of = |addresses: &[SocketAddr]| {
+        (ResolverConfig::from_name_servers(addresses.iter().map(server).collect()), ResolverOpts::default())
+    };
+    let (config, mut options) = match addresses {
+        // resolv.conf(5) means this server when it names none.
+        [] => system_conf::read_system_conf().unwrap_or_else(|_| of(&[(Ipv4Addr::LOCALHOST, 53).into()])),
+        _ => of(addresses),
+    };
+    options.timeout = options.timeout.min(QUESTION_TIMEOUT);
+    options.use_hosts_file = ResolveHosts::Never;
+    let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
+    builder.with_options(options).build().map_err(|error| error.to_string())
+}
+
+/// A service's certificate is for its own domain, since DNS could name any target (RFC 9525 section 6.1.1).
+fn authority(url: &BackendUrl) -> Result<Authority, http::uri::InvalidUri> {
+    match &url.place {
+        Place::At(address) => Ok(Endpoint::at(url.scheme, address.clone()).authority),
+        Place::Host(name, port) if *port == url.scheme.default_port() => name.to_ascii().parse(),
+        Place::Host(name, port) => format!("{}:{port}", name.to_ascii()).parse(),
+        Place::Service(name) => {
+            let labels = name.iter().skip_while(|label| label.starts_with(b"_")).count();
+            name.trim_to(labels.max(1)).to_ascii().trim_end_matches('.').parse()
+        }
+    }
+}
+
+impl Round<'_> {
+    async fn service(&self, name: &Name, endpoint: impl Fn(IpAddr, u16) -> Endpoint) -> Vec<Listing> {
+        let reply = self.ask(name, RecordType::SRV).await;
+        let records = self.believe(name, [(RecordType::SRV, reply)]);
+        let turns = Semaphore::new(TARGETS_AT_ONCE);
+        let mut targets = Vec::new();
+        for record in records {
+            // A target of "." says that there is no such service.
+            if let RData::SRV(record) = record
+                && !record.target.is_root()
+            {
+                let turns = &turns;
+                targets.push(async move {
+                    let _turn = turns.acquire().await;
+                    (self.addresses(&record.target).await, record)
+                });
+            }
+        }
+        let mut listings = Vec::new();
+        for (addresses, record) in join_all(targets).await {
+            listings.extend(addresses.into_iter().map(|ip| Listing {
+                endpoint: endpoint(ip, record.port),
+                priority: record.priority,
+                weight: record.weight.max(1).into(),
+            }));
+        }
+        listings
+    }
+
+    /// A name in the hosts file has only the addresses there.
+    async fn addresses(&self, name: &Name) -> Vec<IpAddr> {
+        let listed =
+            FAMILIES.map(|family| self.hosts.lookup_static_host(&Query::query(name.clone(), family)));
+        let mut records: Vec<_> =
+            listed.iter().flatten().flat_map(|it| it.answers()).map(|it| it.data.clone()).collect();
+        if records.is_empty() {
+            let has_come = Semaphore::new(0);
+            let [four, six] = FAMILIES.map(|family| self.ask_family(name, family, &has_come));
+            let (four, six) = tokio::join!(four, six);
+            records = self.believe(name, [(RecordType::A, four), (RecordType::AAAA, six)]);
+        }
+        records.iter().filter_map(RData::ip_addr).collect()
+    }
+
+    async fn ask_family(
+        &self,
+        name: &Name,
+        family: RecordType,
+        has_come: &Semaphore,
+    ) -> Result<Option<Answer>, String> {
+        let too_late = async {
+            let _ = has_come.acquire().await;
+            sleep(OTHER_FAMILY).await;
+        };
+        tokio::select! {
+            biased;
+            reply = self.ask(name, family) => {
+                has_come.add_permits(matches!(reply, Ok(Some(_))).into());
+                reply
+            }
+            () = too_late, if !self.earlier.contains_key(&(name.clone(), family)) => Ok(None),
+        }
+    }
+
+    /// `None` if the server says that there are no such records.
+    async fn ask(&self, name: &Name, kind: RecordType) -> Result<Option<Answer>, String> {
+        let known =
+            [kind].into_iter().chain(FAMILIES).find_map(|kind| self.earlier.get(&(name.clone(), kind)));
+        let lookup = match self.resolver.lookup(known.map_or(name, |it| &it.full_name).clone(), kind).await {
+            Ok(lookup) => lookup,
+            Err(error) if error.is_no_records_found() => return Ok(None),
+            Err(error) => return Err(format!("{kind} records of {name}: {error}")),
+        };
+        let ttls = lookup.answers().iter().map(|record| Duration::from_secs(record.ttl.into()));
+        let mut found = self.found.lock();
+        found.ttl = ttls.fold(found.ttl, Duration::min);
+        let is_asked_for = |record: &&Record| record.record_type() == kind;
+        let mut records: Vec<_> =
+            lookup.answers().iter().filter(is_asked_for).map(|it| it.data.clone()).collect();
+        // Servers shuffle them.
+        records.sort_by_cached_key(RData::to_string);
+        Ok((!records.is_empty()).then(|| Answer {
+            full_name: lookup.query().name().clone(),
+            records,
+            denials: 0,
+        }))
+    }
+
+    /// The records that a name is taken to have, after these replies about it.
+    fn believe<const N: usize>(
+        &self,
+        name: &Name,
+        replies: [(RecordType, Result<Option<Answer>, String>); N],
+    ) -> Vec<RData> {
+        let exists = replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
+        let mut found = self.found.lock();
+        if !exists {
+            found.ttl = SHORTEST_TTL;
+        }
+        let mut records = Vec::new();
+        for (kind, reply) in replies {
+            let question = (name.clone(), kind);
+            let answer = match (reply, self.earlier.get(&question)) {
+                (Ok(Some(answer)), _) => answer,
+                (Ok(None), Some(last)) if !exists && last.denials + 1 < DENIALS => {
+                    Answer { denials: last.denials + 1, ..last.clone() }
+                }
+                (Ok(None), _) => continue,
+                // Some servers fail every question about a family that they do not serve.
+                (Err(_), None) if exists => continue,
+                (Err(cause), last) => {
+                    found.trouble = Some(cause);
+                    let Some(last) = last else { continue };
+                    last.clone()
+                }
+            };
+            records.extend_from_slice(&answer.records);
+            found.answers.insert(question, answer);
+        }
+        records
+    }
+}

@@ -1,0 +1,117 @@
+//! A pool's backends as one worker sees them at one time, and which of them is best for a request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::health::Health;
+use super::upstream::{Limits, Upstream};
+use crate::config::PoolSettings;
+
+/// Steps of the golden ratio spread evenly.
+const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+
+pub(super) struct Lineup {
+    /// By priority.
+    seats: Vec<Seat>,
+    /// The sums of the weights so far, among the first priority. It is empty if all seats are equal.
+    tickets: Vec<u64>,
+    heaviest: u64,
+    pub(super) limits: Limits,
+    pub(super) has_http1: bool,
+    pub(super) has_http2: bool,
+    /// How long a request waits for its first backends, while a name has yet to be looked up.
+    pub(super) lookup_limit: Option<Duration>,
+}
+
+pub(super) struct Seat {
+    pub(super) upstream: Arc<Upstream>,
+    pub(super) priority: u16,
+    /// With none, it is used only if no other can be.
+    pub(super) weight: u64,
+}
+
+/// What counts against a seat, from the gravest. The default is a seat that none can better.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_down: bool,
+    has_failed: bool,
+    health: Health,
+    is_full: bool,
+    is_unproven: bool,
+    priority: u16,
+    /// A lighter seat is passed over for a part of the requests.
+    sits_out: bool,
+    load: usize,
+}
+
+impl Lineup {
+    pub(super) fn new(mut seats: Vec<Seat>, settings: &PoolSettings, is_pending: bool) -> Self {
+        seats.sort_by_key(|seat| seat.priority);
+        let first = seats.first().map_or(0, |seat| seat.priority);
+        seats.iter_mut().for_each(|seat| seat.priority -= first);
+        let weights = || seats.iter().take_while(|seat| seat.priority == 0).map(|seat| seat.weight);
+        let heaviest = weights().max().unwrap_or(0);
+        let mut tickets = Vec::new();
+        if seats.iter().any(|seat| seat.weight != heaviest || seat.priority > 0) {
+            weights().for_each(|weight| tickets.push(tickets.last().unwrap_or(&0) + weight));
+        }
+        Self {
+            tickets,
+            heaviest,
+            limits: Limits { waiting: settings.max_waiting.get(), open: settings.max_open.get() },
+            has_http1: seats.iter().any(|seat| !seat.upstream.backend.is_http2()),
+            has_http2: seats.iter().any(|seat| seat.upstream.backend.is_http2()),
+            lookup_limit: (is_pending && seats.is_empty()).then_some(*settings.connect_timeout),
+            seats,
+        }
+    }
+
+    pub(super) fn upstreams(&self) -> impl ExactSizeIterator<Item = &Arc<Upstream>> {
+        self.seats.iter().map(|seat| &seat.upstream)
+    }
+
+    /// The healthiest with the fewest requests waiting. Equals take turns, as often as their weights say.
+    pub(super) fn best(
+        &self,
+        turn: usize,
+        is_usable: impl Fn(&Upstream) -> bool,
+        has_failed: impl Fn(&Upstream) -> bool,
+    ) -> Option<&Arc<Upstream>> {
+        let mut luck = (turn as u64).wrapping_mul(STEP);
+        let start = match self.tickets.last() {
+            None => turn.checked_rem(self.seats.len())?,
+            Some(&all) => self.tickets.partition_point(|&sum| sum <= part(luck, all)),
+        };
+        let (after, from) = self.seats.split_at(start);
+        let mut best: Option<(Rank, &Arc<Upstream>)> = None;
+        for (place, Seat { upstream, priority, weight }) in from.iter().chain(after).enumerate() {
+            if !is_usable(upstream) {
+                continue;
+            }
+            luck = luck.rotate_left(29).wrapping_mul(STEP);
+            let health = upstream.backend.health();
+            let rank = Rank {
+                is_down: health > Health::Ejected,
+                has_failed: has_failed(upstream),
+                health,
+                is_full: upstream.is_filled_to(self.limits, 4),
+                is_unproven: *weight == 0,
+                priority: *priority,
+                sits_out: place > 0 && part(luck, self.heaviest) >= *weight,
+                load: upstream.load(),
+            };
+            if rank == Rank::default() {
+                return Some(upstream);
+            }
+            if best.as_ref().is_none_or(|(best, _)| rank < *best) {
+                best = Some((rank, upstream));
+            }
+        }
+        best.map(|(_, upstream)| upstream)
+    }
+}
+
+/// So much of `whole` as `luck` is of all numbers.
+fn part(luck: u64, whole: u64) -> u64 {
+    ((u128::from(luck) * u128::from(whole)) >> 64) as u64
+}

@@ -1,0 +1,135 @@
+//! The settings of a pool and of a route's canaries, and which of them go together.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::backend_url::BackendUrl;
+use super::values::{Header, Host, Span, Target};
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct PoolSettings {
+    pub(crate) backends: Option<Vec<BackendUrl>>,
+    pub(crate) backends_file: Option<Spanned<PathBuf>>,
+    pub(crate) resolvers: Vec<ResolverAddress>,
+    pub(crate) ca: Option<Spanned<PathBuf>>,
+    pub(crate) server_name: Option<Host>,
+    pub(crate) health_path: Option<Target>,
+    pub(crate) grpc_health: Option<String>,
+    pub(crate) slow_start: Span,
+    pub(crate) connect_timeout: Span,
+    pub(crate) idle_timeout: Span,
+    pub(crate) expect_continue: bool,
+    pub(crate) max_waiting: NonZeroUsize,
+    pub(crate) max_open: NonZeroUsize,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub(crate) struct ResolverAddress(pub(crate) SocketAddr);
+
+/// A pool that takes some of a route's requests.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CanarySettings {
+    pub(crate) pool: Spanned<String>,
+    pub(crate) percent: Option<f64>,
+    pub(crate) header: Option<Header>,
+    pub(crate) value: Option<String>,
+    /// Whether it and the route's own pool run a key only once between them.
+    pub(crate) shares_keys: Option<bool>,
+}
+
+impl Default for PoolSettings {
+    fn default() -> Self {
+        Self {
+            backends: None,
+            backends_file: None,
+            resolvers: Vec::new(),
+            ca: None,
+            server_name: None,
+            health_path: None,
+            grpc_health: None,
+            slow_start: Span::secs(10),
+            connect_timeout: Span::secs(2),
+            idle_timeout: Span::secs(30),
+            expect_continue: true,
+            max_waiting: const { NonZeroUsize::new(1024).unwrap() },
+            max_open: const { NonZeroUsize::new(16_384).unwrap() },
+        }
+    }
+}
+
+impl PoolSettings {
+    /// Whether backends are asked every second how they are.
+    pub(crate) fn has_health_check(&self) -> bool {
+        self.health_path.is_some() || self.grpc_health.is_some()
+    }
+
+    pub(crate) fn has_same_health_check(&self, other: &Self) -> bool {
+        self.health_path == other.health_path && self.grpc_health == other.grpc_health
+    }
+
+    pub(super) fn check(&self) -> Result<(), String> {
+        if self.backends.is_none() && self.backends_file.is_none() {
+            return Err("add `backends = [\"http://HOST:PORT\"]` or a `backends_file` to this pool".into());
+        }
+        if self.health_path.is_some() && self.grpc_health.is_some() {
+            return Err("a pool has one health check: take out `health_path` or `grpc_health`".into());
+        }
+        self.check_backends(self.backends.as_deref().unwrap_or_default())
+    }
+
+    /// Reads the text of `backends_file`.
+    pub(crate) fn parse_list(&self, text: &str) -> Result<Vec<BackendUrl>, String> {
+        let urls = BackendUrl::parse_list(text)?;
+        self.check_backends(&urls)?;
+        Ok(urls)
+    }
+
+    fn check_backends(&self, urls: &[BackendUrl]) -> Result<(), String> {
+        match urls.iter().find(|url| !url.scheme.http2) {
+            Some(url) if self.grpc_health.is_some() => {
+                Err(format!("`grpc_health` needs HTTP/2, so write {url} with h2c:// or h2://"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl TryFrom<String> for ResolverAddress {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let address = text.parse().or_else(|_| text.parse::<IpAddr>().map(|ip| (ip, 53).into()));
+        address
+            .map(Self)
+            .map_err(|_| format!("`{text}` is not an address such as \"10.0.0.2\" or \"127.0.0.1:8600\""))
+    }
+}
+
+impl CanarySettings {
+    /// `taken` is the percentage that the route's earlier canaries take.
+    pub(super) fn check(&self, taken: f64, backend_deduplicates: bool) -> Result<(), &'static str> {
+        let percent = self.percent.unwrap_or(0.0);
+        if self.percent.is_none() && self.header.is_none() {
+            Err("give this canary a `percent`, a `header` or both")
+        } else if self.value.is_some() && self.header.is_none() {
+            Err("name the `header` that is to have this canary's `value`")
+        } else if !(0.0..=100.000_001 - taken).contains(&percent) {
+            Err("a `percent` is from 0 to 100, and those of a route's canaries add up to 100 at most")
+        } else if backend_deduplicates && self.shares_keys.is_none() {
+            Err(
+                "with `backend_deduplicates` a payment in doubt is sent again, perhaps to the other pool: write \
+                 `shares_keys = true` if both pools check the same record of keys, or `shares_keys = false` to keep \
+                 payments off this canary",
+            )
+        } else {
+            Ok(())
+        }
+    }
+}
