@@ -71,11 +71,18 @@ groups:
           rate(larkwire_shed_bulk_total[5m]) > 0.01 * rate(larkwire_requests_total[5m])
           or rate(larkwire_shed_interactive_total[5m]) > 1
           or rate(larkwire_refused_connections_total[5m]) > 1
-          or rate(larkwire_refusals_total{reason=~"edge_busy|backend_busy"}[5m]) > 1
+          or rate(larkwire_refusals_total{reason=~"edge_busy|backend_busy|route_busy"}[5m]) > 1
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is turning requests away"
+
+      - alert: LarkwirePoolUnknown
+        expr: larkwire_pool_backends == 0 or larkwire_pool_lookups_failing > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The pool {{ $labels.pool }} is empty, or its backends cannot be looked up"
 
       - alert: LarkwireBackendDown
         expr: larkwire_backend_up == 0

@@ -57,7 +57,7 @@ class Centre:
         self.listed = [self.start(kind, pool) for pool in ["stable", "stable", "next"] for kind in SCHEMES]
         self.write_zone()
         self.dns = site.spawn(
-            *"dnsmasq --no-daemon --conf-file=/dev/null --no-resolv --no-hosts --bind-interfaces".split(),
+            *["dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts", "--bind-interfaces"],
             *f"--listen-address=127.0.0.1 --port={self.dns_port} --local=/test/ --local-ttl=2".split(),
             f"--addn-hosts={site.folder}/zone",
             *[f"--srv-host=_{scheme}._tcp.test,{kind}.next.test,{self.port}" for kind, scheme in SCHEMES.items()],
@@ -81,7 +81,9 @@ class Centre:
         return Server(kind, pool, address, process)
 
     def write_zone(self) -> None:
-        (self.site.folder / "zone").write_text("".join(f"{it.address} {it.kind}.{it.pool}.test\n" for it in self.listed))
+        (self.site.folder / "zone").write_text(
+            "".join(f"{it.address} {it.kind}.{it.pool}.test\n" for it in self.listed)
+        )
 
     def write_config(self, percent: int) -> None:
         stable = [f"{scheme}://{kind}.stable.test:{self.port}" for kind, scheme in SCHEMES.items()]
