@@ -17,6 +17,7 @@ import statistics
 import sys
 import time
 import urllib.request
+from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass
 
@@ -105,12 +106,13 @@ class Centre:
             time.sleep(0.05)
         old.process.kill()
 
-    def values(self, start: str) -> list[int]:
+    def series(self, start: str) -> Counter[str]:
         metrics = urllib.request.urlopen(f"http://127.0.0.1:{self.admin}/metrics").read().decode()
-        return list(map(int, re.findall(rf"^larkwire_{start}\S* (\d+)$", metrics, re.MULTILINE)))
+        found = re.findall(rf"^larkwire_({start}\S*) (\d+)$", metrics, re.MULTILINE)
+        return Counter({name: int(value) for name, value in found})
 
-    def answered(self) -> list[int]:
-        return [sum(self.values(rf'backend_responses_total\S*pool="{pool}"')) for pool in ["stable", "next"]]
+    def values(self, start: str) -> list[int]:
+        return list(self.series(start).values())
 
     def roll_out(self, seconds: int) -> list[float]:
         """Returns the percentage that the canary answered at each step."""
@@ -125,10 +127,11 @@ class Centre:
             self.write_config(percent)
             self.edge.send_signal(signal.SIGHUP)
             time.sleep(0.5)
-            before = self.answered()
+            before = self.series("backend_responses_total")
             time.sleep(step - 0.5)
-            stable, canary = (now - then for now, then in zip(self.answered(), before, strict=True))
-            shares.append(round(100 * canary / (stable + canary), 1))
+            answered = self.series("backend_responses_total") - before
+            canary = sum(count for name, count in answered.items() if 'pool="next"' in name)
+            shares.append(round(100 * canary / answered.total(), 1))
         return shares
 
 

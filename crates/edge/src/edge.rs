@@ -24,6 +24,7 @@ use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
 use crate::proxy::{Live, Proxy};
+use crate::rate_limit::RateLimits;
 use crate::routes::Routes;
 use crate::running::Running;
 use crate::spool::{self, Disk, Spool};
@@ -84,7 +85,8 @@ impl Edge {
         let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
         let backends = Backends::default();
-        install_routes(&config, &workers, &backends, &disk, &metrics);
+        let rate_limits = RateLimits::default();
+        install_routes(&config, &workers, &backends, &rate_limits, &disk, &metrics);
 
         let cache = Cache::new(settings.cache_budget(), count);
         let make_proxy = {
@@ -109,6 +111,7 @@ impl Edge {
             server,
             workers,
             backends,
+            rate_limits,
             cache,
             disk,
             payments,
@@ -160,8 +163,8 @@ impl Edge {
         let _alone = self.reloading.lock();
         self.running.payments.terms.reload(config)?;
         self.running.server.set_tls(config.tls.clone());
-        let Running { workers, backends, disk, metrics, .. } = &*self.running;
-        install_routes(config, workers, backends, disk, metrics);
+        let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
+        install_routes(config, workers, backends, rate_limits, disk, metrics);
         *self.running.key_rules.lock() = key_rules(config);
         self.running.announce();
         Ok(self.started_with.needing_restart(config))
@@ -198,9 +201,11 @@ fn bind(
     let mut protocol = settings.http3.protocol();
     #[cfg(feature = "qlog")]
     protocol.quic.qlog_dir.clone_from(&config.qlog_dir);
+    let balancers = settings.proxy_protocol_from.clone();
     let mut builder = Server::builder(config.tls.clone())
         .workers(workers)
         .tcp(settings.tcp)
+        .proxy_protocol(move |peer| balancers.contains(peer))
         .protocol(protocol)
         .ailments(backends.ailments.clone())
         .map_only(Head::is_looked_up)
@@ -222,6 +227,7 @@ fn install_routes(
     config: &Config,
     workers: &[Arc<Mutex<Live>>],
     backends: &Backends,
+    rate_limits: &RateLimits,
     disk: &Arc<Disk>,
     metrics: &Metrics,
 ) {
@@ -233,7 +239,8 @@ fn install_routes(
         let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
         let spool = Arc::new(Spool(disk.clone()));
         let live = Live {
-            routes: Routes::new(config, &pools, &spool, metrics),
+            routes: Routes::new(config, &pools, rate_limits, &spool, metrics),
+            balancers: config.settings.forwarded_for_from.clone(),
             access_log: config.settings.access_log,
         };
         let _old = std::mem::replace(&mut *worker.lock(), live);

@@ -28,6 +28,7 @@ mod metrics;
 mod payments;
 mod progress;
 mod proxy;
+mod rate_limit;
 mod refusal;
 mod routes;
 mod running;

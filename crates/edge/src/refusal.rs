@@ -47,6 +47,7 @@ refusals! {
     BAD_TRAILERS: Invalid, 501, "bad_trailers", "These trailers cannot reach the backend, so the request was not processed. Send them as headers.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
+    RATE_LIMITED: Unavailable, 429, "rate_limited", "This client has passed the route's rate limit. This attempt was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
     NO_ROOM: Unavailable, 503, "no_room", "The edge has no room for the request body now. This attempt was not processed.";
     BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";

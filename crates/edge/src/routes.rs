@@ -21,6 +21,7 @@ use crate::canary::{Choice, Split};
 use crate::config::{Config, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
+use crate::rate_limit::{RateLimit, RateLimits};
 use crate::refusal::Refusal;
 use crate::spool::{Share, Spool};
 use crate::users::Users;
@@ -37,6 +38,8 @@ pub(crate) struct Route {
     /// The same route with each canary's pool. Only those in [`Routes`] have any.
     canaries: Vec<Arc<Route>>,
     split: Split,
+    /// Its own, and those of other routes that its path could be read as.
+    pub(crate) rate_limits: Vec<Arc<RateLimit>>,
     pub(crate) users: Option<Arc<Users>>,
     pub(crate) meter: Arc<RouteMeter>,
     spool: Arc<Spool>,
@@ -46,6 +49,7 @@ impl Routes {
     pub(crate) fn new(
         config: &Config,
         pools: &BTreeMap<&str, Arc<Pool>>,
+        rate_limits: &RateLimits,
         spool: &Arc<Spool>,
         metrics: &Metrics,
     ) -> Self {
@@ -59,6 +63,7 @@ impl Routes {
                     usage: pools[name].usage(rules.name()),
                     canaries,
                     split: Split::default(),
+                    rate_limits: rules.rate_limit.iter().map(|it| rate_limits.of(rules.name(), it)).collect(),
                     users: route.users.clone(),
                     meter: meter.clone(),
                     spool: spool.clone(),
@@ -215,6 +220,7 @@ impl Route {
             usage: self.usage.clone(),
             canaries: Vec::new(),
             split: Split::default(),
+            rate_limits: [&self.rate_limits[..], &other.rate_limits].concat(),
             users: names_user.users.clone(),
             meter: self.meter.clone(),
             spool: self.spool.clone(),

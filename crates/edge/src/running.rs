@@ -11,12 +11,14 @@ use crate::cache::Cache;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proxy::Live;
+use crate::rate_limit::RateLimits;
 use crate::spool::Disk;
 
 pub(crate) struct Running {
     pub(crate) server: Server,
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
     pub(crate) backends: Backends,
+    pub(crate) rate_limits: RateLimits,
     pub(crate) cache: Cache,
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,

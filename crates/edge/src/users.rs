@@ -43,8 +43,8 @@ pub(crate) struct Users {
     keys: Vec<PublicKey>,
     claim: String,
     validation: Validation,
-    /// The SHA-256 of each `authorization` that a read has lately shown, and its token's `exp`.
-    admitted: Cache<[u8; 32], u64>,
+    /// The SHA-256 of each `authorization` that a read has lately shown, its token's `exp`, and a hash of its user.
+    admitted: Cache<[u8; 32], (u64, [u8; 32])>,
 }
 
 pub(crate) struct User {
@@ -117,17 +117,28 @@ impl Users {
         &self.claim
     }
 
-    /// Whether a read has a valid token. A signature costs more than a whole hit, so each is checked once.
+    /// Whether a read has a valid token.
     pub(crate) fn admits(&self, head: &Head) -> bool {
+        self.identify(head).is_some()
+    }
+
+    /// A hash of the user of a valid token. A signature costs more than a whole hit, so each is checked once.
+    pub(crate) fn identify(&self, head: &Head) -> Option<[u8; 32]> {
         let mut values = head.values(b"authorization");
-        let (Some(value), None) = (values.next(), values.next()) else { return false };
+        let (Some(value), None) = (values.next(), values.next()) else { return None };
         let hash: [u8; 32] = digest(&SHA256, value).as_ref().try_into().expect("SHA-256 has 32 bytes");
-        if self.admitted.get(&hash).is_some_and(|expiry| jsonwebtoken::get_current_timestamp() < expiry) {
-            return true;
+        if let Some((expiry, user)) = self.admitted.get(&hash)
+            && jsonwebtoken::get_current_timestamp() < expiry
+        {
+            return Some(user);
         }
-        let Some(user) = self.verify(&head.header_map()) else { return false };
-        self.admitted.insert(hash, user.expiry);
-        true
+        let User { id, issuer, expiry } = self.verify(&head.header_map())?;
+        let user = digest(&SHA256, format!("{issuer:?}{id}").as_bytes())
+            .as_ref()
+            .try_into()
+            .expect("it has 32 bytes");
+        self.admitted.insert(hash, (expiry, user));
+        Some(user)
     }
 
     /// The user of the request's bearer token, if that is valid.

@@ -1,5 +1,6 @@
 //! How a service has what it holds for a request counted against that request's connection.
 
+use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Weak};
 
 use larkwire_h3::{Profile, StreamId};
@@ -22,6 +23,24 @@ pub struct Allowance {
     stream: Option<(Weak<Session>, StreamId)>,
 }
 
+/// Is equal for the requests of one connection, whatever becomes of its address.
+#[derive(Clone, Debug)]
+pub struct ConnectionKey(Weak<Account>);
+
+impl PartialEq for ConnectionKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+impl Eq for ConnectionKey {}
+
+impl Hash for ConnectionKey {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.as_ptr().hash(hasher);
+    }
+}
+
 impl Allowance {
     /// For the request that was admitted with `hold`.
     pub(super) fn new(hold: &Hold, profile: Profile, stream: Option<(Weak<Session>, StreamId)>) -> Self {
@@ -31,6 +50,11 @@ impl Allowance {
     /// What the server took the request for when it admitted it.
     pub fn profile(&self) -> Profile {
         self.profile
+    }
+
+    /// The connection that it is charged to.
+    pub fn connection(&self) -> ConnectionKey {
+        ConnectionKey(Arc::downgrade(&self.account))
     }
 
     /// How many more bytes of the response the connection would take now. A service that reads no more than

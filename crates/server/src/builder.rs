@@ -26,6 +26,7 @@ use super::batching::Batching;
 use super::cid::EdgeIds;
 use super::heads::Mapped;
 use super::memory::{self, MemoryBudget};
+use super::proxy_protocol::Balancers;
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
@@ -44,6 +45,7 @@ pub struct Builder {
     tcp: bool,
     memory_budget: Option<usize>,
     ailments: Ailments,
+    balancers: Balancers,
     connection_memory: usize,
     mapped: Mapped,
     edge_id: Option<u16>,
@@ -68,6 +70,7 @@ impl Builder {
             tcp: true,
             memory_budget: None,
             ailments: Ailments::default(),
+            balancers: Balancers::default(),
             connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
             mapped: |_| true,
             edge_id: None,
@@ -82,6 +85,15 @@ impl Builder {
     /// Whether to serve HTTP/2 and HTTP/1.1 on the same TCP port, with `Alt-Svc`. The default is to.
     pub fn tcp(self, tcp: bool) -> Self {
         Self { tcp, ..self }
+    }
+
+    /// Requires a header of the PROXY protocol on each TCP connection from an address that `is_balancer`. The client
+    /// that it names is then the [`Peer`](super::Peer). The default is to take none.
+    pub fn proxy_protocol(
+        self,
+        is_balancer: impl Fn(std::net::IpAddr) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { balancers: Balancers(Arc::new(is_balancer)), ..self }
     }
 
     /// Replaces the limits, timers and extensions of [`Config::server`].
@@ -179,6 +191,7 @@ impl Builder {
             settings: Mutex::new(settings.clone()),
             mapped: self.mapped,
             ailments: self.ailments,
+            balancers: self.balancers,
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),

@@ -36,6 +36,7 @@ mod load;
 mod machine;
 mod memory;
 mod own_answers;
+mod proxy_protocol;
 mod request_queue;
 mod roster;
 mod sockets;
@@ -61,7 +62,7 @@ use tokio_util::task::TaskTracker;
 
 use self::admission::Resources;
 pub use self::ailments::{Ailment, Ailments};
-pub use self::allowance::Allowance;
+pub use self::allowance::{Allowance, ConnectionKey};
 pub use self::builder::{Builder, Listener};
 pub use self::extensions::{Peer, Protocol, Rejected};
 use self::heads::Mapped;
@@ -94,6 +95,7 @@ struct Common {
     settings: Mutex<Settings>,
     mapped: Mapped,
     ailments: Ailments,
+    balancers: proxy_protocol::Balancers,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.
     closing: CancellationToken,

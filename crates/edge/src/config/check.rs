@@ -191,6 +191,11 @@ impl Source<'_> {
                 let cause = format!("a route with `require_key` must state {STATE_REFUSALS}");
                 return Err(self.error(Some(route.span()), cause));
             }
+            if let Some(limit) = &settings.rate_limit {
+                limit
+                    .check(settings.user.is_some())
+                    .map_err(|cause| self.error(Some(route.span()), cause))?;
+            }
             let users = (settings.user.as_ref())
                 .map(|user| self.read(&user.jwks, |path| Users::load(path, user).map(Arc::new)))
                 .transpose()?;

@@ -12,6 +12,7 @@ use larkwire_h3 as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::front::{Networks, RateSettings};
 use super::pools::{CanarySettings, PoolSettings};
 use super::values::{CacheBudget, Header, Hosts, Locations, Prefix, RefusedStatus, Span, TableBytes};
 use crate::users::UserSettings;
@@ -31,6 +32,8 @@ pub(crate) struct File {
     pub(crate) workers: Option<NonZeroU16>,
     pub(crate) edge_id: Option<u16>,
     pub(crate) tcp: bool,
+    pub(crate) proxy_protocol_from: Networks,
+    pub(crate) forwarded_for_from: Networks,
     pub(crate) memory_budget: Option<Spanned<ByteSize>>,
     pub(crate) cache_budget: Option<CacheBudget>,
     pub(crate) spool_dir: Option<PathBuf>,
@@ -75,6 +78,8 @@ impl Default for File {
             workers: None,
             edge_id: None,
             tcp: true,
+            proxy_protocol_from: Networks::default(),
+            forwarded_for_from: Networks::default(),
             memory_budget: None,
             cache_budget: None,
             spool_dir: None,
@@ -148,6 +153,7 @@ pub(crate) struct RouteSettings {
     /// backend's own check of the caller. Turn it on for tiles and the like. See `journal/cache.md`.
     pub(crate) cache: bool,
     pub(crate) hedge: bool,
+    pub(crate) rate_limit: Option<RateSettings>,
     pub(crate) require_key: bool,
     /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
     /// before a handler acts. See `journal/stated-refusals.md`.
@@ -222,6 +228,7 @@ impl Default for RouteSettings {
             streaming: false,
             cache: false,
             hedge: true,
+            rate_limit: None,
             require_key: false,
             refused_statuses: None,
             backend_deduplicates: false,

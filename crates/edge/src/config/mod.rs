@@ -3,6 +3,7 @@
 mod backend_url;
 mod check;
 mod file;
+mod front;
 mod pools;
 mod values;
 
@@ -21,6 +22,7 @@ pub use self::backend_url::BackendUrl;
 pub(crate) use self::backend_url::{Address, Place, Scheme};
 use self::check::Source;
 pub(crate) use self::file::{File, RouteSettings};
+pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings};
 use self::values::{CacheBudget, Prefix, RefusedStatus};
 pub(crate) use self::values::{Header, host_name};
@@ -189,6 +191,7 @@ impl Config {
             ("workers", a.workers != b.workers),
             ("edge_id", a.edge_id != b.edge_id),
             ("http3", a.http3 != b.http3),
+            ("proxy_protocol_from", a.proxy_protocol_from != b.proxy_protocol_from),
             ("tcp", a.tcp != b.tcp),
             ("memory_budget", a.memory_budget != b.memory_budget),
             ("cache_budget", a.cache_budget != b.cache_budget),

@@ -12,6 +12,7 @@
 
 mod body;
 mod finish;
+mod forwarded;
 mod route;
 mod upstream;
 
@@ -25,12 +26,12 @@ use std::task::{Context, Poll};
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::STAMP;
-use larkwire::server::Peer;
 use parking_lot::Mutex;
 
 use self::finish::Visit;
 use self::route::Job;
 use crate::cache::{Cache, Lookup, Written};
+use crate::config::Networks;
 use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{Keyed, Payments};
@@ -45,6 +46,8 @@ pub(crate) struct Proxy(Rc<Worker>);
 #[repr(align(128))]
 pub(crate) struct Live {
     pub(crate) routes: Routes,
+    /// Those whose `x-forwarded-for` is believed.
+    pub(crate) balancers: Networks,
     pub(crate) access_log: bool,
 }
 
@@ -79,15 +82,15 @@ impl tower_service::Service<Request<Body>> for Proxy {
     fn call(&mut self, request: Request<Body>) -> Self::Future {
         let worker = self.0.clone();
         let (mut parts, body) = request.into_parts();
-        let peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
         let live = worker.live.lock();
+        let (peer, arrival) = route::client(&parts, &live.balancers);
         let route = route::find(&live.routes, &mut parts);
         let mut visit = Visit::begin(route.as_ref().ok().cloned());
         if live.access_log {
             visit.log(peer, &parts);
         }
         drop(live);
-        match route::job(&mut parts, &body, &peer, route) {
+        match route::job(&mut parts, &body, &peer, arrival, route) {
             Err(refusal) => Box::pin(ready(worker.finish(&visit, Err(refusal)))),
             Ok(Job::Stamp) => Box::pin(ready(worker.finish(&visit, worker.stamp()))),
             Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(&visit, Ok(no_content())))),

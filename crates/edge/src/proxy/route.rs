@@ -14,10 +14,12 @@ use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
 
-use super::body;
+use super::{body, forwarded};
+use crate::config::Networks;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::payments::{Keyed, Proof};
+use crate::rate_limit::Arrival;
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
@@ -35,7 +37,7 @@ pub(super) enum Job {
 /// Makes the request's URI absolute, and finds its route.
 pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Refusal> {
     let host = make_absolute(parts)?;
-    let route = routes.find(&parts.method, &host, parts.uri.path(), |name| field(parts, name))?;
+    let route = routes.find(&parts.method, &host, parts.uri.path(), |name| values(parts, name).next())?;
     // The route's limits are the only ones, as they are over TCP.
     if let Some(limit) = parts.extensions.get::<UploadLimit>() {
         limit.lift();
@@ -43,13 +45,27 @@ pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Ref
     Ok(route)
 }
 
-/// The first value of a header, which over HTTP/3 may not be in the map.
-fn field<'a>(parts: &'a Parts, name: &HeaderName) -> Option<&'a [u8]> {
-    if let Some(value) = parts.headers.get(name) {
-        return Some(value.as_bytes());
+/// Who sent the request: the connection's peer, or the client that one of the `balancers` names.
+pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
+    const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
+    let mut peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
+    if balancers.contains(peer.addr.ip())
+        && let Some(client) = forwarded::client(values(parts, &FORWARDED_FOR), balancers)
+    {
+        peer.addr.set_ip(client);
+        return (peer, Arrival::Forwarded);
     }
-    let HeaderList(fields) = parts.extensions.get()?;
-    fields.iter().find(|field| field.name == name.as_str()).map(|field| &field.value[..])
+    (peer, Arrival::Direct)
+}
+
+/// The values of a header. Over HTTP/3 only the list is sure to have them.
+fn values<'a>(parts: &'a Parts, name: &HeaderName) -> impl DoubleEndedIterator<Item = &'a [u8]> {
+    let (listed, mapped) = match parts.extensions.get() {
+        Some(HeaderList(fields)) => (&fields[..], None),
+        None => (&[][..], Some(parts.headers.get_all(name))),
+    };
+    let listed = listed.iter().filter(move |field| field.name == name.as_str()).map(|field| &field.value[..]);
+    listed.chain(mapped.into_iter().flatten().map(|value| value.as_bytes()))
 }
 
 /// Checks a request against its route's rules, and cleans its head.
@@ -57,6 +73,7 @@ pub(super) fn job(
     parts: &mut Parts,
     content: &Body,
     peer: &Peer,
+    arrival: Arrival,
     route: Result<Arc<Route>, Refusal>,
 ) -> Result<Job, Refusal> {
     let query = query(parts);
@@ -92,6 +109,9 @@ pub(super) fn job(
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
     let head = Head::forward(parts, peer, flow);
+    for limit in &route.rate_limits {
+        limit.admit(&head, route.users.as_deref(), arrival)?;
+    }
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
         invite_body(parts);

@@ -13,6 +13,7 @@ mod discovery;
 mod dropped_answers;
 mod early_responses;
 mod forwarding;
+mod front_door;
 mod hedging;
 mod held_bodies;
 mod http1;

@@ -30,7 +30,7 @@ use self::connection::TcpConnection;
 pub(super) use self::front::Front;
 use self::socket::Socket;
 use super::roster::{Member, Roster};
-use super::{Peer, Protocol};
+use super::{Peer, Protocol, proxy_protocol};
 use larkwire_runtime::{Body, BoxError};
 
 /// TLS records, the buffers of hyper or h2, and the header tables.
@@ -91,12 +91,17 @@ where
 
     async fn serve(
         self: &Rc<Self>,
-        stream: TcpStream,
-        addr: SocketAddr,
+        mut stream: TcpStream,
+        mut addr: SocketAddr,
         member: Arc<Member>,
     ) -> Result<(), BoxError> {
         let settings = self.common.settings.lock().clone();
         let config = &settings.protocol;
+        if self.common.balancers.0(addr.ip().to_canonical()) {
+            addr = timeout(config.handshake_limit, proxy_protocol::read_client(&mut stream))
+                .await??
+                .unwrap_or(addr);
+        }
         let handshake = TlsAcceptor::from(settings.tcp_tls.clone()).accept(Socket::new(stream, config)?);
         let stream = timeout(config.handshake_limit, handshake).await??;
         member.is_shaking_hands.store(false, Relaxed);
