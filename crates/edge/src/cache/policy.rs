@@ -109,10 +109,16 @@ fn directive<'a>(fields: &'a HeaderMap, name: &str) -> Option<Directive<'a>> {
 
 /// Whether any of it is meant for one caller. The words count wherever they stand, so no slip in a field's syntax hides them.
 fn is_personal(fields: &HeaderMap) -> bool {
-    let lines = fields.get_all(CACHE_CONTROL).into_iter();
-    let mut words =
-        lines.flat_map(|line| line.as_bytes().split(|&it| !it.is_ascii_alphanumeric() && it != b'-'));
-    words.any(|word| word.eq_ignore_ascii_case(b"private") || word.eq_ignore_ascii_case(b"no-store"))
+    let says = |name: &str, words: &[&str]| {
+        let is_between_words = |&byte: &u8| !byte.is_ascii_alphanumeric() && byte != b'-';
+        let mut said =
+            fields.get_all(name).into_iter().flat_map(|line| line.as_bytes().split(is_between_words));
+        said.any(|said| words.iter().any(|word| said.eq_ignore_ascii_case(word.as_bytes())))
+    };
+    says("cache-control", &["private", "no-store"])
+        // What a backend forbids a CDN (RFC 9213) holds here too. What it allows one may rely on that CDN's purges.
+        || says("cdn-cache-control", &["private", "no-store", "no-cache"])
+        || says("surrogate-control", &["no-store"])
         || all_directives(fields).any(|directive| directive.is("no-cache") && directive.argument.is_some())
         || fields.contains_key(SET_COOKIE)
         || fields.contains_key("authentication-info")
@@ -139,7 +145,7 @@ fn initial_age(fields: &HeaderMap, arrival: Arrival) -> Duration {
 
 /// `None` if a response of this status is never stored (RFC 9111 sections 3 and 4.2.1).
 ///
-/// The library reads only lower-case directives with no quoted commas, so it is given them in that form.
+/// The library reads only lower-case directives with no quoted commas, and one form of date, so it is given those.
 fn lifetime(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Duration> {
     let stated = directive(fields, "s-maxage").or_else(|| directive(fields, "max-age"));
     let control = match stated {
@@ -152,7 +158,8 @@ fn lifetime(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::try_from(control).expect("it is ASCII"));
     for name in [DATE, EXPIRES, LAST_MODIFIED] {
         if let Some(value) = fields.get(&name) {
-            response.headers_mut().insert(name, value.clone());
+            let date = date(value.as_bytes()).map(httpdate::fmt_http_date).unwrap_or_default();
+            response.headers_mut().insert(name, date.try_into().expect("it is ASCII"));
         }
     }
     let policy =

@@ -95,6 +95,7 @@ async fn a_response_that_is_not_plainly_for_everyone_is_never_served_again() {
         "cache-control: public, max-age=3600, private=\"x-user\"",
         "cache-control: public, max-age=3600, no-cache=\"x-user\"",
         "cache-control: public, max-age=3600\r\ncache-control: No-Store",
+        "cache-control: public, max-age=3600\r\ncdn-cache-control: private",
         "cache-control: public, max-age=3600\r\nset-cookie: id=ann",
         "cache-control: public, max-age=3600\r\nvary: accept, *",
         "cache-control: public, max-age=3600\r\nvary: x-user authorization",
