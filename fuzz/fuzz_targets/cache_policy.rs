@@ -11,6 +11,7 @@ mod directives;
 #[allow(dead_code, reason = "only lists are read")]
 #[path = "../../crates/edge/src/headers.rs"]
 mod headers;
+#[allow(dead_code, reason = "only whole responses are fuzzed")]
 #[path = "../../crates/edge/src/cache/policy.rs"]
 mod policy;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{
     AGE, CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG,
-    LAST_MODIFIED,
+    LAST_MODIFIED, VARY,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use larkwire::{Body, semantics};
@@ -117,20 +117,32 @@ impl Entry {
         }
     }
 
-    /// This response with the fields of a 304, unless that speaks of another (RFC 9111 sections 3.2 and 4.3.4).
-    pub(super) fn freshened(&self, news: &HeaderMap) -> Option<Response<Bytes>> {
+    /// The fields that a 304 replaces, unless it speaks of another response (RFC 9111 sections 3.2 and 4.3.4).
+    pub(super) fn news_in(&self, confirmation: &HeaderMap) -> Option<HeaderMap> {
         let validator = if self.field(ETAG).is_some() { ETAG } else { LAST_MODIFIED };
-        if let Some(new) = news.get(&validator)
-            && self.field(validator).map(opaque_tag) != Some(opaque_tag(new.as_bytes()))
+        let stored = self.field(validator.clone())?;
+        if confirmation.get_all(validator).iter().any(|new| opaque_tag(new.as_bytes()) != opaque_tag(stored))
         {
             return None;
         }
-        let mut news = news.clone();
+        let mut news = confirmation.clone();
         semantics::remove_in_order(&mut news, |name| [CONTENT_ENCODING, CONTENT_LENGTH, ETAG].contains(name));
+        // The body was chosen by the fields that it came with, so a 304 can only add to them.
+        if news.contains_key(VARY) {
+            for name in self.policy().vary() {
+                if !headers::list(&news, VARY).any(|listed| listed.eq_ignore_ascii_case(name.as_ref())) {
+                    news.append(VARY, name.clone().into());
+                }
+            }
+        }
+        Some(news)
+    }
+
+    pub(super) fn updated(&self, news: HeaderMap) -> Response<Bytes> {
         let mut response = self.whole();
-        semantics::remove_in_order(response.headers_mut(), |name| name == AGE);
+        response.headers_mut().insert(AGE, 0.into());
         response.headers_mut().extend(news);
-        Some(response)
+        response
     }
 
     fn whole(&self) -> Response<Bytes> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use http::{Response, StatusCode};
+use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use larkwire::Body;
 use tokio::sync::oneshot;
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
-use super::policy::{Arrival, Policy};
+use super::policy::{Arrival, Policy, shareable_news};
 use super::store::{Found, Ticket};
 use super::wish::{Extent, narrows};
 use crate::backend::{Delivery, Ending, Relayed, Upload};
@@ -46,7 +46,11 @@ pub(super) struct Fetch {
 /// What the client that asked is given.
 pub(super) enum Fetched {
     New(Arc<Entry>),
-    Confirmed(Arc<Entry>),
+    Confirmed {
+        entry: Arc<Entry>,
+        /// Those of the 304, which other clients may not all get.
+        own_fields: HeaderMap,
+    },
     /// The backend's response, as it comes.
     Passed(Response<Body>),
     /// It does not answer the client's own request, which must be sent as it came.
@@ -125,15 +129,19 @@ impl Fetch {
         }
     }
 
-    fn confirm(&self, stale: &Entry, news: &Response<Body>, arrival: Arrival) -> Fetched {
-        let Some(response) = stale.condition().and_then(|_| stale.freshened(news.headers())) else {
+    fn confirm(&self, stale: &Entry, confirmation: &Response<Body>, arrival: Arrival) -> Fetched {
+        let Some(own_fields) = stale.news_in(confirmation.headers()) else {
             self.ticket.put_unshared();
             return Fetched::Unfit;
         };
-        match self.shared_head(&response, arrival) {
-            Some(head) => Fetched::Confirmed(self.put(head, response.into_body())),
-            None => self.pass_unshared(response.map(Body::from)),
+        let own = stale.updated(own_fields.clone());
+        let shared = stale.updated(shareable_news(own_fields.clone()));
+        if Policy::of(own.status(), own.headers(), arrival).is_some()
+            && let Some(head) = self.shared_head(&shared, arrival)
+        {
+            return Fetched::Confirmed { entry: self.put(head, shared.into_body()), own_fields };
         }
+        self.pass_unshared(own.map(Body::from))
     }
 
     async fn fill(&self, head: SharedHead, response: Response<Body>, mut asker: Asker) {

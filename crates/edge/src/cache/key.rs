@@ -48,7 +48,7 @@ impl Key {
         self.text.reserve(64);
         self.text.extend(vary.id.to_le_bytes());
         for varied in &vary.names {
-            for (name, value) in head.fields().filter(|(name, _)| may_be_read_as(name, varied)) {
+            for (name, value) in head.fields().filter(|(name, _)| may_be_read_as(name, varied.as_str())) {
                 for part in [name, b":", value, &[END]] {
                     self.text.extend_from_slice(part);
                 }
@@ -76,7 +76,7 @@ impl Key {
 }
 
 /// CGI and its heirs take `x_user` for `x-user`.
-fn may_be_read_as(name: &[u8], other: &HeaderName) -> bool {
+pub(super) fn may_be_read_as(name: &[u8], other: &str) -> bool {
     let is_alike = |(a, b): (&u8, u8)| *a == b || !a.is_ascii_alphanumeric() && !b.is_ascii_alphanumeric();
-    name.len() == other.as_str().len() && name.iter().zip(other.as_str().bytes()).all(is_alike)
+    name.len() == other.len() && name.iter().zip(other.bytes()).all(is_alike)
 }

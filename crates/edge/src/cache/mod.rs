@@ -22,15 +22,17 @@ mod wish;
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::header::CACHE_STATUS;
 use http::{Method, Response};
 use http_body::Body as _;
 use larkwire::Body;
+use larkwire::payment::Verdict;
 use tokio::time::{Instant, timeout_at};
 
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
-use self::outcome::{CACHE_STATUS, Counts, Outcome};
+use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::Wish;
@@ -60,8 +62,11 @@ pub(crate) enum Lookup {
 /// Shows that a request has been looked up. It has no wish if it must bypass the cache.
 pub(crate) struct Miss(Option<Wish>);
 
-/// The target of a write, if its route is cached.
-pub(crate) struct Written(Option<Key>);
+/// Dropping it removes what is stored for the write's target (RFC 9111 section 4.4).
+pub(crate) struct Write<'a> {
+    store: &'a Store,
+    target: Option<Key>,
+}
 
 /// A request that the cache may answer.
 #[derive(Clone, Copy)]
@@ -126,9 +131,11 @@ impl Cache {
             Waited::MustFetch(ticket, found) => Fetch::new(ticket, head, wish.extent, route.clone(), found),
         };
         let answer = match fetch.run(head).await {
-            Ok(Fetched::Confirmed(entry)) => {
+            Ok(Fetched::Confirmed { entry, own_fields }) => {
                 let age = entry.policy().age_after(Duration::ZERO);
-                return Ok(self.label(entry.respond(head, wish.extent, Some(age)), Outcome::Revalidated));
+                let mut response = entry.respond(head, wish.extent, Some(age));
+                response.headers_mut().extend(own_fields);
+                return Ok(self.label(response, Outcome::Revalidated));
             }
             Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
             Ok(Fetched::Passed(response)) => Ok(response),
@@ -146,13 +153,9 @@ impl Cache {
         self.forwarded(answer, Outcome::Miss)
     }
 
-    /// Drops what is stored for a write's target, unless the write failed (RFC 9111 section 4.4).
-    pub(crate) fn after_write(&self, Written(key): Written, answer: &Answer) {
-        if let Some(key) = key
-            && answer.as_ref().is_ok_and(|response| response.status().as_u16() < 400)
-        {
-            self.store.invalidate(&key);
-        }
+    /// To be called before a write may reach a backend.
+    pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Write<'_> {
+        Write { store: &self.store, target: route.rules.cache.then(|| Key::new(head, &route.pool.name)) }
     }
 
     /// Removes the responses in `scope`, and returns how many there were.
@@ -235,9 +238,25 @@ impl Cache {
     }
 }
 
-impl Written {
-    pub(crate) fn by(head: &Head, route: &Route) -> Self {
-        Self(route.rules.cache.then(|| Key::new(head, &route.pool.name)))
+impl Write<'_> {
+    /// Leaves the stored responses only if the write was refused.
+    pub(crate) fn end(mut self, answer: Answer) -> Answer {
+        let was_refused = match &answer {
+            Ok(response) => response.status().is_client_error(),
+            Err(refusal) => matches!(refusal.verdict, Verdict::Invalid | Verdict::Unavailable),
+        };
+        if was_refused {
+            self.target = None;
+        }
+        answer
+    }
+}
+
+impl Drop for Write<'_> {
+    fn drop(&mut self) {
+        if let Some(target) = &self.target {
+            self.store.invalidate(target);
+        }
     }
 }
 

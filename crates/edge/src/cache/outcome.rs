@@ -3,9 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use http::{HeaderName, HeaderValue};
-
-pub(super) const CACHE_STATUS: HeaderName = HeaderName::from_static("cache-status");
+use http::HeaderValue;
 
 #[derive(Clone, Copy)]
 pub(super) enum Outcome {

@@ -43,11 +43,7 @@ impl Policy {
     /// `None` for a response to a GET that is for its own caller alone, or that could never be used again.
     pub(super) fn of(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Self> {
         let has = |name| directive(fields, name).is_some();
-        // Any field may hold credentials, so every request counts as one with `authorization` (RFC 9111 section 3.5).
-        if !has("public") && !has("s-maxage") {
-            return None;
-        }
-        if is_personal(fields) || semantics::is_stream(fields) {
+        if !is_marked_shareable(fields) || is_personal(fields) || semantics::is_stream(fields) {
             return None;
         }
         // `s-maxage` forbids only the stale use that the backend does not allow by name.
@@ -93,6 +89,16 @@ impl Policy {
     }
 }
 
+/// Of a 304's fields, those that other callers may have: all if it is itself marked, and else only those about caching.
+pub(super) fn shareable_news(mut news: HeaderMap) -> HeaderMap {
+    if !is_marked_shareable(&news) {
+        semantics::remove_in_order(&mut news, |name| {
+            ![AGE, CACHE_CONTROL, DATE, EXPIRES, VARY].contains(name)
+        });
+    }
+    news
+}
+
 /// The time in a field that holds one date.
 pub(super) fn date(value: &[u8]) -> Option<SystemTime> {
     httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
@@ -105,6 +111,11 @@ fn all_directives(fields: &HeaderMap) -> impl Iterator<Item = Directive<'_>> {
 /// The first of its name counts (RFC 9111 section 4.2.1).
 fn directive<'a>(fields: &'a HeaderMap, name: &str) -> Option<Directive<'a>> {
     all_directives(fields).find(|directive| directive.is(name))
+}
+
+/// Any field may hold credentials, so every request counts as one with `authorization` (RFC 9111 section 3.5).
+fn is_marked_shareable(fields: &HeaderMap) -> bool {
+    all_directives(fields).any(|directive| directive.is("public") || directive.is("s-maxage"))
 }
 
 /// Whether any of it is meant for one caller. The words count wherever they stand, so no slip in a field's syntax hides them.

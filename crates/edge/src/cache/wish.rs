@@ -5,7 +5,11 @@ use std::time::Duration;
 use http::Method;
 
 use super::directives::directives;
+use super::key::may_be_read_as;
 use crate::head::{Flow, Head};
+
+/// Some frameworks answer as for the method that one of these names.
+const OVERRIDES: [&str; 3] = ["x-http-method", "x-http-method-override", "x-method-override"];
 
 #[derive(Clone, Copy)]
 pub(super) struct Wish {
@@ -38,11 +42,10 @@ impl Wish {
             match name {
                 // RFC 9111 section 4.3.2
                 b"if-match" | b"if-unmodified-since" => return None,
-                // Some frameworks would answer as for that method.
-                b"x-http-method" | b"x-http-method-override" | b"x-method-override" => return None,
                 b"if-none-match" | b"if-modified-since" => wish.extent = wish.extent.max(Extent::IfChanged),
                 b"range" => wish.extent = Extent::Range,
                 b"cache-control" => wish = wish.directed(value)?,
+                _ if OVERRIDES.iter().any(|other| may_be_read_as(name, other)) => return None,
                 _ => {}
             }
         }

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 
 use self::finish::Visit;
 use self::route::Job;
-use crate::cache::{Cache, Lookup, Written};
+use crate::cache::{Cache, Lookup};
 use crate::config::Networks;
 use crate::head::Head;
 use crate::metrics::Metrics;
@@ -124,18 +124,14 @@ impl tower_service::Service<Request<Body>> for Proxy {
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let body = body::take_whole(body, &head, &route).await?;
-        let written = Written::by(&head, &route);
-        let answer = self.payments.clone().pay((keyed, head, body), route).await;
-        self.cache.after_write(written, &answer);
-        answer
+        let write = self.cache.begin_write(&head, &route);
+        write.end(self.payments.clone().pay((keyed, head, body), route).await)
     }
 
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let upload = body::take(body, &head, &route).await?;
-        let written = Written::by(&head, &route);
-        let answer = upstream::send_write(head, upload, route).await;
-        self.cache.after_write(written, &answer);
-        answer
+        let write = self.cache.begin_write(&head, &route);
+        write.end(upstream::send_write(head, upload, route).await)
     }
 
     fn stamp(&self) -> Answer {

@@ -211,7 +211,8 @@ async fn a_stale_response_is_confirmed_under_the_new_callers_credentials_and_tak
     rig.miss("/t", &[("authorization", "ann")], &format!("{STALE}\r\nx-note: old\r\nx-kept: 1"), "tile")
         .await;
     let asked = request("GET", "/t", &[("authorization", "bob"), ("if-none-match", "\"0\"")], ());
-    let (answer, sent) = rig.forward(asked, &response(304, "etag: \"1\"\r\nx-note: new", "")).await;
+    let (answer, sent) =
+        rig.forward(asked, &response(304, &format!("{PUBLIC}\r\netag: \"1\"\r\nx-note: new"), "")).await;
     assert!(has(&sent, "authorization: bob") && has(&sent, "if-none-match: \"1\""));
     assert!(!has(&sent, "if-none-match: \"0\""));
     assert_eq!(cache_status(&answer), "fwd=stale; fwd-status=304");
@@ -239,6 +240,35 @@ async fn a_304_that_is_personal_or_names_another_response_confirms_nothing_for_o
 }
 
 #[tokio::test]
+async fn a_304_never_widens_who_gets_a_body_and_shares_its_own_fields_only_if_it_is_marked() {
+    let mut rig = Rig::start().await;
+    let ann = [("authorization", "ann")];
+    for (path, mark) in [("/marked", PUBLIC), ("/unmarked", "x: y")] {
+        rig.miss(path, &ann, &format!("{STALE}\r\nvary: origin\r\nvary: authorization"), "ann's").await;
+        let confirmation = response(304, &format!("{mark}\r\nvary: origin\r\nx-token: new"), "");
+        let (answer, _) = rig.forward(request("GET", path, &ann, ()), &confirmation).await;
+        assert!(answer.body == "ann's" && answer.headers["x-token"] == "new");
+        assert_eq!(rig.hit(path, &ann).await.headers.contains_key("x-token"), mark == PUBLIC);
+        rig.miss(path, &[("authorization", "bob")], "x: y", "bob's").await;
+    }
+}
+
+#[tokio::test]
+async fn a_write_that_may_have_run_removes_its_targets_response() {
+    let mut rig = Rig::start().await;
+    let put = || request("PUT", "/t", &[], "new");
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    rig.forward(put(), &response(500, "x: y", "")).await;
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    assert_eq!(rig.forward(put(), "not HTTP\r\n\r\n").await.0.gist(), (502, Some(Unknown)));
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    let leaving = rig.0.open(put());
+    let _unanswered = rig.1.next().await;
+    leaving.abort();
+    rig.0.metric("larkwire_cache_bytes 0").await;
+}
+
+#[tokio::test]
 async fn a_request_can_insist_on_the_backend() {
     let mut rig = Rig::start().await;
     let aged = format!("{PUBLIC}\r\nage: 100");
@@ -247,7 +277,12 @@ async fn a_request_can_insist_on_the_backend() {
         rig.miss("/t", &[("cache-control", control)], &aged, control).await;
         assert_eq!(rig.hit("/t", &[("cache-control", "max-age=3000")]).await.body, control);
     }
-    for asked in [("cache-control", "no-store"), ("if-match", "\"1\""), ("x-http-method-override", "POST")] {
+    for asked in [
+        ("cache-control", "no-store"),
+        ("if-match", "\"1\""),
+        ("x-http-method-override", "POST"),
+        ("x_http_method", "POST"),
+    ] {
         rig.miss("/t", &[asked], PUBLIC, "not stored").await;
     }
     rig.forward(request("GET", "/t", &[], "a query"), &response(200, PUBLIC, "not stored")).await;

@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{AGE, ALT_SVC, CONTENT_LENGTH, DATE};
+use http::header::{AGE, ALT_SVC, CACHE_STATUS, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
@@ -64,7 +64,7 @@ pub(super) struct Identity {
 impl Identity {
     pub(super) fn of(response: &Response<Body>) -> Self {
         let mut headers = response.headers().clone();
-        for name in [DATE, AGE, ALT_SVC, SHEDDING, VERDICT] {
+        for name in [DATE, AGE, ALT_SVC, CACHE_STATUS, SHEDDING, VERDICT] {
             headers.remove(name);
         }
         let length = headers.remove(CONTENT_LENGTH).as_ref().and_then(semantics::number);
