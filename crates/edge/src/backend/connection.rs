@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ const QUEUE_PAUSE: Duration = Duration::from_millis(10);
 pub(super) struct Dialer {
     pub(super) endpoint: Endpoint,
     manner: Mutex<Manner>,
+    /// Whether a backend of its pool has ended a connection over fewer resets than any may see. Tomcat does at about four.
+    pub(super) minds_resets: Arc<AtomicBool>,
 }
 
 /// What a reload can change of a [`Dialer`].
@@ -82,8 +85,8 @@ impl Manner {
 }
 
 impl Dialer {
-    pub(super) fn new(endpoint: Endpoint, pool: &PoolConfig) -> Self {
-        Self { manner: Manner::new(&endpoint, pool).into(), endpoint }
+    pub(super) fn new(endpoint: Endpoint, pool: &PoolConfig, minds_resets: Arc<AtomicBool>) -> Self {
+        Self { manner: Manner::new(&endpoint, pool).into(), endpoint, minds_resets }
     }
 
     pub(super) fn configure(&self, pool: &PoolConfig) {
@@ -100,7 +103,12 @@ impl Dialer {
             let scheme = if self.endpoint.scheme.tls { Scheme::HTTPS } else { Scheme::HTTP };
             let dialer = self.clone();
             let give_up = move || dialer.clone().outlive(silence_limit);
-            Ok(Connection::Http2(Http2::open(io, scheme, give_up).await.map_err(io::Error::other)?, None))
+            Ok(Connection::Http2(
+                Http2::open(io, scheme, self.minds_resets.clone(), give_up)
+                    .await
+                    .map_err(io::Error::other)?,
+                None,
+            ))
         };
         self.in_time(open).await?
     }

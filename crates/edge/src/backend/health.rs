@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 
 use super::closing::Closing;
 use super::connection::{Connection, Dialer};
-use super::endpoint::Endpoint;
 use super::expect::{Expect, Habit};
 use super::probe::Probing;
 use super::transport::SendError;
@@ -75,15 +74,15 @@ pub(crate) enum Health {
 impl Backend {
     /// It is as healthy as the `earlier` backend at its URL. If that was ejected, it is until it passes a probe.
     pub(super) fn new(
-        endpoint: Endpoint,
+        dialer: Dialer,
         config: Arc<PoolConfig>,
         meter: Arc<BackendMeter>,
         closing: Closing,
         earlier: Option<&Self>,
     ) -> Self {
         Self {
-            name: endpoint.url(),
-            dialer: Arc::new(Dialer::new(endpoint, &config)),
+            name: dialer.endpoint.url(),
+            dialer: Arc::new(dialer),
             config: config.into(),
             is_unproven: false.into(),
             health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
@@ -163,6 +162,16 @@ impl Backend {
         if !self.has_served.load(Relaxed) {
             *self.served_host.lock() = head.uri.authority().cloned();
             self.has_served.fetch_or(was_served, Relaxed);
+        }
+    }
+
+    /// A newcomer gets no request to learn a host from, so it takes one that any of its `peers` has served.
+    pub(super) fn borrow_host<'a>(&self, mut peers: impl Iterator<Item = &'a Self>) {
+        if !self.has_served.load(Relaxed)
+            && let Some(peer) = peers.find(|peer| peer.has_served.load(Relaxed))
+        {
+            let host = peer.served_host.lock().clone();
+            *self.served_host.lock() = host;
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -94,9 +94,11 @@ pub(super) struct Stream {
 
 impl Http2 {
     /// Gives the first place on a new connection. That is closed if a ping is overdue until `give_up` has returned.
+    /// If the backend ends it over resets, that is noted in `minds_resets`.
     pub(super) async fn open<F: Future<Output = ()> + Send>(
         io: Io,
         scheme: Scheme,
+        minds_resets: Arc<AtomicBool>,
         give_up: impl Fn() -> F + Send + Sync + 'static,
     ) -> Result<Self, BoxError> {
         let pulse = Arc::new(Pulse::new());
@@ -142,9 +144,15 @@ impl Http2 {
         };
         tokio::spawn(async move {
             let _ended = ended;
+            let streams = pinged.streams.clone();
             tokio::select! {
                 biased;
-                _ = connection => {}
+                ended = connection => {
+                    let was_told_to_calm_down = ended.is_err_and(|error| error.reason() == Some(Reason::ENHANCE_YOUR_CALM));
+                    if was_told_to_calm_down && streams.upgrade().is_some_and(|shared| shared.resets() > 1) {
+                        minds_resets.store(true, Relaxed);
+                    }
+                }
                 () = pulse.watch(pinged, give_up) => {}
             }
             pulse.on_end();
@@ -247,12 +255,17 @@ impl Http2 {
 
     /// Whether it has ended, or has lost half of its places to resets.
     pub(super) fn is_spent(&self) -> bool {
-        let resets = self.shared.places_taken.load(Relaxed).saturating_sub(self.streams());
-        self.shared.alive.is_closed() || resets >= STREAMS as usize / 2
+        self.shared.alive.is_closed() || self.shared.resets() >= STREAMS as usize / 2
     }
 
     pub(super) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
+    }
+}
+
+impl Shared {
+    fn resets(&self) -> usize {
+        self.places_taken.load(Relaxed).saturating_sub(self.open.load(Relaxed))
     }
 }
 

@@ -62,6 +62,16 @@ impl Company {
         }
     }
 
+    /// For a backend that allows hardly any resets. Requests that may be cancelled then take turns.
+    pub(super) fn kept_apart(&self) -> Option<Self> {
+        match (self.lane, self.sharing) {
+            (Lane::Reads | Lane::Streams, Sharing::AtOnce) => {
+                Some(Self { lane: self.lane, upload: self.upload.clone(), sharing: Sharing::InTurn })
+            }
+            _ => None,
+        }
+    }
+
     fn kind(&self) -> usize {
         self.lane as usize * 4
             + usize::from(self.sharing != Sharing::AtOnce) * 2

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::closing::Closing;
+use super::connection::Dialer;
 use super::descriptors::{self, Idle};
 use super::discovery::Sources;
 use super::endpoint::{Endpoint, Identity, Listing};
@@ -35,6 +37,7 @@ pub(crate) struct Roster {
     pools: Vec<Weak<Pool>>,
     closing: Closing,
     meters: Arc<BackendMeters>,
+    minds_resets: Arc<AtomicBool>,
     /// Its sources have news.
     pub(super) changed: Arc<Notify>,
     roll: Mutex<Roll>,
@@ -89,6 +92,7 @@ impl Roster {
             pools: pools.iter().map(Arc::downgrade).collect(),
             closing,
             meters,
+            minds_resets: Arc::default(),
             changed,
             roll: roll.into(),
         };
@@ -121,6 +125,9 @@ impl Roster {
         roll.sources.set_urgent(roll.present.iter().any(|it| it.member.backend.is_gone()));
         if roll.present.iter().all(|it| it.warmth == Warmth::Full) {
             return;
+        }
+        for newcomer in roll.present.iter().filter(|it| it.warmth == Warmth::Unproven) {
+            newcomer.member.backend.borrow_host(roll.present.iter().map(|it| &*it.member.backend));
         }
         let slow_start = *roll.config.settings.slow_start;
         for present in &mut roll.present {
@@ -223,8 +230,9 @@ impl Roster {
         let mut backends = others.iter().map(|member| &*member.backend);
         let earlier = backends
             .find(|it| it.name == url && it.config().settings.has_same_health_check(&config.settings));
+        let dialer = Dialer::new(endpoint, config, self.minds_resets.clone());
         let meter = self.meters.of(&self.name, &url);
-        let backend = Arc::new(Backend::new(endpoint, config.clone(), meter, self.closing.clone(), earlier));
+        let backend = Arc::new(Backend::new(dialer, config.clone(), meter, self.closing.clone(), earlier));
         let upstreams: Vec<_> = self.pools.iter().map(|_| Arc::new(Upstream::new(backend.clone()))).collect();
         let member = Arc::new(Member { backend, upstreams });
         descriptors::register(&member);

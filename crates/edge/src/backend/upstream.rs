@@ -297,6 +297,9 @@ impl Slot {
 
     /// An HTTP/2 connection that has just been heard is as good as a new one, since a close says what it left unprocessed.
     pub(super) async fn connect(&self, takes: Takes, company: &Company) -> io::Result<Connection> {
+        let apart =
+            if self.backend().dialer.minds_resets.load(Relaxed) { company.kept_apart() } else { None };
+        let company = apart.as_ref().unwrap_or(company);
         let mut rested = None;
         if self.upstream.backend.is_http2() {
             rested = self.upstream.share(company, Takes::Any);

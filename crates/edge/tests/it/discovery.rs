@@ -8,7 +8,8 @@ use hickory_resolver::proto::rr::rdata::SRV;
 use hickory_resolver::proto::rr::{Name, RData, Record};
 use larkwire::payment::Verdict::Unavailable;
 use parking_lot::Mutex;
-use tokio::net::UdpSocket;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, UdpSocket};
 
 use crate::support::{Mock, Site, Vacancy, config, eventually, folder, get, one_route, payment};
 
@@ -197,4 +198,28 @@ async fn a_newcomers_share_starts_small() {
         until_answered_by(&site, "new").await;
     }
     assert!(old.requests() > 100, "{}", old.requests());
+}
+
+/// As nginx does with `return 444` in its default server.
+#[tokio::test]
+async fn a_newcomer_that_drops_requests_for_other_hosts_still_joins() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let picky = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut tcp, _)) = listener.accept().await {
+            let mut head = [0; 4096];
+            if tcp.read(&mut head).await.is_ok() && String::from_utf8_lossy(&head).contains("host: api.test")
+            {
+                tcp.write_all(b"HTTP/1.1 200 \r\nconnection: close\r\ncontent-length: 3\r\n\r\nnew")
+                    .await
+                    .ok();
+            }
+        }
+    });
+    let old = saying("old");
+    let site = Site::start(&one_route(&[&old.url], "")).await;
+    site.edge
+        .reload(&config(site.folder.path(), &one_route(&[&old.url, &picky], "pool.slow_start = '1ms'")))
+        .unwrap();
+    until_answered_by(&site, "new").await;
 }

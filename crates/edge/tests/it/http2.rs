@@ -18,7 +18,8 @@ use crate::support::{
 
 type Stream = (Request<RecvStream>, SendResponse<Bytes>);
 
-/// Hands every stream but a probe's to the test. A request for `/fatal` ends its connection.
+/// Hands every stream but a probe's to the test. A request for `/fatal` ends its connection, and one for
+/// `/calm` does so with ENHANCE_YOUR_CALM.
 pub(crate) struct Backend {
     pub(crate) url: String,
     streams: mpsc::UnboundedReceiver<Stream>,
@@ -63,6 +64,10 @@ async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, limit: u32, streams: mps
     while let Some(Ok(stream)) = connection.accept().await {
         if stream.0.uri().path() == "/fatal" {
             return;
+        }
+        if stream.0.uri().path() == "/calm" {
+            connection.abrupt_shutdown(Reason::ENHANCE_YOUR_CALM);
+            continue;
         }
         if stream.0.method() == "OPTIONS" { ok(stream) } else { _ = streams.send(stream) }
     }

@@ -58,3 +58,21 @@ async fn a_read_that_lost_its_connection_to_a_stranger_does_not_lose_the_next() 
     ok(again);
     assert_eq!(read.await.unwrap().gist(), (200, None));
 }
+
+#[tokio::test]
+async fn calls_stop_sharing_connections_once_a_backend_has_ended_one_over_a_few_resets() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let call = |path| site.open(request("POST", path, &[GRPC], ()));
+    for _ in 0..3 {
+        let (cancelled, (_request, mut respond)) = (call("/Map/Tile"), backend.next().await);
+        cancelled.abort();
+        soon("a reset", poll_fn(|cx| respond.poll_reset(cx))).await.ok();
+    }
+    call("/calm").await.unwrap().ok();
+    let mut open = Vec::new();
+    for _ in 0..3 {
+        let (answer, (request, respond)) = (call("/Ride/Book"), backend.next().await);
+        assert_eq!(respond.stream_id().as_u32(), 1);
+        open.push((answer, request, respond));
+    }
+}

@@ -56,6 +56,8 @@ struct Found {
     answers: Answers,
     ttl: Duration,
     trouble: Option<String>,
+    /// Whether some name gave no records.
+    has_gap: bool,
 }
 
 /// With no `resolvers`, those of the system are asked. While it `is_urgent`, no TTL is waited for.
@@ -67,23 +69,26 @@ pub(super) async fn follow(
 ) {
     let mut answers = Answers::new();
     loop {
-        let mut ttl = SHORTEST_TTL;
+        let mut ttl = LONGEST_TTL;
+        let mut is_settled = false;
         match look_up(&url, resolvers.clone(), &answers).await {
             Ok((listings, found)) => {
                 if found.trouble.is_none() || !listings.is_empty() && differ(&answers, &found.answers) {
                     report(Ok(listings));
                 }
-                match found.trouble {
-                    Some(cause) => report(Err(cause)),
-                    None => ttl = found.ttl,
+                is_settled = found.trouble.is_none() && !found.has_gap;
+                if let Some(cause) = found.trouble {
+                    report(Err(cause));
                 }
+                ttl = found.ttl.max(SHORTEST_TTL);
                 answers = found.answers;
             }
             Err(cause) => report(Err(cause)),
         }
         let due = Instant::now() + ttl;
-        sleep(SHORTEST_TTL).await;
-        while Instant::now() < due && !is_urgent.load(Relaxed) {
+        // One dead target among hundreds must not have them all looked up every second.
+        sleep(ttl.min(SHORTEST_TTL * (1 + answers.len() / TARGETS_AT_ONCE) as u32)).await;
+        while Instant::now() < due && is_settled && !is_urgent.load(Relaxed) {
             sleep(SHORTEST_TTL).await;
         }
     }
@@ -102,7 +107,7 @@ async fn look_up(
     let made =
         tokio::task::spawn_blocking(move || (resolver(&resolvers), Hosts::from_system().unwrap_or_default()));
     let (resolver, hosts) = made.await.map_err(|error| error.to_string())?;
-    let found = Found { answers: Answers::new(), ttl: LONGEST_TTL, trouble: None };
+    let found = Found { answers: Answers::new(), ttl: LONGEST_TTL, trouble: None, has_gap: false };
     let round = Round { resolver: resolver?, hosts, earlier, found: found.into() };
     let authority = authority(url).map_err(|error| error.to_string())?;
     let endpoint = |ip, port| Endpoint {
@@ -250,9 +255,7 @@ impl Round<'_> {
     ) -> Vec<RData> {
         let exists = replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
         let mut found = self.found.lock();
-        if !exists {
-            found.ttl = SHORTEST_TTL;
-        }
+        found.has_gap |= !exists;
         let mut records = Vec::new();
         for (kind, reply) in replies {
             let question = (name.clone(), kind);
