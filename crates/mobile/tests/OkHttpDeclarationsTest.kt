@@ -187,6 +187,24 @@ suspend fun declarationsThroughOkHttp() {
             assertEquals(handle.key(), doubtOf { http.fetch(post("/guarded/$name").resuming(handle)) }?.key())
         }
     }
+    test("nor does a token call's failure, where an interceptor before Larkwire's passes it on") { name ->
+        val untrusted = LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN))))
+        val handle = prepared("/guarded/$name")
+        assertEquals("200 paid 12.50", ours().fetch(post("/guarded/$name").header("Authorization", "fresh").resuming(handle)))
+        for ((isFirst, isShared) in listOf(true to true, false to true, false to false)) {
+            val tokens = ours(untrusted)
+            val http = ours {
+                if (isShared) dispatcher(tokens.dispatcher())
+                addInterceptor { chain ->
+                    if (!isFirst) runCatching { chain.proceed(chain.request()).close() }
+                    tokens.newCall(post("/open/token/valid").build()).execute()
+                }
+            }
+            assertIs<RequestException.OutcomeUnknown>(outcomeOf { http.fetch(post("/guarded/$name").resuming(Handle.parse(handle.stored()))) })
+            if (!isFirst) assertIs<RequestException.OutcomeUnknown>(outcomeOf { http.fetch(pay("/crash/$name")) })
+            assertIs<RequestException.NotProcessed>(outcomeOf { tokens.fetch(post("/open/token/valid")) })
+        }
+    }
     test("a payment with the tag keeps a key that an interceptor gives it") { name ->
         val http = ours { addInterceptor(rewriting { it.newBuilder().header("Idempotency-Key", name).build() }) }
         repeat(2) { assertEquals("200 paid 12.50" to 1, http.fetch(pay("/pay/$name").header("Authorization", "fresh")) to count(name)) }

@@ -1,5 +1,6 @@
 // Crosses interceptors, sound and unsound, with each way to declare a payment, on a route that requires a key.
-// No stack is exempt from any check of safety. Each OkHttp runs its own seeded sample, and STACKS sets its size.
+// No stack is exempt from any check. Each OkHttp runs its own seeded sample, and STACKS sets its size.
+// Half as many again meet a redirect.
 import java.io.IOException
 import java.util.UUID
 import java.util.concurrent.Callable
@@ -30,6 +31,12 @@ private enum class Mark { NONE, PAYMENT, KEY, HANDLE, STORED_HANDLE }
 /** What crashes after it has run. */
 private enum class Fault { NONE, PAYMENT, TOKEN }
 
+/** Each leads to a handler that charges. One that is `guarded` has charged already. */
+private enum class Redirect(val action: String, val status: Int) {
+    TEMPORARY("detour-307", 307), PERMANENT("detour-308", 308),
+    AFTER_CHARGING("guarded-detour-307", 307), PERMANENT_AFTER_CHARGING("guarded-detour-308", 308), TO_ANOTHER_HOST("guarded-emigrant", 307),
+}
+
 private sealed interface Part {
     /** It keeps the rules, so a payment must get past it. */
     val isSound: Boolean
@@ -50,6 +57,11 @@ private data class Token(val isFirst: Boolean, val isDerived: Boolean, val isTag
     override val isSound get() = false
 }
 
+/** It follows a redirect that OkHttp has left alone. */
+private data object Follower : Part {
+    override val isSound get() = false
+}
+
 /** [place] is that of Larkwire's interceptor among [parts]. */
 private data class Stack(
     val parts: List<Part>,
@@ -60,11 +72,12 @@ private data class Stack(
     val body: Body,
     val mark: Mark,
     val fault: Fault,
+    val redirect: Redirect? = null,
 ) {
     val all = parts + listOfNotNull(network)
     private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
     private val isKeyed = mark != Mark.NONE || Change.KEY in all && Change.TAG_PAYMENT !in all
-    val mustPay = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
+    val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()
@@ -94,7 +107,7 @@ private fun before(other: () -> Request) = Interceptor { chain ->
 /** One purchase, through one stack. */
 private class Purchase(val stack: Stack) {
     val order = UUID.randomUUID().toString()
-    val path = "/v1/${if (stack.fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$order"
+    val path = "/v1/${stack.redirect?.action ?: if (stack.fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$order"
     private val outbox by lazy(::prepare)
 
     private fun prepare() = runBlocking { prepared(path) }
@@ -131,6 +144,11 @@ private class Purchase(val stack: Stack) {
     private fun Part.interceptor(): Interceptor = when (this) {
         is Change -> rewriting { of(it) }
         is Token -> Interceptor { if (isFirst) fetch(it) else after401(it) { fetch(it) } }
+        Follower -> Interceptor { chain ->
+            val response = chain.proceed(chain.request())
+            val location = response.header("Location")?.let(chain.request().url()::resolve)
+            if (location == null) response else response.close().run { chain.proceed(chain.request().authorized().with { url(location) }) }
+        }
         Flow.RETRY -> retrying { it }
         Flow.RETRY_ALWAYS -> Interceptor { before(it::request).intercept(it) }
         Flow.TOKEN_IN_ITS_OWN_CALL -> Interceptor {
@@ -153,9 +171,9 @@ private class Purchase(val stack: Stack) {
         if (stack.hasAuthenticator) authenticator { _, it -> it.request().takeIf { it.header("Authorization") == null }?.authorized() }
     }.build()
 
-    private fun newRequest(handle: Handle?): Request = get(path).apply {
+    private fun newRequest(handle: Handle?, isExpired: Boolean): Request = get(path).apply {
         method(stack.body.method, if (stack.body == Body.SHARED_EMPTY) NOTHING else stack.body.text?.let { RequestBody.create(null, it) })
-        if (!stack.isExpired) header("Authorization", "fresh")
+        if (!isExpired) header("Authorization", "fresh")
         if (stack.mark == Mark.PAYMENT) marked(Kind.PAYMENT)
         if (stack.mark == Mark.KEY) header("Idempotency-Key", order)
         tag(Handle::class.java, handle)
@@ -163,27 +181,33 @@ private class Purchase(val stack: Stack) {
 
     var hasCharged = false
 
-    /** Pays, and tries again as the manual allows. It says what is wrong, if anything is. */
+    /** Pays, tries again, and then once more with a fresh token. It says what is wrong, if anything is. */
     fun flaw(): String? {
         var stored = if (stack.mark >= Mark.HANDLE) prepare() else null
         if (stack.mark == Mark.STORED_HANDLE) stored = Handle.parse(stored!!.stored())
-        repeat(2) { round ->
-            val call = http.newCall(newRequest(stored))
+        var charges = emptyList<Record>()
+        for (isExpired in listOf(stack.isExpired, stack.isExpired, false)) {
+            val call = http.newCall(newRequest(stored, isExpired))
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
             val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
             val records = recordsOf(order)
-            val charge = records.firstOrNull { it.kind == "charge" }
+            val earlier = charges
+            charges = records.filter { it.kind == "charge" }
+            // A purchase is its key. Where the app gives none and an interceptor draws one, each call is a purchase.
+            val own = charges.filterIndexed { index, it -> index >= earlier.size || stack.mark != Mark.NONE || it.key == "theirs-$order" }
+            val charge = own.firstOrNull()
             val appsKey = stored?.key() ?: order.takeIf { stack.mark == Mark.KEY }
-            hasCharged = charge != null
-            // With no handle, a second call under an expired token is told that another caller has the key.
-            val mustPay = stack.mustPay && !(round > 0 && stack.mark == Mark.NONE && stack.isExpired)
+            hasCharged = charges.isNotEmpty()
+            // A stored response goes only to its handle or its token.
+            val lacksProof = charge in earlier && stack.mark == Mark.NONE && isExpired
+            val answer = if (lacksProof) "403 taken" else stack.redirect?.run { "$status " } ?: "200 paid"
             val flaw = when {
                 result.exceptionOrNull().let { it != null && it !is IOException } -> "it threw"
-                records.count { it.kind == "charge" } > 1 -> "it charged twice"
+                own.size > 1 || charges.distinctBy(Record::key) != charges -> "it charged twice"
                 charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
                 result.getOrNull() == "200 fresh" -> "it got the token's answer"
-                mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
+                stack.mustBeAnswered && result.getOrNull()?.startsWith(answer) != true -> "it did not get $answer"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
                 records.any { it != charge } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"
@@ -193,9 +217,6 @@ private class Purchase(val stack: Stack) {
             }
             if (flaw != null) return "$flaw: $stack: $result"
             stored = handles.firstOrNull()?.let { Handle.parse(it.stored()) } ?: stored
-            // A new call is a new purchase if an interceptor draws its key or takes it to another host, unless nothing ran.
-            val hasNewKey = stack.mark == Mark.NONE && (Change.DRAWN_KEY in stack.all || Flow.BACKUP_HOST in stack.all && Change.KEY in stack.all)
-            if (hasNewKey && outcome !is RequestException.NotProcessed) return null
         }
         return null
     }
@@ -218,14 +239,22 @@ private fun Random.stack(): Stack {
     return Stack(parts, nextInt(parts.size + 1), network, nextBoolean(), nextBoolean(), body, mark, Fault.entries.random(this))
 }
 
+private fun Random.redirected(stack: Stack): Stack {
+    val parts = stack.parts.toMutableList().apply { if (nextInt(3) == 0) add(nextInt(size + 1), Follower) }
+    return stack.copy(parts = parts, fault = if (stack.fault == Fault.PAYMENT) Fault.NONE else stack.fault, redirect = Redirect.entries.random(this))
+}
+
 suspend fun stacksThroughOkHttp() {
     val random = Random(plain().fetch(get("/header/user-agent")).hashCode())
-    val purchases = generateSequence { random.stack() }.distinct().take(System.getenv("STACKS")?.toInt() ?: 3400).map(::Purchase).toList()
+    val count = System.getenv("STACKS")?.toInt() ?: 3400
+    val direct = generateSequence { random.stack() }.distinct().take(count)
+    val redirected = generateSequence { random.redirected(random.stack()) }.distinct().take(count / 2)
+    val purchases = (direct + redirected).map(::Purchase).toList()
     val pool = Executors.newFixedThreadPool(8)
     val flaws = pool.invokeAll(purchases.map { Callable { it.flaw() } }).also { pool.shutdown() }
     val charged = purchases.count { it.hasCharged }
     test("${purchases.size} stacks of interceptors, of which $charged charge, never charge twice or report the wrong handle") {
         assertEquals("", flaws.mapNotNull { it.get() }.take(50).joinToString("") { "\n$it" })
-        assertTrue(purchases.any { it.stack.mustPay })
+        assertTrue(purchases.any { it.stack.mustBeAnswered })
     }
 }

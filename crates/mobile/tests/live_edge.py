@@ -76,6 +76,8 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
+        if action.startswith("detour-"):
+            return self.answer(b"", int(action[-3:]), location=f"../guarded/{name}")
         if action == "moved-to":
             return self.answer(b"", 307, location=self.path.partition("?")[2])
         if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
@@ -90,6 +92,10 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"paid " + body)
         elif action == "guarded-json":
             self.answer(body)
+        elif action.startswith("guarded-detour-"):
+            self.answer(b"", int(action[-3:]), location=f"../guarded/{name}")
+        elif action == "guarded-emigrant":
+            self.answer(b"", 307, location=f"https://backup.test/v1/guarded/{name}")
         elif action == "held-refused":
             self.answer(b"", 401)
         elif action == "pay-and-move":
