@@ -186,7 +186,7 @@ private class Purchase(val stack: Stack) {
         var stored = if (stack.mark >= Mark.HANDLE) prepare() else null
         if (stack.mark == Mark.STORED_HANDLE) stored = Handle.parse(stored!!.stored())
         var charges = emptyList<Record>()
-        for (isExpired in listOf(stack.isExpired, stack.isExpired, false)) {
+        for ((round, isExpired) in listOf(stack.isExpired, stack.isExpired, false).withIndex()) {
             val call = http.newCall(newRequest(stored, isExpired))
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
@@ -200,14 +200,15 @@ private class Purchase(val stack: Stack) {
             val appsKey = stored?.key() ?: order.takeIf { stack.mark == Mark.KEY }
             hasCharged = charges.isNotEmpty()
             // A stored response goes only to its handle or its token.
-            val lacksProof = charge in earlier && stack.mark == Mark.NONE && isExpired
+            val lacksProof = round > 0 && stack.mark == Mark.NONE && isExpired
             val answer = if (lacksProof) "403 taken" else stack.redirect?.run { "$status " } ?: "200 paid"
+            val answered = result.getOrElse { if (outcome is RequestException.OutcomeUnknown && "403 Forbidden: taken" in outcome.reason) "403 taken" else "" }
             val flaw = when {
                 result.exceptionOrNull().let { it != null && it !is IOException } -> "it threw"
                 own.size > 1 || charges.distinctBy(Record::key) != charges -> "it charged twice"
                 charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
                 result.getOrNull() == "200 fresh" -> "it got the token's answer"
-                stack.mustBeAnswered && result.getOrNull()?.startsWith(answer) != true -> "it did not get $answer"
+                stack.mustBeAnswered && !answered.startsWith(answer) -> "it did not get $answer"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
                 records.any { it != charge } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"

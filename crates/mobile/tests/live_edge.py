@@ -70,7 +70,7 @@ class Backend(BaseHTTPRequestHandler):
         if action == "token":
             self.strike_edge()
             return self.answer(b"fresh", 200 if name == "valid" else 401)
-        if action.startswith("guarded") and self.headers["authorization"] != "fresh":
+        if action.startswith(("guarded", "detour-")) and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
         if action == "challenged" and self.headers["authorization"] != "fresh":
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})

@@ -61,6 +61,7 @@ final class Transport implements Interceptor {
         this.events = events;
         writes = new Writes(call.request());
         cancellation = new Cancellation(call);
+        Unguarded.watch(client.dispatcher());
     }
 
     /** The call's transport, which the first pass through any {@code owner} puts in place. */
@@ -136,7 +137,7 @@ final class Transport implements Interceptor {
         }
         boolean isUnauthorized = challenges > earlier && writes.isUnauthorized();
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
-            throw asOwn(failure);
+            throw writes.payment() == null ? Unguarded.safeToPassOn(asOwn(failure)) : asOwn(failure);
         }
         if (!isUnauthorized && !(writes.owesAnswer() && couldPassForAnswer(chain.request(), response))) {
             return response;
