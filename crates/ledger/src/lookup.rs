@@ -207,8 +207,12 @@ impl<'a> Lookup<'a> {
                 return Ok(Some(status));
             }
         }
-        Ok((self.scope == Scope::Shared && self.key.text().len() < Key::MIN_BYTES)
-            .then_some(Status::ShortKey))
+        if self.scope == Scope::Shared && self.key.text().len() < Key::MIN_BYTES {
+            // The host may have been made per user since this charter was read.
+            self.read(self.route.home).await?;
+            return Ok(Some(Status::ShortKey));
+        }
+        Ok(None)
     }
 
     /// The rows of each of `pages`, from every shard that may hold some, and the pages that follow.

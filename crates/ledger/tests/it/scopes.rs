@@ -8,6 +8,7 @@ use crate::support::*;
 on_both_stores![
     on_a_shared_host_a_user_only_locks_the_response,
     on_a_per_user_host_each_user_has_every_key,
+    a_short_key_pays_as_soon_as_its_host_is_per_user,
     a_host_that_has_had_a_key_stays_shared,
 ];
 
@@ -70,6 +71,15 @@ async fn on_a_per_user_host_each_user_has_every_key(location: &str) {
         [true, false, false, true]
     );
     assert_eq!(ledger.per_user_hosts(), [("a".into(), "sub".into()), ("ab".into(), "sub".into())]);
+}
+
+async fn a_short_key_pays_as_soon_as_its_host_is_per_user(location: &str) {
+    let ledger = open(location).await;
+    let mut operator = Operator::open(location).await.unwrap();
+    for host in ["a", "b", "c"] {
+        operator.make_per_user(host, "sub").await.unwrap();
+        pay(&ledger, &of(host, "sub", "ann", "17")).await;
+    }
 }
 
 async fn a_host_that_has_had_a_key_stays_shared(location: &str) {
