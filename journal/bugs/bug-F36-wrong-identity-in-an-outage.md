@@ -11,3 +11,14 @@ edge writes it a few seconds later, as for F35.
 **Cost.** None seen.
 
 **Test.** `restores::the_map_follows_every_change_of_identity`.
+
+## In format 2
+
+Only commands write the charter, so the second half of that fix is gone. After a rollback that only an edge has noticed, an edge that cannot reach that
+shard has its former identity. No payment runs twice. It ends with `identity --accept-loss`, which such a rollback needs anyway.
+
+To let edges write the charter again was designed, and not built. An edge that was paused through a `join --replace` could write to the replaced store. With a
+version from the clock, that charter would outrank the replacement. With the next number, two histories from one backup could get the same version.
+Either trades a refusal for a way to pay twice.
+
+**Tests.** `every_edge_learns_of_an_unannounced_rollback_once_its_loss_is_accepted`, and `every_edge_learns_of_it_before_that`, which is expected to fail.

@@ -206,3 +206,31 @@ async fn an_operators_connections_outlast_a_long_wait() {
     tokio::time::sleep(Duration::from_secs(32)).await;
     growth.spread().await.unwrap();
 }
+
+/// The identity that an edge announces while it cannot reach the second shard, and the true one. That shard has changed
+/// its own, as when an edge finds its last commit missing.
+async fn identities_after_an_unannounced_rollback(is_accepted: bool) -> [u64; 2] {
+    let stores = [Store::simulated(), Store::simulated()];
+    let location = listed(&stores);
+    init(&location).await;
+    stores[1].execute("UPDATE ledger SET identity = 7, is_lost = TRUE").await.unwrap();
+    if is_accepted {
+        accept_loss(&location).await;
+    }
+    let partial = format!("{}\npostgres://postgres@127.0.0.1:1/postgres", stores[0].location());
+    let announced = Ledger::open(&partial, options()).await.unwrap().stamp().unwrap();
+    [announced.ledger, Operator::open(&location).await.unwrap().stamp().await.unwrap().ledger]
+}
+
+#[tokio::test]
+async fn every_edge_learns_of_an_unannounced_rollback_once_its_loss_is_accepted() {
+    let [announced, actual] = identities_after_an_unannounced_rollback(true).await;
+    assert_eq!(announced, actual);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F36")]
+async fn every_edge_learns_of_it_before_that() {
+    let [announced, actual] = identities_after_an_unannounced_rollback(false).await;
+    assert_eq!(announced, actual, "known bug F36");
+}
