@@ -25,6 +25,9 @@ pub(super) enum Command {
         /// [default: 10s]
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         drain: Option<Duration>,
+        /// State that the first store is this ledger's own backup, from before it had shards
+        #[arg(long)]
+        first_is_backup: bool,
     },
     /// List the hosts that keep keys for each user, or add one that has had no key yet. All others share theirs
     Scope(Scopes),
@@ -58,9 +61,9 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
             let json = json!({ "ledger": operator.name(), "created": is_new });
             Ok(vec![Line { json, text: format!("{verb} {}.", operator.name()) }])
         }
-        Command::Migrate { scopes, drain } => {
+        Command::Migrate { scopes, drain, first_is_backup } => {
             let drain = drain.unwrap_or(Migration::default().drain);
-            migrate(location, &Migration { per_user: scopes.per_user, drain }).await
+            migrate(location, &Migration { per_user: scopes.per_user, drain, first_is_backup }).await
         }
         Command::Scope(scopes) => {
             let mut operator = Operator::open(location).await?;

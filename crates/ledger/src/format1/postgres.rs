@@ -4,6 +4,7 @@ use tokio::time::Instant;
 
 use super::steps::{
     HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
+    not_that_shard,
 };
 use crate::charter::{Membership, OldRows};
 use crate::clock::SILENCE;
@@ -47,12 +48,9 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         // No store is opened before all are fenced. So one in format 1 is a backup from before the migration, or a mistake.
         for &shard in &old {
             let (name, index) = former_seat(&mut shards[shard], &surveys[shard]).await?;
-            if Some(name) != former_name || index != shard {
-                return Err(Error::Unusable(format!(
-                    "the store that is listed as shard {shard} was not that shard when this ledger was migrated, so \
-                     nothing was changed; check the URL; if it is a backup from before the store joined, restore \
-                     a later one, or every shard's"
-                )));
+            let is_stated = shard == 0 && migration.first_is_backup && surveys[0].membership.is_none();
+            if !is_stated && (Some(name) != former_name || index != shard) || former_name.is_none() {
+                return Err(not_that_shard(shard));
             }
         }
         stopped_at = Instant::now();
@@ -81,7 +79,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         return Ok(Some(stopped_at));
     }
 
-    let map = OldMap::agreed(&surveys)?;
+    let map = OldMap::agreed(&surveys, migration)?;
     // A dump or a vacuum that would hold up one fence should show before any payment stops.
     for &shard in &old {
         shards[shard].query(&in_format_1("LOCK TABLE sessions, claims, settled;")).await.map_err(
@@ -121,7 +119,7 @@ async fn open(location: &str, shards: &mut [Statements], migration: &Migration) 
     for shard in &mut *shards {
         surveys.push(survey(shard).await?);
     }
-    let map = OldMap::agreed(&surveys)?;
+    let map = OldMap::agreed(&surveys, migration)?;
     let mut stores = Stores::open(location, IfMissing::Fail).await?;
     if stores.charter().is_ok() {
         return stores.publish().await;
@@ -137,7 +135,7 @@ async fn open(location: &str, shards: &mut [Statements], migration: &Migration) 
     let views = stores.on_all(&[]).await?;
     let identities = Vec::from_iter(views.iter().map(|view| view.identity));
     let now = views.iter().map(|view| view.clock.now).max().unwrap_or(0);
-    let (name, _) = former_seat(&mut shards[0], &surveys[0]).await?;
+    let name = if map.name == 0 { identities[0] } else { map.name };
     let old = OldRows { until: now, has_spellings, name };
     stores.change(map.charter(&identities, old).with_per_user(&migration.per_user)?).await
 }

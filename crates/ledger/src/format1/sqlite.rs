@@ -69,7 +69,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
             "one of the files is a whole ledger of format 2 already; list it alone".into(),
         ));
     }
-    let map = OldMap::agreed(&surveys)?;
+    let map = OldMap::agreed(&surveys, migration)?;
     let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
     let merge = |files: &mut [Sqlite]| {
         let (first, others) = files.split_first_mut().ok_or(Error::Damaged)?;
@@ -111,7 +111,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
             // An old command may have added a shard meanwhile. It moves no key there before this file has the new map.
             let map = match survey(&tx)?.and_then(|latest| {
                 surveys[0] = latest;
-                OldMap::agreed(&surveys)
+                OldMap::agreed(&surveys, migration)
             }) {
                 Ok(map) => map,
                 Err(error) => return Ok(Err(error)),

@@ -26,6 +26,9 @@ pub struct Migration {
     pub per_user: Vec<(String, String)>,
     /// How long running payments get to end, once new ones have stopped: 10 s by default. The rest are left in doubt.
     pub drain: Duration,
+    /// The operator's word that the first store is this ledger's own backup, from before it had shards. Nothing in
+    /// such a store tells it from another ledger.
+    pub first_is_backup: bool,
 }
 
 /// What one store says before, or after, its fence.
@@ -43,7 +46,7 @@ pub(super) struct OldMembership {
 
 #[derive(Clone, Deserialize)]
 pub(super) struct OldMap {
-    name: i64,
+    pub(super) name: i64,
     version: i64,
     /// Each one's identity, and its clock less the ledger's.
     shards: Vec<(i64, i64)>,
@@ -56,7 +59,7 @@ pub(super) struct OldMap {
 
 impl Default for Migration {
     fn default() -> Self {
-        Self { per_user: Vec::new(), drain: Duration::from_secs(10) }
+        Self { per_user: Vec::new(), drain: Duration::from_secs(10), first_is_backup: false }
     }
 }
 
@@ -72,6 +75,13 @@ pub(super) async fn drain(
     Ok(())
 }
 
+pub(super) fn not_that_shard(shard: usize) -> Error {
+    Error::Unusable(format!(
+        "the store that is listed as shard {shard} does not show that it was that shard, so nothing was changed; check \
+         its location; if the first store is this ledger's backup from before it had shards, add --first-is-backup"
+    ))
+}
+
 /// The Unix second at which claims go on, should the fence never come.
 pub(super) fn end_of_pause(migration: &Migration) -> u64 {
     (crate::clock::unix_time() + migration.drain.min(Duration::from_secs(86_400))).as_secs() + 30
@@ -79,7 +89,7 @@ pub(super) fn end_of_pause(migration: &Migration) -> u64 {
 
 impl OldMap {
     /// The newest map of the stores, if they are all of its shards, in their order. A lone store gets one too.
-    pub(super) fn agreed(surveys: &[Survey]) -> Result<Self, Error> {
+    pub(super) fn agreed(surveys: &[Survey], migration: &Migration) -> Result<Self, Error> {
         let refuse = |cause: String| {
             Err(Error::Unusable(format!("{cause}; list every shard as the edges do, in their order")))
         };
@@ -113,6 +123,8 @@ impl OldMap {
                     return refuse(format!("shard {} is listed as shard {shard}", own.index));
                 }
                 Some(own) if own.map.offset(shard) == map.offset(shard) => {}
+                None if shard == 0 && migration.first_is_backup => {}
+                None if shard == 0 => return Err(not_that_shard(0)),
                 _ => {
                     return refuse(format!(
                         "the store that is listed as shard {shard} has not joined, or has been replaced"

@@ -197,10 +197,7 @@ async fn a_file_that_gains_a_shard_during_the_migration_is_not_opened_without_it
     let join = async {
         let is_paused = || file.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'pause'")?.exists([]);
         until("claims are paused", async || is_paused().unwrap()).await;
-        let slots = vec![(1_usize, None::<usize>); larkwire_ledger::SLOTS];
-        let map = (7_i64, 2_i64, vec![(1_i64, 0_i64), (2, 0)], slots, [0_i64; 3], None::<i64>);
-        file.execute("INSERT INTO shard VALUES (2, ?)", [postcard::to_stdvec(&(0_usize, map)).unwrap()])
-            .unwrap();
+        file.execute("INSERT INTO shard VALUES (2, ?)", [old_membership(0)]).unwrap();
         file.execute_batch("DELETE FROM claims").unwrap();
     };
     let migration = Migration { drain: PATIENT, ..Migration::default() };
@@ -245,4 +242,41 @@ async fn beside_migrated_shards_only_a_backup_of_that_very_shard_is_fenced() {
         wrong.admin().await.batch_execute("SELECT FROM larkwire.claims").await.unwrap();
     }
     assert!(migrate(&list([&backup, &second]), &Migration::default()).await.unwrap().has_lost_commits);
+}
+
+/// What shard `index` of two says of itself in format 1.
+fn old_membership(index: usize) -> Vec<u8> {
+    let slots = Vec::from_iter((0..larkwire_ledger::SLOTS).map(|slot| (slot % 2, None::<usize>)));
+    let map = (7_i64, 2_i64, vec![(1_i64, 0_i64), (2, 0)], slots, [0_i64; 3], None::<i64>);
+    postcard::to_stdvec(&(index, map)).unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_backup_from_before_the_ledger_had_shards_is_taken_on_the_operators_word() {
+    let second = dumped(Store::postgres).await;
+    let membership = String::from_iter(old_membership(1).iter().map(|byte| format!("{byte:02x}")));
+    let sql = format!(
+        "CREATE TABLE shard AS SELECT 2::bigint AS version, '\\x{membership}'::bytea AS membership;
+        UPDATE ledger SET identity = 2"
+    );
+    second.execute(&sql).await.unwrap();
+    let word = Migration { first_is_backup: true, ..Migration::default() };
+    // The other shard is in format 1 the first time, and has been migrated the second.
+    for (round, earlier) in [("one", Vec::new()), ("two", many("one"))] {
+        let backup = dumped(Store::postgres).await;
+        let location = listed([&backup, &second]);
+        let error = migrate(&location, &Migration::default()).await.unwrap_err().to_string();
+        assert!(error.contains("nothing was changed") && error.contains("--first-is-backup"), "{error}");
+        migrate(&listed([&second, &backup]), &word).await.unwrap_err();
+        backup.execute("SELECT FROM claims").await.unwrap();
+
+        migrate(&location, &word).await.unwrap();
+        Operator::after_restore(&location, &[0]).await.unwrap();
+        let edge = open(&location).await;
+        assert_eq!(refusal(&edge, &attempt("paid")).await, paid());
+        assert_eq!(replays(&edge, &earlier).await, second.results().await);
+        accept_loss(&location).await;
+        pay_all(&open(&location).await, &many(round)).await;
+    }
 }
