@@ -46,7 +46,14 @@ Each fails at its first try with a message, except for the token, which fails wh
 | Every other call has one write | Not one that is all for other hosts | Larkwire promises nothing there, and OkHttp's retry on a stale connection is needed. |
 
 The rules also made a bug likelier. A token in a call of its own fails with its own outcome, and an interceptor that lets that through reported a resumed
-payment as not processed. Each failure that passes Larkwire's interceptor is now judged again, by its causes too. One that starts before it cannot be seen.
+payment as not processed. Each failure that passes Larkwire's interceptor is now judged again, by its causes too. One that starts before it cannot be seen, so [the token call is changed instead](bugs/bug-F541-token-failure-before-the-interceptor.md).
+
+## Redirects, and the last two exemptions
+
+The crossed test had no redirect, and skipped two things. It did not ask what a retry gets with neither a handle nor its token, and it made no second call where
+an interceptor draws the key or changes the host. Now every purchase makes three calls, and a third of the stacks meet a 307 or 308. The first case must get
+403 `taken`. In the second, each call and each key charges at most once. That found no fault in the interceptor. It failed twice on my own expectations: a stored
+redirect is locked like any result, and a drawn key after a fixed one is still a new purchase.
 
 ## What OkHttp's source showed
 

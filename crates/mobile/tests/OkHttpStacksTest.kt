@@ -75,6 +75,8 @@ private data class Stack(
     val redirect: Redirect? = null,
 ) {
     val all = parts + listOfNotNull(network)
+    /** A purchase is its key. Where the app gives none and an interceptor draws one, each call is a purchase. */
+    val drawsEachKey = mark == Mark.NONE && all.lastOrNull { it == Change.KEY || it == Change.DRAWN_KEY } == Change.DRAWN_KEY
     private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
     private val isKeyed = mark != Mark.NONE || Change.KEY in all && Change.TAG_PAYMENT !in all
     val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
@@ -194,13 +196,12 @@ private class Purchase(val stack: Stack) {
             val records = recordsOf(order)
             val earlier = charges
             charges = records.filter { it.kind == "charge" }
-            // A purchase is its key. Where the app gives none and an interceptor draws one, each call is a purchase.
             val own = charges.filterIndexed { index, it -> index >= earlier.size || stack.mark != Mark.NONE || it.key == "theirs-$order" }
             val charge = own.firstOrNull()
             val appsKey = stored?.key() ?: order.takeIf { stack.mark == Mark.KEY }
             hasCharged = charges.isNotEmpty()
             // A stored response goes only to its handle or its token.
-            val lacksProof = round > 0 && stack.mark == Mark.NONE && isExpired
+            val lacksProof = round > 0 && stack.mark == Mark.NONE && !stack.drawsEachKey && isExpired
             val answer = if (lacksProof) "403 taken" else stack.redirect?.run { "$status " } ?: "200 paid"
             val answered = result.getOrElse { if (outcome is RequestException.OutcomeUnknown && "403 Forbidden: taken" in outcome.reason) "403 taken" else "" }
             val flaw = when {
