@@ -158,7 +158,7 @@ class System:
     async def start(self) -> None:
         folder, setup = self.folder, self.setup
         request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
-        extensions = "-addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
+        extensions = "-addext subjectAltName=DNS:localhost,DNS:api.example.com -addext basicConstraints=CA:FALSE"
         files = ["-keyout", str(folder / "key.pem"), "-out", str(folder / "cert.pem")]
         await run("openssl", *request.split(), *extensions.split(), *files)
         if setup.shards:
