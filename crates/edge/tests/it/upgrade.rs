@@ -34,9 +34,12 @@ fn format_1() -> TempDir {
 
 async fn migrate(folder: &TempDir, claim: Option<&str>) {
     let per_user = Vec::from_iter(claim.map(|claim| ("api.test".into(), claim.into())));
-    larkwire_ledger::migrate(&ledger_in(folder), &Migration { per_user, drain: Duration::ZERO })
-        .await
-        .unwrap();
+    larkwire_ledger::migrate(
+        &ledger_in(folder),
+        &Migration { per_user, drain: Duration::ZERO, ..Migration::default() },
+    )
+    .await
+    .unwrap();
 }
 
 /// An edge with these rules, on a migrated ledger whose host is shared or is per user by `claim`.
