@@ -15,6 +15,10 @@ const VANGUARD_STREAMS: u8 = 4;
 const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
 /// A wave is well under way once it has a message for this seat.
 const UNDER_WAY_STREAMS: u8 = 24;
+/// A wave is taken to be whole once this much has been sent since it began.
+const FORMING_BYTES: u32 = 64 * 1024;
+/// Fewer streams than this are no sign that more will follow.
+const FORMING_STREAMS: u8 = 6;
 
 /// Numbers each wave by the microsecond in which it began.
 #[derive(Debug, Default)]
@@ -26,6 +30,8 @@ pub(crate) struct Waves {
     begins_with_bulk: bool,
     /// The highest seat that has had a bulk message.
     furthest: u8,
+    /// Bytes sent since it began.
+    sent: u32,
 }
 
 /// A stream's wave, and how many were opened before it in that wave.
@@ -56,6 +62,18 @@ impl Waves {
         self.current
     }
 
+    pub(crate) fn on_sent(&mut self, bytes: u16) {
+        self.sent = self.sent.saturating_add(bytes.into());
+    }
+
+    /// Whether shorter messages may yet join `wave`.
+    ///
+    /// Until then all but the vanguard keep their last packet back while others have data, so that none ends ahead of
+    /// its place by the luck of a packet.
+    pub(crate) fn is_forming(&self, wave: u64) -> bool {
+        wave == self.current && self.sent < crate::knob!("FORM", FORMING_BYTES) as u32 && self.streams >= FORMING_STREAMS
+    }
+
     /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
     ///
     /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:
@@ -70,6 +88,6 @@ impl Waves {
                 return false;
             }
         }
-        seat.number < VANGUARD_STREAMS + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
+        seat.number < crate::knob!("VAN", VANGUARD_STREAMS) as u8 + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
     }
 }

@@ -38,7 +38,7 @@ pub(super) struct SendStream {
     pub(super) lost: RangeSet,
     pub(super) retransmission: Option<Turn>,
     pub(super) class: Class,
-    seat: Seat,
+    pub(super) seat: Seat,
     /// It goes before the rest of its wave, whatever their lengths.
     vanguard: bool,
     /// Its writer waits for room.
