@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 
+use crate::quic::StreamId;
+
 /// What sibling requests, such as the images of a page, have in common: their method, and their path but for the segments
 /// that look like an ID or a file's name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -33,37 +35,68 @@ impl Family {
 }
 
 /// Spots a burst of siblings among requests that carry no priority.
-#[derive(Debug, Default, Clone, Copy)]
+#[derive(Debug, Default)]
 pub(crate) struct Burst {
-    last: Option<(Family, Instant)>,
-    length: u32,
+    /// The latest requests, the newest first. There is room for the starts of two bursts that are interleaved.
+    recent: [Option<Arrival>; 2 * Self::LEADERS],
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Arrival {
+    family: Family,
+    id: StreamId,
+    at: Instant,
 }
 
 impl Burst {
-    const GAP: Duration = Duration::from_millis(10);
-    /// A screen's few API calls start together too, and those are interactive.
-    const MIN_LENGTH: u32 = 4;
+    /// So many siblings may start together, as a screen's few API calls do. One more makes a burst of them all.
+    const LEADERS: usize = 3;
+    /// The time in which they start: an app may ask for one image in each frame that it draws.
+    const SPAN: Duration = Duration::from_millis(60);
 
-    /// Records a request, and says whether it is part of a burst.
-    pub(crate) fn includes(&mut self, now: Instant, family: Family) -> bool {
-        let sibling = self.last.is_some_and(|(last, at)| last == family && now <= at + Self::GAP);
-        self.length = if sibling { self.length.saturating_add(1) } else { 1 };
-        self.last = Some((family, now));
-        self.length >= Self::MIN_LENGTH
+    /// The siblings with which a new request makes a burst, if it does.
+    pub(crate) fn siblings(&self, now: Instant, family: Family) -> Option<[StreamId; Self::LEADERS]> {
+        let recent = self.recent.iter().flatten().take_while(|arrival| now <= arrival.at + Self::SPAN);
+        let mut ids = recent.filter(|arrival| arrival.family == family).map(|arrival| arrival.id);
+        Some([ids.next()?, ids.next()?, ids.next()?])
+    }
+
+    pub(crate) fn record(&mut self, now: Instant, family: Family, id: StreamId) {
+        self.recent.rotate_right(1);
+        self.recent[0] = Some(Arrival { family, id, at: now });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::quic::{Dir, Side};
+
+    /// Which of these requests, so many milliseconds apart, are found to be in a burst as they start.
+    fn found(gap_ms: u64, paths: &[&str]) -> Vec<bool> {
+        let mut burst = Burst::default();
+        let start = Instant::now();
+        let arrive = |(path, n): (&&str, u64)| {
+            let now = start + Duration::from_millis(n * gap_ms);
+            let family = Family::of(b"GET", path.as_bytes());
+            let is_found = burst.siblings(now, family).is_some();
+            burst.record(now, family, StreamId::new(Side::Client, Dir::Bi, n));
+            is_found
+        };
+        paths.iter().zip(0..).map(arrive).collect()
+    }
 
     #[test]
     fn a_burst_needs_several_siblings_close_together() {
-        let (mut burst, now) = (Burst::default(), Instant::now());
-        let mut includes = |at, n| burst.includes(at, Family::of(b"GET", format!("/images/{n}").as_bytes()));
-        let seen: Vec<_> = (0..5).map(|n| includes(now, n)).collect();
-        assert_eq!(seen, [false, false, false, true, true]);
-        assert!(!includes(now + Duration::from_secs(1), 9));
+        assert_eq!(found(0, &["/images/1"; 5]), [false, false, false, true, true]);
+        assert_eq!(found(17, &["/images/1"; 5]), [false, false, false, true, true]);
+        assert_eq!(found(30, &["/images/1"; 5]), [false; 5]);
+    }
+
+    #[test]
+    fn interleaved_bursts_are_both_found_and_a_stranger_among_them_is_in_neither() {
+        let paths = [["/roads/1", "/hills/1"].repeat(4), vec!["/orders/1"]].concat();
+        assert_eq!(found(1, &paths)[5..], [false, true, true, false]);
     }
 
     #[test]

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use super::ids::qpack_id;
 use super::request::{Inbound, Phase, Request};
 use super::send::{HeaderBytes, raw_size};
-use super::urgency::Judgement;
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
@@ -196,11 +195,11 @@ impl Connection {
                     request.priority = request.priority.merge(field);
                 }
                 let priority = request.priority;
-                let Judgement { profile, family, burst, .. } = self.judge(now, &head, priority);
-                self.burst = burst;
-                let request = self.request(id);
-                request.profile = profile;
-                request.family = family;
+                let judgement = self.judge(now, &head, priority);
+                self.enter(now, id, judgement);
+                if blocked {
+                    self.quic.mark_late(id);
+                }
             }
             let profile = self.request(id).profile;
             self.events.push_back(Event::Head { id, fields, end, blocked, profile });

@@ -7,7 +7,6 @@ use bytes::Bytes;
 
 use super::ids::qpack_id;
 use super::request::{Phase, Request};
-use super::urgency::Judgement;
 use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::SendError;
@@ -16,7 +15,7 @@ use crate::priority::Priority;
 use crate::quic::{Dir, StreamId};
 use crate::{Field, frame, qpack};
 
-/// With no priority to go by, a response is taken to be interactive up to this size.
+/// Up to this size, not even a response in a burst is made to wait for table inserts.
 const SMALL_BODY_BYTES: u64 = 1024;
 /// Just below the default of RFC 9218. It orders what one end sends, and the other is not told.
 const BURST_URGENCY: u8 = 4;
@@ -80,24 +79,20 @@ impl Connection {
             return Err(SendError::Blocked);
         }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
-        let Judgement { profile, family, is_kept_on_a_guess, burst } = judgement;
-        let interactive = profile.is_interactive();
-        self.burst = burst;
+        let interactive = judgement.profile.is_interactive();
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
         request.priority = priority;
-        request.profile = profile;
-        request.family = family;
-        request.is_kept_on_a_guess = is_kept_on_a_guess;
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
         if !interactive {
             // The requests of a burst are small, but must not pass or be copied like those that someone awaits.
             request.priority.urgency.get_or_insert(BURST_URGENCY);
         }
-        self.quic.classify(id, request.class());
         self.open_request(now, id, request);
+        self.enter(now, id, judgement);
+        self.quic.classify(id, self.requests[&id].class());
 
         let (frame, header_bytes) = self.headers_frame(now, id, fields, interactive);
         self.write(now, id, &mut [frame], if end { Phase::End } else { Phase::Body });
@@ -128,14 +123,10 @@ impl Connection {
             // The backend knows its response better than the client did (RFC 9218 section 8).
             request.priority =
                 head.priority.as_ref().map_or(request.priority, |field| request.priority.merge(field));
-            if !request.profile.is_interactive() && request.outbound.size.is_none() {
-                // Each piece of it would pass for a small message, and take the credit that is kept for those.
-                request.priority.urgency.get_or_insert(BURST_URGENCY);
-            }
             if end { Phase::End } else { Phase::Body }
         };
-        let small = request.outbound.size.is_none_or(|size| size <= SMALL_BODY_BYTES);
-        let interactive = request.priority.interactive().unwrap_or(small);
+        let small = request.outbound.size.is_some_and(|size| size <= SMALL_BODY_BYTES);
+        let interactive = request.priority.interactive().unwrap_or(small || request.profile.is_interactive());
         self.quic.classify(id, request.class());
 
         let (frame, _) = self.headers_frame(now, id, fields, interactive);

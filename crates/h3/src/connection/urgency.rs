@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use super::request::Request;
 use super::{Connection, Event};
-use crate::burst::{Burst, Family};
+use crate::burst::Family;
 use crate::message::Head;
 use crate::priority::Priority;
 use crate::profile::Profile;
+use crate::quic::{Class, StreamId};
 
 /// Interactive requests that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
@@ -19,28 +20,50 @@ pub(super) struct Judgement {
     pub(super) family: Option<Family>,
     /// Whether it would take a kept stream as a GET with no priority, which may be a download whatever it looks like.
     pub(super) is_kept_on_a_guess: bool,
-    /// The connection's detector, once the request has gone ahead.
-    pub(super) burst: Burst,
 }
 
 impl Connection {
     /// Judges a request by its priority, or with none, by its siblings.
     pub(super) fn judge(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Judgement {
-        let mut burst = self.burst;
         let profile = head.profile(priority);
         if priority.urgency.is_some() {
-            return Judgement { profile, family: None, is_kept_on_a_guess: false, burst };
+            return Judgement { profile, family: None, is_kept_on_a_guess: false };
         }
         let family = Family::of(head.method, head.path);
         let has_many = || family.has_many_among(self.requests.values().filter_map(|request| request.family));
         let is_bulk = match head.method {
             // Payments made together are no bulk burst. But a client's many uploads must leave it streams.
             b"POST" => !self.is_server() && has_many(),
-            _ => burst.includes(now, family) || has_many(),
+            _ => self.burst.siblings(now, family).is_some() || has_many(),
         };
         let is_kept_on_a_guess = !self.is_server() && head.method == b"GET" && !self.has_bulk_stream();
         let profile = if is_bulk { profile.or_bulk() } else { profile };
-        Judgement { profile, family: Some(family), is_kept_on_a_guess, burst }
+        Judgement { profile, family: Some(family), is_kept_on_a_guess }
+    }
+
+    /// Applies a judgement to a request that goes ahead. One that shows a burst takes that burst's first requests with it.
+    pub(super) fn enter(&mut self, now: Instant, id: StreamId, judgement: Judgement) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        request.profile = judgement.profile;
+        request.family = judgement.family;
+        request.is_kept_on_a_guess = judgement.is_kept_on_a_guess;
+        let Some(family) = judgement.family else { return };
+        if !judgement.profile.is_interactive() && crate::quic::knob!("DEMOTE", 1) > 0.0 {
+            for sibling in self.burst.siblings(now, family).into_iter().flatten() {
+                self.take_for_bulk(sibling);
+            }
+        }
+        self.burst.record(now, family, id);
+    }
+
+    fn take_for_bulk(&mut self, id: StreamId) {
+        if let Some(request) = self.requests.get_mut(&id) {
+            request.profile = request.profile.or_bulk();
+        }
+        // A forgotten request's response may still be waiting for its turn on the link.
+        if let Some(Class::Message { urgency, incremental, size, in_burst: false }) = self.quic.class(id) {
+            self.quic.classify(id, Class::Message { urgency, incremental, size, in_burst: true });
+        }
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.

@@ -62,6 +62,17 @@ impl Quic {
         self.streams.classify(id, class);
     }
 
+    /// Says that a loss has held up a stream's request. Its response will not pass those that were asked for with it,
+    /// however short it is, or they would pay for that loss too.
+    pub fn mark_late(&mut self, id: StreamId) {
+        self.streams.mark_late(id);
+    }
+
+    /// What a stream that is still sending carries.
+    pub fn class(&self, id: StreamId) -> Option<Class> {
+        self.streams.class(id)
+    }
+
     /// How many bytes [`Quic::write`] would take now on a stream. The peer's credit covers them.
     pub fn credit(&self, id: StreamId) -> usize {
         self.streams.room(id) as usize

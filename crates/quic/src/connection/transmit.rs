@@ -173,7 +173,8 @@ impl Quic {
         let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
         let are_late =
             has_copies && (self.path.controller.is_erratic(now) || self.path.is_surely_stalled(self.now));
-        let has_bulk = bulk && (self.streams.has_waiting() || self.repair.has_parity());
+        let has_shield = (bulk || urgent && room.urgent >= crate::knob!("SROOM", 3) as u64 * mtu) && !has_urgent && self.repair.has_urgent_parity();
+        let has_bulk = has_shield || bulk && (self.streams.has_waiting() || self.repair.has_parity());
         if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
         {
             return None;
@@ -223,6 +224,9 @@ impl Quic {
                 &mut self.streams,
                 &mut packet,
             );
+        }
+        if has_shield {
+            repair_bytes += self.repair.put_parity(&mut packet);
         }
         let room_for_data = packet.room();
         if urgent {
@@ -302,6 +306,7 @@ impl Quic {
             link.max_copies = 0;
         }
         self.repair.on_sent(frames, link);
+        self.repair.raise_shield(&self.path.sent, link);
     }
 
     /// A padded PING, when nothing else may leave (RFC 9000 section 14.4).

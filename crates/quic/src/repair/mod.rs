@@ -8,6 +8,7 @@ mod fades;
 mod losses;
 mod parity;
 mod plan;
+mod shield;
 
 use std::collections::vec_deque;
 
@@ -18,6 +19,7 @@ pub(crate) use self::losses::Radio;
 pub(crate) use self::parity::Decoder;
 use self::parity::{MAX_BLOCK_PACKETS, protect};
 use self::plan::{Traffic, Volley};
+use self::shield::Shield;
 use crate::congestion::Controller;
 use crate::frame::{Content, Role, SentFrame};
 use crate::packet_builder::PacketBuilder;
@@ -55,6 +57,7 @@ pub(crate) struct Repair {
     burst_since: Option<Time>,
     /// Bytes of bulk data sent for the first time since the last parity.
     uncovered: u64,
+    shield: Shield,
     budget: CopyBudget,
 }
 
@@ -105,6 +108,7 @@ impl Repair {
             parity: Vec::new(),
             burst_since: None,
             uncovered: 0,
+            shield: Shield::default(),
             budget: CopyBudget::default(),
         }
     }
@@ -124,11 +128,11 @@ impl Repair {
 
     /// Whether it has a use for room that no data wants.
     pub(crate) fn has_tail(&self) -> bool {
-        self.tail_exposed || !self.parity.is_empty()
+        self.tail_exposed || self.has_parity()
     }
 
     pub(crate) fn has_parity(&self) -> bool {
-        !self.parity.is_empty()
+        !self.parity.is_empty() || self.has_urgent_parity()
     }
 
     #[inline]
@@ -141,6 +145,7 @@ impl Repair {
     /// Everything is acknowledged, and nothing waits.
     pub(crate) fn on_idle(&mut self) {
         (self.burst_since, self.uncovered, self.parity) = (None, 0, Vec::new());
+        self.shield = Shield::default();
     }
 
     /// Takes in the frames of a packet that has just left, and plans their copies.
@@ -162,6 +167,13 @@ impl Repair {
                         continue;
                     }
                     Care::Bulk
+                }
+                (Role::First(Care::Shielded), Content::Stream(range)) if self.sends_parity => {
+                    if !self.paused && link.streams.has_run_dry(range.stream) {
+                        self.shield.ended = Some(range.stream);
+                    }
+                    if crate::knob!("OVERDUE", 0) == 0.0 { continue; }
+                    Care::Overdue
                 }
                 (Role::Copy | Role::First(Care::Bulk), _) => continue,
                 (Role::Retransmission(_), _) if self.copies.covers(content) => continue,
@@ -202,10 +214,22 @@ impl Repair {
         before - packet.room()
     }
 
+    /// Makes the parity for an urgent message whose last packet has just left, if one has.
+    #[inline]
+    pub(crate) fn raise_shield(&mut self, sent: &SentPackets, link: Conditions<'_>) {
+        self.shield.raise(sent, &mut self.budget, link);
+    }
+
+    /// Whether parity waits that goes ahead of bulk data.
+    pub(crate) fn has_urgent_parity(&self) -> bool {
+        !self.shield.frames.is_empty()
+    }
+
     /// Writes the next PARITY frame, and returns its length.
     pub(crate) fn put_parity(&mut self, packet: &mut PacketBuilder<'_>) -> usize {
+        let frames = if self.has_urgent_parity() { &mut self.shield.frames } else { &mut self.parity };
         // One that was made for a wider path is dropped.
-        let frame = self.parity.pop_if(|frame| packet.fits(frame.len()) || packet.is_empty());
+        let frame = frames.pop_if(|frame| packet.fits(frame.len()) || packet.is_empty());
         let Some(frame) = frame.filter(|frame| frame.len() <= packet.room()) else { return 0 };
         packet.put_unreliable(&frame);
         frame.len()
@@ -239,18 +263,9 @@ impl Repair {
         if losses.among(MAX_BLOCK_PACKETS) < 2 || self.uncovered < sent.bytes_in_flight() / 2 {
             return;
         }
-        let source = |packet: &SentPacket| {
-            let mut ranges = sent.frames_of(packet).filter_map(|frame| match frame.content {
-                Content::Stream(range) if frame.role != Role::Copy => Some(range),
-                _ => None,
-            });
-            let mut frames = Vec::with_capacity(link.mtu.into());
-            let is_whole = ranges.all(|range| link.streams.put_again(range, &mut frames));
-            (is_whole && !frames.is_empty()).then_some((packet.number, frames))
-        };
         let recent =
             sent.in_flight().filter(|packet| sent.next_number() - packet.number <= MAX_BLOCK_PACKETS as u64);
-        let sources: Vec<_> = recent.filter_map(source).collect();
+        let sources: Vec<_> = recent.filter_map(|packet| source(sent, packet, link)).collect();
         let room = usize::from(link.mtu) - PACKET_OVERHEAD;
         self.parity = protect(&sources, losses.among(sources.len()).min(sources.len() / 3), room);
         self.parity.reverse();
@@ -275,4 +290,15 @@ impl Repair {
             Traffic { alone: link.alone, packet_rate, rtt: link.controller.base_rtt() },
         )
     }
+}
+
+/// A packet's number and the STREAM frames that parity covers, if their bytes are still held.
+fn source(sent: &SentPackets, packet: &SentPacket, link: Conditions<'_>) -> Option<(u64, Vec<u8>)> {
+    let mut ranges = sent.frames_of(packet).filter_map(|frame| match frame.content {
+        Content::Stream(range) if frame.role != Role::Copy => Some(range),
+        _ => None,
+    });
+    let mut frames = Vec::with_capacity(link.mtu.into());
+    let is_whole = ranges.all(|range| link.streams.put_again(range, &mut frames));
+    (is_whole && !frames.is_empty()).then_some((packet.number, frames))
 }

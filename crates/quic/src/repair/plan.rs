@@ -83,7 +83,7 @@ impl Losses {
             Runs::Unknown => &AMONG_UNKNOWN_RUNS,
         };
         let per_kilobyte = match care {
-            Care::Urgent => 0.005,
+            Care::Urgent | Care::Shielded => 0.005,
             Care::Modest => 0.3,
             Care::Bulk => 0.03,
             Care::Overdue => return Volley { copies: 0, timetable },

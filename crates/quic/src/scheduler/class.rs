@@ -19,23 +19,37 @@ pub enum Class {
         incremental: bool,
         /// The length of the body, where known.
         size: Option<u64>,
-        /// It is one of many alike with no urgency, so however small it is, it gets fewer copies than a lone one.
+        /// It is one of many alike with no urgency, so it goes behind lone messages and gets less repair.
         in_burst: bool,
     },
 }
 
-/// The longest body that counts as urgent when the app has not said so: about one packet.
+/// The longest body that is express although no one is taken to be waiting for it: about one packet.
 const SMALL_BYTES: u64 = 1200;
-/// The longest body that may pass the pacer and be copied, however urgent the app says it is.
+/// The longest body that may pass the pacer, however urgent it is.
 const EXPRESS_BYTES: u64 = 8 * 1024;
 /// The longest urgent body that may use credit which bulk data has to leave.
 const AWAITED_BYTES: u64 = 64 * 1024;
+/// How much of a lone message with no urgency goes ahead of bursts. The rest is a download, and takes its share behind them.
+const LEAD_BYTES: u64 = 128 * 1024;
 /// How much longer than its body a message may be and still count as that short.
 const HEAD_BYTES: u64 = 4 * 1024;
 /// RFC 9218 section 4.1.
 const DEFAULT_URGENCY: u8 = 3;
-/// One more than the level of the least urgent bulk data.
-pub(super) const LEVELS: usize = 3 + DEFAULT_URGENCY as usize + 8;
+
+/// The levels, in order. After the control streams come express messages, by urgency up to the default.
+const EXPRESS: u8 = 1;
+/// Heads with no body, of any lesser urgency.
+const HEADS: u8 = EXPRESS + DEFAULT_URGENCY + 1;
+/// Longer messages, by urgency up to the default.
+const URGENT: u8 = HEADS + 1;
+/// The first [`LEAD_BYTES`] of lone messages with no urgency.
+const LEADS: u8 = URGENT + DEFAULT_URGENCY;
+/// Bursts, and messages that state the default urgency.
+const USUAL: u8 = LEADS + 1;
+/// What follows a lead. The lesser urgencies come after it.
+const DOWNLOADS: u8 = USUAL + 1;
+pub(super) const LEVELS: usize = (DOWNLOADS + 8 - DEFAULT_URGENCY) as usize;
 
 /// How a stream is treated now, given its class and what has been written to it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,6 +60,17 @@ pub(crate) struct Rank {
     pub(crate) care: Care,
     /// How many quarters of the credit that is kept for awaited messages it must leave to others.
     pub(crate) quarters_to_leave: u8,
+}
+
+/// How far a stream has got, in bytes.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Progress {
+    pub(crate) written: u64,
+    /// The part of that which is its head.
+    pub(crate) head: u64,
+    pub(crate) sent: u64,
+    /// Written, and not yet acknowledged.
+    pub(crate) held: u64,
 }
 
 /// Each lane has a part of the window, the send buffer and the peer's credit that later ones cannot take.
@@ -60,6 +85,8 @@ pub(crate) enum Lane {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Care {
     Urgent,
+    /// Part of an urgent message of several packets, which parity protects for fewer bytes than copies would.
+    Shielded,
     /// Cheap, and something waits on it: a download's request, or credit.
     Modest,
     /// Only sent again when its acknowledgement is overdue.
@@ -72,40 +99,51 @@ impl Class {
     pub(crate) const DEFAULT: Self =
         Self::Message { urgency: None, incremental: false, size: None, in_burst: false };
 
-    /// `written` counts every byte of the stream, `head` those of its head, and `held` those not yet acknowledged.
-    /// A stream of unknown length is judged by the last, so each event of an event stream is a small message.
-    pub(crate) fn rank(self, written: u64, head: u64, held: u64) -> Rank {
+    /// A stream of unknown length is judged by what it holds, so each event of an event stream is a small message.
+    pub(crate) fn rank(self, Progress { written, head, sent, held }: Progress) -> Rank {
         let rank = |level, lane, care| Rank {
             level,
             lane,
             care,
             quarters_to_leave: self.quarters_to_leave(lane, written.saturating_sub(head)),
         };
-        let (urgency, size) = match self {
+        let (stated, length, in_burst) = match self {
             Self::Control => return rank(0, Lane::Control, Care::Urgent),
             Self::Feedback { .. } => return rank(0, Lane::Control, Care::Overdue),
-            Self::Message { urgency, size, .. } => (urgency.unwrap_or(DEFAULT_URGENCY).min(7), size),
+            Self::Message { urgency, size, in_burst, .. } => (urgency, size, in_burst),
         };
-        let size = size.map_or(held, |size| size.max(written.saturating_sub(HEAD_BYTES)));
-        let (small, is_bodiless) =
-            (size <= SMALL_BYTES, size == 0 && matches!(self, Self::Message { size: Some(0), .. }));
-        if urgency < DEFAULT_URGENCY && size <= EXPRESS_BYTES || urgency == DEFAULT_URGENCY && small {
-            let in_burst = matches!(self, Self::Message { urgency: None, in_burst: true, .. });
-            return rank(1 + urgency, Lane::Express, if in_burst { Care::Modest } else { Care::Urgent });
+        let urgency = stated.unwrap_or(DEFAULT_URGENCY).min(7);
+        let is_awaited = stated.map_or(!in_burst, |urgency| urgency < DEFAULT_URGENCY);
+        let size = length.map_or(held, |length| length.max(written.saturating_sub(HEAD_BYTES)));
+        if is_awaited {
+            let care = if size <= crate::knob!("COPIED", SMALL_BYTES) as u64 { Care::Urgent } else if crate::knob!("SHIELD", 1) > 0.0 && size.max(sent) < LEAD_BYTES { Care::Shielded } else { Care::Bulk };
+            return match (stated, sent < LEAD_BYTES) {
+                _ if size <= crate::knob!("EXPRESS", EXPRESS_BYTES) as u64 => rank(EXPRESS + urgency, Lane::Express, care),
+                (Some(_), _) => rank(URGENT + urgency, Lane::Bulk, care),
+                (None, true) => rank(LEADS, Lane::Bulk, care),
+                (None, false) => rank(DOWNLOADS, Lane::Bulk, Care::Bulk),
+            };
         }
-        if is_bodiless {
+        let is_small = size <= SMALL_BYTES;
+        match (stated, length) {
+            (Some(DEFAULT_URGENCY), _) if is_small => rank(EXPRESS + urgency, Lane::Express, Care::Urgent),
+            (None, Some(_)) if is_small => rank(EXPRESS + urgency, Lane::Express, Care::Modest),
             // A request's priority is its response's. The head alone costs bulk data next to nothing.
-            return Rank { quarters_to_leave: 3, ..rank(2 + DEFAULT_URGENCY, Lane::Bulk, Care::Modest) };
+            (_, Some(0)) if size == 0 => Rank { quarters_to_leave: 3, ..rank(HEADS, Lane::Bulk, Care::Modest) },
+            _ => {
+                let level = if urgency == DEFAULT_URGENCY { USUAL } else { DOWNLOADS + urgency - DEFAULT_URGENCY };
+                rank(level, Lane::Bulk, if is_small { Care::Modest } else { Care::Bulk })
+            }
         }
-        rank(3 + DEFAULT_URGENCY + urgency, Lane::Bulk, if small { Care::Modest } else { Care::Bulk })
     }
 
     /// Credit comes back only when the peer's app reads. So a message that is express piece by piece, or marked
     /// as bulk however short, must not be able to take all that is kept.
     fn quarters_to_leave(self, lane: Lane, framed_body: u64) -> u8 {
-        let Self::Message { urgency, size, .. } = self else { return 0 };
+        let Self::Message { urgency, size, in_burst, .. } = self else { return 0 };
         let is_short = match (urgency, size) {
             (Some(DEFAULT_URGENCY..), _) => return 4,
+            (None, None) if in_burst => return 4,
             (Some(_), Some(size)) => size <= AWAITED_BYTES,
             (Some(_), None) => framed_body <= AWAITED_BYTES + HEAD_BYTES,
             (None, Some(size)) => size <= EXPRESS_BYTES,

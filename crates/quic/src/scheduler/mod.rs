@@ -6,7 +6,7 @@ mod queue;
 mod waves;
 
 pub use self::class::Class;
-pub(crate) use self::class::{Care, Lane, Rank};
+pub(crate) use self::class::{Care, Lane, Progress, Rank};
 pub(crate) use self::deficit::Deficit;
 pub(crate) use self::queue::{Place, Queue, Turn};
 pub(crate) use self::waves::{Seat, Waves};

@@ -39,11 +39,6 @@ impl Place {
     /// Before all new data, as waves count from 1.
     pub(crate) const RETRANSMISSION: Self = Self { wave: 0, order: 0 };
 
-    /// After every first turn of `wave`, for the last packet of a message that waits for the wave to form.
-    pub(crate) fn kept_back(wave: u64) -> Self {
-        Self { wave, order: u32::MAX.into() }
-    }
-
     /// The back of `wave`, for a stream whose turn ended at `count`.
     pub(crate) fn after_turn(wave: u64, count: u64) -> Self {
         Self { wave, order: u64::from(u32::MAX) + count }
@@ -57,12 +52,6 @@ pub(crate) struct Turn {
     place: Place,
     /// What the stream may send before it goes to the back.
     pub(crate) bytes: u64,
-}
-
-impl Turn {
-    pub(crate) fn is_kept_back(self) -> bool {
-        self.place == Place::kept_back(self.place.wave)
-    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -107,11 +96,6 @@ impl Queue {
     pub(crate) fn ahead_of(&self, id: StreamId, level: u8, place: Place) -> impl Iterator<Item = StreamId> {
         let first = self.position((level, Place { wave: 1, order: 0 }, StreamId(0)));
         self.waiting.range(first..self.position((level, place, id))).map(|(.., id)| *id)
-    }
-
-    /// A stream of `wave` whose last packet is [kept back](Place::kept_back).
-    pub(crate) fn kept_back(&self, wave: u64) -> Option<StreamId> {
-        self.waiting.iter().rev().find(|(_, place, _)| *place == Place::kept_back(wave)).map(|(.., id)| *id)
     }
 
     /// The earliest wave in which a message of the least urgent level waits for its first turn.

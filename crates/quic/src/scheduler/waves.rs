@@ -13,12 +13,10 @@ const LONGEST_WAVE: Span = Span::from_secs(30);
 /// How many streams lead a wave, and the longest message that may go with them.
 const VANGUARD_STREAMS: u8 = 4;
 const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
+/// On a path with this window the vanguard is twice as long, or it would be gone before the last requests have come.
+const FAST_WINDOW_BYTES: u64 = 64 * 1024;
 /// A wave is well under way once it has a message for this seat.
 const UNDER_WAY_STREAMS: u8 = 24;
-/// A wave is taken to be whole once this much has been sent since it began.
-const FORMING_BYTES: u32 = 64 * 1024;
-/// Fewer streams than this are no sign that more will follow.
-const FORMING_STREAMS: u8 = 6;
 
 /// Numbers each wave by the microsecond in which it began.
 #[derive(Debug, Default)]
@@ -30,8 +28,6 @@ pub(crate) struct Waves {
     begins_with_bulk: bool,
     /// The highest seat that has had a bulk message.
     furthest: u8,
-    /// Bytes sent since it began.
-    sent: u32,
 }
 
 /// A stream's wave, and how many were opened before it in that wave.
@@ -39,6 +35,13 @@ pub(crate) struct Waves {
 pub(crate) struct Seat {
     pub(crate) wave: u64,
     number: u8,
+}
+
+impl Seat {
+    /// Moves it behind the rest of its wave, and ahead of the next.
+    pub(crate) fn step_back(&mut self) {
+        self.wave += 1;
+    }
 }
 
 impl Waves {
@@ -62,25 +65,13 @@ impl Waves {
         self.current
     }
 
-    pub(crate) fn on_sent(&mut self, bytes: u16) {
-        self.sent = self.sent.saturating_add(bytes.into());
-    }
-
-    /// Whether shorter messages may yet join `wave`.
-    ///
-    /// Until then all but the vanguard keep their last packet back while others have data, so that none ends ahead of
-    /// its place by the luck of a packet.
-    pub(crate) fn is_forming(&self, wave: u64) -> bool {
-        wave == self.current && self.sent < crate::knob!("FORM", FORMING_BYTES) as u32 && self.streams >= FORMING_STREAMS
-    }
-
     /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
     ///
     /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:
     /// a message that is a packet short as shorter ones arrive waits for them all, so a stranger's loss could
     /// cost it 100 ms. A leader that comes when the wave is well under way, since it waited for a lost packet, is
     /// sorted like the rest. Otherwise those that have taken its place would now wait for it.
-    pub(crate) fn on_bulk(&mut self, seat: Seat, size: u64) -> bool {
+    pub(crate) fn on_bulk(&mut self, seat: Seat, size: u64, congestion_window: u64) -> bool {
         if seat.wave == self.current {
             self.begins_with_bulk |= seat.number == 0;
             self.furthest = self.furthest.max(seat.number);
@@ -88,6 +79,7 @@ impl Waves {
                 return false;
             }
         }
-        seat.number < crate::knob!("VAN", VANGUARD_STREAMS) as u8 + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
+        let leaders = if congestion_window < FAST_WINDOW_BYTES { VANGUARD_STREAMS } else { 2 * VANGUARD_STREAMS };
+        seat.number < leaders + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
     }
 }

@@ -24,7 +24,7 @@ pub(super) struct Writers {
     buffer_limit: u64,
     /// The highest that it has been.
     widest_limit: u64,
-    congestion_window: u64,
+    pub(super) congestion_window: u64,
     /// Bytes held, by [`Lane`].
     held: [u64; 3],
     /// The part of those that belongs to messages which may use `credit_reserve`.

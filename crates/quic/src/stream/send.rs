@@ -9,7 +9,7 @@ use crate::coding::VarInt;
 use crate::error::TransportError;
 use crate::frame::{StreamControl, StreamRange};
 use crate::range_set::RangeSet;
-use crate::scheduler::{Class, Lane, Place, Queue, Rank, Seat, Turn};
+use crate::scheduler::{Class, Lane, Place, Progress, Queue, Rank, Seat, Turn};
 use crate::stream_id::{Half, StreamId};
 use crate::time::Time;
 
@@ -38,7 +38,7 @@ pub(super) struct SendStream {
     pub(super) lost: RangeSet,
     pub(super) retransmission: Option<Turn>,
     pub(super) class: Class,
-    pub(super) seat: Seat,
+    seat: Seat,
     /// It goes before the rest of its wave, whatever their lengths.
     vanguard: bool,
     /// Its writer waits for room.
@@ -61,7 +61,7 @@ impl SendStream {
         Self {
             buffer: SendBuffer::default(),
             acked_at: Time::START,
-            rank: Class::DEFAULT.rank(0, 0, 0),
+            rank: Class::DEFAULT.rank(Progress::default()),
             turn: None,
             lost: RangeSet::default(),
             retransmission: None,
@@ -131,13 +131,23 @@ impl Streams {
         stream.class = class;
         if let Class::Message { size: Some(size), .. } = class
             && stream.buffer.written() == 0
-            && class.rank(0, 0, 0).lane == Lane::Bulk
+            && class.rank(Progress::default()).lane == Lane::Bulk
         {
-            stream.vanguard = self.schedule.waves.on_bulk(stream.seat, size);
+            stream.vanguard = self.schedule.waves.on_bulk(stream.seat, size, self.writers.congestion_window);
         }
         self.rerank(id, 0);
         self.enqueue(id);
         self.writers.on_room();
+    }
+
+    pub(crate) fn mark_late(&mut self, id: StreamId) {
+        if let Some(stream) = self.table.send_mut(id) {
+            stream.seat.step_back();
+        }
+    }
+
+    pub(crate) fn class(&self, id: StreamId) -> Option<Class> {
+        self.table.send(id).map(|stream| stream.class)
     }
 
     pub(crate) fn acked_at(&self, id: StreamId) -> Option<Time> {
@@ -239,13 +249,18 @@ impl Streams {
     }
 
     /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.
-    fn rerank(&mut self, id: StreamId, more: u64) {
+    pub(super) fn rerank(&mut self, id: StreamId, more: u64) {
         let Some(stream) = self.table.send_mut(id) else { return };
         if stream.head == 0 {
             stream.head = more;
         }
         let held = stream.buffer.held();
-        let rank = stream.class.rank(stream.buffer.written() + more, stream.head, held + more);
+        let rank = stream.class.rank(Progress {
+            written: stream.buffer.written() + more,
+            head: stream.head,
+            sent: stream.buffer.sent,
+            held: held + more,
+        });
         let old = std::mem::replace(&mut stream.rank, rank);
         self.writers.on_rerank(old, rank, held);
         if old.level != rank.level {

@@ -28,8 +28,6 @@ pub(super) struct Schedule {
     lingering: Vec<StreamId>,
     linger_until: Option<Time>,
     pub(super) waves: Waves,
-    /// The wave in which last packets are kept back.
-    keeping_back: Option<u64>,
 }
 
 impl Schedule {
@@ -49,6 +47,11 @@ impl Streams {
     pub(crate) fn has_urgent(&self) -> bool {
         let first = self.schedule.queue.next(u64::MAX / 4).and_then(|next| self.table.send(next.id));
         first.is_some_and(|stream| stream.rank.lane != Lane::Bulk)
+    }
+
+    /// Whether all that was written to a stream has been sent, and its writer is not waiting to add more.
+    pub(crate) fn has_run_dry(&self, id: StreamId) -> bool {
+        self.table.send(id).is_some_and(|stream| stream.buffer.queued() == 0 && !stream.is_blocked && (stream.buffer.is_finished() || matches!(stream.class, Class::Message { size: None, .. })))
     }
 
     /// Whether more waits than will have left by the time a first copy is due.
@@ -89,45 +92,11 @@ impl Streams {
             let level = stream.rank.level;
             let sent = if next.is_retransmission {
                 self.put_lost(next.id, packet)
-            } else if self.keep_back(next.id, packet.room()) {
-                continue;
             } else {
                 self.put_new(next.id, packet)
             };
             let Some(bytes) = sent else { return };
             self.schedule.queue.on_served(level, bytes.into(), next.owed);
-            self.schedule.waves.on_sent(bytes);
-            self.release_kept_back();
-        }
-    }
-
-    /// Sends a bulk message behind the others of its wave, if it would end in `room` while that wave is
-    /// [forming](Waves::is_forming).
-    fn keep_back(&mut self, id: StreamId, room: usize) -> bool {
-        let Schedule { queue, waves, keeping_back, .. } = &mut self.schedule;
-        let Some(stream) = self.table.send_mut(id) else { return false };
-        let is_early = waves.is_forming(stream.seat.wave)
-            && keeping_back.is_none_or(|wave| wave == stream.seat.wave)
-            && stream.first_place().order > 0
-            && stream.rank.care == Care::Bulk
-            && stream.buffer.is_finished()
-            && stream.buffer.queued() <= room as u64;
-        let Some(turn) = stream.turn.take_if(|turn| is_early && !turn.is_kept_back()) else { return false };
-        queue.remove(id, turn);
-        stream.turn = Some(queue.push(id, stream.rank.level, Some(Place::kept_back(stream.seat.wave)), turn.bytes));
-        *keeping_back = Some(stream.seat.wave);
-        true
-    }
-
-    /// Gives those messages their places again, once the wave has formed.
-    fn release_kept_back(&mut self) {
-        let Schedule { waves, keeping_back, .. } = &mut self.schedule;
-        let Some(wave) = keeping_back.take_if(|wave| !waves.is_forming(*wave)) else { return };
-        while let Some(id) = self.schedule.queue.kept_back(wave)
-            && let Some(turn) = self.table.send_mut(id).and_then(|stream| stream.turn.take())
-        {
-            self.schedule.queue.remove(id, turn);
-            self.enqueue(id);
         }
     }
 
@@ -205,7 +174,10 @@ impl Streams {
         }
         if stream.turn.is_none() {
             self.schedule.queue.remove(id, turn);
-            self.enqueue(id);
+            if !is_sent {
+                self.rerank(id, 0);
+                self.enqueue(id);
+            }
         }
         Some(sent.len)
     }
