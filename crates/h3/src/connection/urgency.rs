@@ -8,7 +8,7 @@ use crate::burst::Family;
 use crate::message::Head;
 use crate::priority::Priority;
 use crate::profile::Profile;
-use crate::quic::{Class, StreamId};
+use crate::quic::StreamId;
 
 /// Interactive requests that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
@@ -48,7 +48,7 @@ impl Connection {
         request.family = judgement.family;
         request.is_kept_on_a_guess = judgement.is_kept_on_a_guess;
         let Some(family) = judgement.family else { return };
-        if !judgement.profile.is_interactive() && crate::quic::knob!("DEMOTE", 1) > 0.0 {
+        if !judgement.profile.is_interactive() {
             for sibling in self.burst.siblings(now, family).into_iter().flatten() {
                 self.take_for_bulk(sibling);
             }
@@ -61,8 +61,8 @@ impl Connection {
             request.profile = request.profile.or_bulk();
         }
         // A forgotten request's response may still be waiting for its turn on the link.
-        if let Some(Class::Message { urgency, incremental, size, in_burst: false }) = self.quic.class(id) {
-            self.quic.classify(id, Class::Message { urgency, incremental, size, in_burst: true });
+        if let Some(class) = self.quic.class(id) {
+            self.quic.classify(id, class.in_burst());
         }
     }
 

@@ -12,4 +12,5 @@ mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;
 mod shutdown;
+mod urgency;
 mod whole_trips;

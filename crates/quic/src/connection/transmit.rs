@@ -173,7 +173,9 @@ impl Quic {
         let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
         let are_late =
             has_copies && (self.path.controller.is_erratic(now) || self.path.is_surely_stalled(self.now));
-        let has_shield = (bulk || urgent && room.urgent >= crate::knob!("SROOM", 3) as u64 * mtu) && !has_urgent && self.repair.has_urgent_parity();
+        // The parity of an urgent message passes the pacer, but leaves room for a small message.
+        let has_shield =
+            (bulk || urgent && room.urgent >= 3 * mtu) && !has_urgent && self.repair.has_urgent_parity();
         let has_bulk = has_shield || bulk && (self.streams.has_waiting() || self.repair.has_parity());
         if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
         {

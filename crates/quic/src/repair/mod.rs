@@ -1,6 +1,7 @@
 //! Gets urgent data through a lossy link without waiting for a retransmission.
 //!
-//! [`plan`] says how many [`copies`] a frame gets, and [`parity`] protects the end of a burst of bulk data.
+//! [`plan`] says how many [`copies`] a frame gets, and [`parity`] protects the end of a burst of bulk data, and is
+//! the [`shield`] of a long urgent message.
 
 mod budget;
 mod copies;
@@ -168,12 +169,12 @@ impl Repair {
                     }
                     Care::Bulk
                 }
-                (Role::First(Care::Shielded), Content::Stream(range)) if self.sends_parity => {
-                    if !self.paused && link.streams.has_run_dry(range.stream) {
+                (Role::First(Care::Shielded), Content::Stream(range)) => {
+                    if self.sends_parity && !self.paused && link.streams.has_run_dry(range.stream) {
                         self.shield.ended = Some(range.stream);
                     }
-                    if crate::knob!("OVERDUE", 0) == 0.0 { continue; }
-                    Care::Overdue
+                    self.on_bulk(link.now);
+                    continue;
                 }
                 (Role::Copy | Role::First(Care::Bulk), _) => continue,
                 (Role::Retransmission(_), _) if self.copies.covers(content) => continue,

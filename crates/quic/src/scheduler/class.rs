@@ -85,7 +85,7 @@ pub(crate) enum Lane {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Care {
     Urgent,
-    /// Part of an urgent message of several packets, which parity protects for fewer bytes than copies would.
+    /// Part of an urgent message that is too long to copy. Parity follows it, and its retransmissions are copied.
     Shielded,
     /// Cheap, and something waits on it: a download's request, or credit.
     Modest,
@@ -98,6 +98,20 @@ pub(crate) enum Care {
 impl Class {
     pub(crate) const DEFAULT: Self =
         Self::Message { urgency: None, incremental: false, size: None, in_burst: false };
+
+    /// The same, for a message that has turned out to be one of many alike.
+    #[must_use]
+    pub fn in_burst(mut self) -> Self {
+        if let Self::Message { in_burst, .. } = &mut self {
+            *in_burst = true;
+        }
+        self
+    }
+
+    /// Whether it would go ahead of bursts for seeming to be alone, and not for being small.
+    pub(super) fn leads_on_a_guess(self) -> bool {
+        matches!(self, Self::Message { urgency: None, in_burst: false, size: Some(size), .. } if size > SMALL_BYTES)
+    }
 
     /// A stream of unknown length is judged by what it holds, so each event of an event stream is a small message.
     pub(crate) fn rank(self, Progress { written, head, sent, held }: Progress) -> Rank {
@@ -116,22 +130,31 @@ impl Class {
         let is_awaited = stated.map_or(!in_burst, |urgency| urgency < DEFAULT_URGENCY);
         let size = length.map_or(held, |length| length.max(written.saturating_sub(HEAD_BYTES)));
         if is_awaited {
-            let care = if size <= crate::knob!("COPIED", SMALL_BYTES) as u64 { Care::Urgent } else if crate::knob!("SHIELD", 1) > 0.0 && size.max(sent) < LEAD_BYTES { Care::Shielded } else { Care::Bulk };
-            return match (stated, sent < LEAD_BYTES) {
-                _ if size <= crate::knob!("EXPRESS", EXPRESS_BYTES) as u64 => rank(EXPRESS + urgency, Lane::Express, care),
-                (Some(_), _) => rank(URGENT + urgency, Lane::Bulk, care),
-                (None, true) => rank(LEADS, Lane::Bulk, care),
-                (None, false) => rank(DOWNLOADS, Lane::Bulk, Care::Bulk),
+            if size <= EXPRESS_BYTES {
+                return rank(EXPRESS + urgency, Lane::Express, Care::Urgent);
+            }
+            let level = match stated {
+                Some(_) => URGENT + urgency,
+                None if sent < LEAD_BYTES => LEADS,
+                None => DOWNLOADS,
             };
+            return rank(
+                level,
+                Lane::Bulk,
+                if size.max(sent) < LEAD_BYTES { Care::Shielded } else { Care::Bulk },
+            );
         }
         let is_small = size <= SMALL_BYTES;
         match (stated, length) {
             (Some(DEFAULT_URGENCY), _) if is_small => rank(EXPRESS + urgency, Lane::Express, Care::Urgent),
             (None, Some(_)) if is_small => rank(EXPRESS + urgency, Lane::Express, Care::Modest),
             // A request's priority is its response's. The head alone costs bulk data next to nothing.
-            (_, Some(0)) if size == 0 => Rank { quarters_to_leave: 3, ..rank(HEADS, Lane::Bulk, Care::Modest) },
+            (_, Some(0)) if size == 0 => {
+                Rank { quarters_to_leave: 3, ..rank(HEADS, Lane::Bulk, Care::Modest) }
+            }
             _ => {
-                let level = if urgency == DEFAULT_URGENCY { USUAL } else { DOWNLOADS + urgency - DEFAULT_URGENCY };
+                let level =
+                    if urgency == DEFAULT_URGENCY { USUAL } else { DOWNLOADS + urgency - DEFAULT_URGENCY };
                 rank(level, Lane::Bulk, if is_small { Care::Modest } else { Care::Bulk })
             }
         }

@@ -23,6 +23,8 @@ pub(crate) struct Queue {
     turns_taken: u64,
     /// Bytes served since a lower level began to wait, less [`URGENT_SHARE`] times what those have had.
     overtaken: u64,
+    /// The level that last had a portion of that share.
+    last_owed: u8,
 }
 
 type Entry = (u8, Place, StreamId);
@@ -77,6 +79,10 @@ impl Queue {
         self.waiting.is_empty()
     }
 
+    pub(crate) fn streams(&self) -> Vec<StreamId> {
+        self.waiting.iter().map(|(.., id)| *id).collect()
+    }
+
     /// Queues a stream to send `bytes`. With no `place` it has had a turn, and goes to the back.
     pub(crate) fn push(&mut self, id: StreamId, level: u8, place: Option<Place>, bytes: u64) -> Turn {
         self.turns_taken += 1;
@@ -106,19 +112,23 @@ impl Queue {
         (place.order <= u64::from(u32::MAX)).then_some(place.wave)
     }
 
-    /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
+    /// The stream to serve. Lower levels take their share in turn, in portions of `portion` bytes.
     pub(crate) fn next(&self, portion: u64) -> Option<Next> {
         let first @ &(level, ..) = self.waiting.front()?;
-        if self.overtaken >= URGENT_SHARE * portion && level > 0 {
-            let heads = std::iter::successors(self.first_below(level), |head| self.first_below(head.0));
-            if let Some(head) = heads.min_by_key(|head| head.1) {
-                return Some(Next::new(head, true));
-            }
+        if self.overtaken >= URGENT_SHARE * portion
+            && level > 0
+            && let Some(head) =
+                self.first_below(self.last_owed.max(level)).or_else(|| self.first_below(level))
+        {
+            return Some(Next::new(head, true));
         }
         Some(Next::new(first, false))
     }
 
     pub(crate) fn on_served(&mut self, level: u8, bytes: u64, owed: bool) {
+        if owed {
+            self.last_owed = level;
+        }
         self.overtaken = match self.waiting.back() {
             _ if owed => self.overtaken.saturating_sub(URGENT_SHARE * bytes),
             Some(last) if last.0 > level => self.overtaken + bytes,

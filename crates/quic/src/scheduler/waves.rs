@@ -1,5 +1,6 @@
 //! Groups streams that were opened together, such as the images of one page.
 
+use super::Class;
 use crate::time::{Span, Time};
 
 /// A pause this long between two streams ends a wave.
@@ -17,6 +18,8 @@ const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
 const FAST_WINDOW_BYTES: u64 = 64 * 1024;
 /// A wave is well under way once it has a message for this seat.
 const UNDER_WAY_STREAMS: u8 = 24;
+/// So many of a wave's messages may go ahead on a guess. More are a burst whose paths are not alike.
+const MOST_GUESSES: u8 = 6;
 
 /// Numbers each wave by the microsecond in which it began.
 #[derive(Debug, Default)]
@@ -28,6 +31,8 @@ pub(crate) struct Waves {
     begins_with_bulk: bool,
     /// The highest seat that has had a bulk message.
     furthest: u8,
+    /// How many of its seats are [`Guess::Believed`], or one more than [`MOST_GUESSES`] once none is.
+    guesses: u8,
 }
 
 /// A stream's wave, and how many were opened before it in that wave.
@@ -35,9 +40,24 @@ pub(crate) struct Waves {
 pub(crate) struct Seat {
     pub(crate) wave: u64,
     number: u8,
+    guess: Guess,
+}
+
+/// What became of the guess that someone is waiting for a seat's message.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Guess {
+    #[default]
+    NotMade,
+    Believed,
+    Wrong,
 }
 
 impl Seat {
+    /// `class`, as one of a burst if its wave has shown it to be.
+    pub(crate) fn correct(self, class: Class) -> Class {
+        if self.guess == Guess::Wrong { class.in_burst() } else { class }
+    }
+
     /// Moves it behind the rest of its wave, and ahead of the next.
     pub(crate) fn step_back(&mut self) {
         self.wave += 1;
@@ -58,11 +78,37 @@ impl Waves {
         }
         self.joined_at = Some(now);
         self.streams = self.streams.saturating_add(1);
-        Seat { wave: self.current, number: self.streams - 1 }
+        Seat { wave: self.current, number: self.streams - 1, guess: Guess::NotMade }
     }
 
     pub(crate) fn current(&self) -> u64 {
         self.current
+    }
+
+    /// Counts the messages of a wave that [lead on a guess](Class::leads_on_a_guess). Returns whether this one is one too
+    /// many, which shows the guess to be wrong for them all.
+    pub(crate) fn count_guess(&mut self, seat: &mut Seat, class: Class) -> bool {
+        if seat.wave < self.current {
+            return false;
+        }
+        match (seat.guess, class.leads_on_a_guess()) {
+            (Guess::NotMade, true) if self.guesses < MOST_GUESSES => {
+                seat.guess = Guess::Believed;
+                self.guesses += 1;
+            }
+            (Guess::NotMade, true) if self.guesses == MOST_GUESSES => {
+                seat.guess = Guess::Wrong;
+                self.guesses += 1;
+                return true;
+            }
+            (_, true) if self.guesses > MOST_GUESSES => seat.guess = Guess::Wrong,
+            (Guess::Believed, false) => {
+                seat.guess = Guess::NotMade;
+                self.guesses = self.guesses.saturating_sub(1);
+            }
+            _ => {}
+        }
+        false
     }
 
     /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
@@ -79,7 +125,8 @@ impl Waves {
                 return false;
             }
         }
-        let leaders = if congestion_window < FAST_WINDOW_BYTES { VANGUARD_STREAMS } else { 2 * VANGUARD_STREAMS };
+        let leaders =
+            if congestion_window < FAST_WINDOW_BYTES { VANGUARD_STREAMS } else { 2 * VANGUARD_STREAMS };
         seat.number < leaders + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
     }
 }

@@ -127,8 +127,17 @@ impl SendStream {
 
 impl Streams {
     pub(crate) fn classify(&mut self, id: StreamId, class: Class) {
-        let Some(stream) = self.table.send_mut(id).filter(|stream| stream.class != class) else { return };
-        stream.class = class;
+        let Some(stream) = self.table.send_mut(id) else { return };
+        if self.schedule.waves.count_guess(&mut stream.seat, class) {
+            for other in self.schedule.queue.streams() {
+                self.class(other).into_iter().for_each(|class| self.classify(other, class));
+            }
+        }
+        let Some(stream) = self.table.send_mut(id) else { return };
+        let class = stream.seat.correct(class);
+        if std::mem::replace(&mut stream.class, class) == class {
+            return;
+        }
         if let Class::Message { size: Some(size), .. } = class
             && stream.buffer.written() == 0
             && class.rank(Progress::default()).lane == Lane::Bulk

@@ -49,9 +49,11 @@ impl Streams {
         first.is_some_and(|stream| stream.rank.lane != Lane::Bulk)
     }
 
-    /// Whether all that was written to a stream has been sent, and its writer is not waiting to add more.
+    /// Whether all has been sent that a message is known to have.
     pub(crate) fn has_run_dry(&self, id: StreamId) -> bool {
-        self.table.send(id).is_some_and(|stream| stream.buffer.queued() == 0 && !stream.is_blocked && (stream.buffer.is_finished() || matches!(stream.class, Class::Message { size: None, .. })))
+        let Some(stream) = self.table.send(id) else { return false };
+        let may_pause = matches!(stream.class, Class::Message { size: None, .. }) && !stream.is_blocked;
+        stream.buffer.queued() == 0 && (stream.buffer.is_finished() || may_pause)
     }
 
     /// Whether more waits than will have left by the time a first copy is due.
