@@ -9,8 +9,8 @@ RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWI
 
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
-# A cluster under Patroni keeps most of a core busy.
-SERVICES = f"NEXTEST_TEST_THREADS=$(nproc) crates/ledger/cluster/test.sh {WORKSPACE}"
+# A cluster under Patroni keeps most of a core busy, and takes several in a failover, which is timed.
+SERVICES = f"NEXTEST_TEST_THREADS=$((($(nproc) + 1) * 3 / 4)) crates/ledger/cluster/test.sh {WORKSPACE}"
 # The feature slows every packet, so its one test has a build apart.
 QLOG = (
     f"cargo nextest run --locked --package larkwire-cli --features qlog --test it --target-dir {TARGET}/ci/qlog"
@@ -56,16 +56,22 @@ STAGES = [
         ("install", "build", "build-released"),
         own_cores=11,
     ),
-    campaign(1, own_cores=2),
-    campaign(2, own_cores=4),
-    campaign(3, own_cores=4),
-    campaign(4, own_cores=4),
+    Stage(
+        "upgrades",
+        f"{SERVICES} --ignore-default-filter --filterset 'test(/^upgrades::release/)'",
+        ("install", "build"),
+        own_cores=8,
+    ),
     Stage(
         "mobile",
         building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh"),
         ("build", "build-bindings"),
         own_cores=3,
     ),
+    campaign(3, own_cores=4),
+    campaign(4, own_cores=4),
+    campaign(1, own_cores=2),
+    campaign(2, own_cores=4),
     Stage("interop", "interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=4),
     Stage(
         "whole-edge",
@@ -74,12 +80,6 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
-    Stage(
-        "upgrades",
-        f"{SERVICES} --ignore-default-filter --filterset 'test(/^upgrades::release/)'",
-        ("install", "build"),
-        own_cores=8,
-    ),
     Stage(
         "known-bugs",
         f"LARKWIRE_AUDIT={TARGET}/debug/larkwire-audit known-bugs/run.py --steady",

@@ -13,7 +13,10 @@ async fn promote_the_only_other_holder(run: &Run) -> [String; 3] {
     let end_stream = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication WHERE application_name = $1";
     until("it cannot stream", async || {
         admin.execute(end_stream, &[&name]).await.unwrap();
-        run.log_of(&lagging).contains("could not connect to the primary server: connection to")
+        // A try also fails while Patroni rewrites its file of passwords, and the next one succeeds.
+        let is_refusal =
+            |line: &str| line.contains("to the primary server") && line.contains("authentication failed");
+        run.log_of(&lagging).lines().any(is_refusal)
     })
     .await;
     let is_on_trial = run.first_to_log("taking no commit until");

@@ -1,0 +1,20 @@
+# Chance failures of the tests under Patroni
+
+CI failed once in a test of the guard. The 63 tests on clusters were then run five at a time on four cores, beside other builds, to bring out more. Two failed. In none of the three was a commit lost.
+
+| Test | What the logs showed | Change |
+| --- | --- | --- |
+| A replaced primary that wakes to a vacant key (two tests) | Its watch of etcd still held the successor's key. Patroni stepped down by itself, so the guard's part never came | The node is also cut off while it is paused, and is paused between two rounds. A second reader judged it as strict |
+| A standby that is given a wrong password | One try failed while Patroni rewrote its file of passwords. The test took that for the refusal, and the standby streamed again | It waits for the refusal itself |
+| A former primary is rewound | Payments resumed after 48 s, and the promise is 45. Eight hooks ran in turn, and each took 3 s to start | Hooks start faster. CI runs three clusters on four cores, and no longer four |
+
+## A hook's start
+
+CPU seconds to import the guard, the mean of five:
+
+| | |
+| --- | --- |
+| Before | 0.60 |
+| Our own parsers for positions and history files | no gain: Patroni's settings import the same modules |
+| libyaml for Patroni's list of PostgreSQL's parameters | 0.54 |
+| That, and no garbage collection during the imports | 0.45 |
