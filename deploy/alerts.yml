@@ -2,6 +2,46 @@
 # The thresholds are starting points: set them from a week of your own traffic.
 
 groups:
+  - name: larkwire-service
+    rules:
+      # It finds the edges by their metrics, so the scrape job can have any name.
+      - alert: LarkwireEdgeDown
+        expr: up == 0 and on (job, instance) last_over_time(larkwire_build_info[1d])
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer on its admin address"
+
+      - alert: LarkwireErrors
+        expr: |
+          sum by (route) (rate(larkwire_responses_total{status="5xx"}[5m]))
+            / sum by (route) (rate(larkwire_responses_total[5m])) > 0.02
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the responses on {{ $labels.route }} are errors"
+
+      - alert: LarkwireSlowResponses
+        expr: histogram_quantile(0.99, sum by (route, le) (rate(larkwire_response_head_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One request in a hundred on {{ $labels.route }} waits over a second for its response to begin
+
+      - alert: LarkwireReloadFailed
+        expr: larkwire_reload_failed == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has refused its new settings, and may not start again with them"
+
+      - alert: LarkwireCertificateExpires
+        expr: larkwire_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}
+
   - name: larkwire-headers
     rules:
       - alert: LarkwireTablePinned

@@ -107,7 +107,8 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
 }
 
 fn reload(args: &Args, edge: &Edge) {
-    match args.load().and_then(|config| Ok(edge.reload(&config)?)) {
+    match args.load().inspect_err(|_| edge.note_failed_reload()).and_then(|config| Ok(edge.reload(&config)?))
+    {
         Ok(pending) if pending.is_empty() => tracing::info!("reloaded"),
         Ok(pending) => tracing::warn!(?pending, "reloaded, but some settings need a restart"),
         Err(error) => tracing::error!(%error, "not reloaded: the old settings stay"),

@@ -21,7 +21,7 @@ use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
 use crate::head::Head;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Setup};
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
 use crate::proxy::{Live, Proxy};
 use crate::rate_limit::RateLimits;
@@ -117,6 +117,7 @@ impl Edge {
             payments,
             metrics,
             key_rules: key_rules.into(),
+            setup: Setup::new(&config.tls).into(),
             draining: false.into(),
         });
         let mut tasks = JoinSet::new();
@@ -161,13 +162,19 @@ impl Edge {
     /// It changes nothing, and fails, if a route would come to disagree with the ledger, and so take no payment.
     pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
         let _alone = self.reloading.lock();
-        self.running.payments.terms.reload(config)?;
+        self.running.payments.terms.reload(config).inspect_err(|_| self.note_failed_reload())?;
+        *self.running.setup.lock() = Setup::new(&config.tls);
         self.running.server.set_tls(config.tls.clone());
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
         install_routes(config, workers, backends, rate_limits, disk, metrics);
         *self.running.key_rules.lock() = key_rules(config);
         self.running.announce();
         Ok(self.started_with.needing_restart(config))
+    }
+
+    /// Sets `larkwire_reload_failed` until the next [reload](Self::reload). Call it if new settings cannot be read.
+    pub fn note_failed_reload(&self) {
+        self.running.setup.lock().has_reload_failed = true;
     }
 
     /// Sends clients elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits

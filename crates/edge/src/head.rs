@@ -15,6 +15,7 @@ use larkwire::{Body, Field, HeaderList, Sensitivity, message, semantics};
 use larkwire_h3::Profile;
 
 use crate::headers::{self, Removed};
+use crate::trail::Trail;
 
 /// The fields that the edge adds, less the host's name, at the most.
 const ADDED_BYTES: usize = 64 + 5 * size_of::<Field>();
@@ -36,6 +37,8 @@ pub(crate) struct Head {
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
     pub(crate) allowance: Option<Allowance>,
+    /// Present if the request is logged.
+    pub(crate) trail: Option<Trail>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
     fields: Vec<Field>,
     /// The memory that `fields` keep. They share it with those that were removed.
@@ -118,6 +121,7 @@ impl Head {
             peer: None,
             interim: None,
             allowance: None,
+            trail: None,
             fields: Vec::new(),
             held_bytes: 0,
         }
@@ -135,6 +139,12 @@ impl Head {
         let states_zero =
             self.length.is_some() || matches!(self.method, Method::POST | Method::PUT | Method::PATCH);
         body.size_hint().exact().or(self.length).filter(|&length| length > 0 || states_zero)
+    }
+
+    pub(crate) fn note_backend(&self, name: &str) {
+        if let Some(trail) = &self.trail {
+            trail.note(name);
+        }
     }
 
     /// The path and query, byte for byte.
@@ -200,6 +210,7 @@ impl Head {
             raw_target: self.raw_target.clone(),
             takes_trailers: self.takes_trailers,
             peer: self.peer,
+            trail: self.trail.clone(),
             profile: self.profile,
             held_bytes: self.held_bytes + bytes_of(&fields[kept..]),
             fields,

@@ -33,6 +33,7 @@ mod refusal;
 mod routes;
 mod running;
 mod spool;
+mod trail;
 mod users;
 mod whole;
 

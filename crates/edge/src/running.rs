@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::backend::Backends;
 use crate::cache::Cache;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Setup};
 use crate::payments::Payments;
 use crate::proxy::Live;
 use crate::rate_limit::RateLimits;
@@ -25,6 +25,7 @@ pub(crate) struct Running {
     pub(crate) metrics: Arc<Metrics>,
     /// As HTTP/3 settings.
     pub(crate) key_rules: Mutex<Vec<(u64, u64)>>,
+    pub(crate) setup: Mutex<Setup>,
     pub(crate) draining: AtomicBool,
 }
 

@@ -1,5 +1,6 @@
 //! Runs the `larkwire` binary as its users do.
 
+mod access_log;
 mod backend;
 mod demo;
 mod descriptors;
@@ -12,6 +13,7 @@ mod freeing;
 mod ledger;
 mod logging;
 mod migration;
+mod monitoring;
 mod paused_edge;
 #[allow(dead_code)]
 #[path = "../../../ledger/tests/it/support/postgres.rs"]

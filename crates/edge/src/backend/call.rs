@@ -188,6 +188,7 @@ impl Call<'_> {
         // The response counts what it does hold.
         drop(room);
         let Self { head, delivery, rules, .. } = self;
+        head.note_backend(&answer.slot.backend().name);
         let answered =
             Answered { head, content: upload.content(), progress: upload.progress(), delivery, rules };
         // Its file is freed as soon as it has been written.
@@ -235,6 +236,7 @@ impl Call<'_> {
         let company = Company { lane: self.lane(), upload: upload.if_large(), sharing };
         let connection = connection.insert(attempt.slot.connect(takes, &company).await?);
         attempt.sent.get_or_init(Instant::now);
+        head.note_backend(&backend.name);
         backend.note_host(head, false);
         let sent = connection.send(head, upload.next(), expect).await;
         let status = sent.as_ref().ok().map(Response::status);

@@ -2,6 +2,7 @@
 
 mod backends;
 mod meter;
+mod setup;
 mod transport;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use prometheus::{
 
 pub(crate) use self::backends::{BackendMeter, BackendMeters};
 pub(crate) use self::meter::{Counts, RouteMeter};
+pub(crate) use self::setup::Setup;
 use crate::refusal::Refusal;
 
 const WAIT_BUCKETS: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 25.0];

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use http::Response;
 use http::request::Parts;
-use http::{Method, Response, Uri};
-use http_body::Body as _;
 use larkwire::payment::{STAMP, Verdict};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
 
+use super::access::Line;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::metrics::Metrics;
@@ -24,16 +24,17 @@ pub(super) struct Visit {
     route: Option<Arc<Route>>,
     /// How a write crossed the edge, which its client is told.
     write: Option<Flow>,
-    logged: Option<Box<(Peer, Method, Uri)>>,
+    line: Option<Box<Line>>,
 }
 
 impl Visit {
     pub(super) fn begin(route: Option<Arc<Route>>) -> Self {
-        Self { started: Instant::now(), route, write: None, logged: None }
+        Self { started: Instant::now(), route, write: None, line: None }
     }
 
     /// Notes how the request will cross the edge.
-    pub(super) fn forward(&mut self, head: &Head) {
+    pub(super) fn forward(&mut self, head: &mut Head) {
+        head.trail = self.line.as_ref().map(|line| line.trail.clone());
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
@@ -41,10 +42,10 @@ impl Visit {
 
     /// Gives it a line in the access log.
     pub(super) fn log(&mut self, peer: Peer, request: &Parts) {
-        self.logged = Some(Box::new((peer, request.method.clone(), request.uri.clone())));
+        self.line = Some(Line::begin(peer, request));
     }
 
-    pub(super) fn finish(&self, answer: Answer, payments: &Payments, metrics: &Metrics) -> Response<Body> {
+    pub(super) fn finish(self, answer: Answer, payments: &Payments, metrics: &Metrics) -> Response<Body> {
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
         let mut response = answer.unwrap_or_else(|refusal| refuse(refusal, payments, metrics));
         headers::date(response.headers_mut());
@@ -62,23 +63,10 @@ impl Visit {
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
             response.extensions_mut().get_or_insert(timeouts);
         }
-        if let Some((peer, method, uri)) = self.logged.as_deref() {
-            // The query is left out, as it often holds a token.
-            tracing::info!(
-                target: "access",
-                peer = %peer.addr,
-                protocol = ?peer.protocol,
-                method = method.as_str(),
-                host = uri.host(),
-                path = uri.path(),
-                status = status.as_u16(),
-                verdict = Verdict::from_headers(response.headers()).map(Verdict::as_str),
-                reason,
-                bytes = response.body().size_hint().exact(),
-                head_us = waited.as_micros() as u64,
-            );
+        match self.line {
+            Some(line) => line.follow(response, reason),
+            None => response,
         }
-        response
     }
 }
 

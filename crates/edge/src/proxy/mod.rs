@@ -10,6 +10,7 @@
 //!
 //! Any phase may end a request with a [`Refusal`], which goes straight to the last.
 
+mod access;
 mod body;
 mod finish;
 mod forwarded;
@@ -90,32 +91,34 @@ impl tower_service::Service<Request<Body>> for Proxy {
             visit.log(peer, &parts);
         }
         drop(live);
-        match route::job(&mut parts, &body, &peer, arrival, route) {
-            Err(refusal) => Box::pin(ready(worker.finish(&visit, Err(refusal)))),
-            Ok(Job::Stamp) => Box::pin(ready(worker.finish(&visit, worker.stamp()))),
-            Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(&visit, Ok(no_content())))),
+        let mut job = route::job(&mut parts, &body, &peer, arrival, route);
+        if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
+            visit.forward(head);
+        }
+        match job {
+            Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
+            Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
+            Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(visit, Ok(no_content())))),
             Ok(Job::Status(keyed)) => {
-                Box::pin(async move { worker.finish(&visit, worker.payments.status(&keyed).await) })
+                Box::pin(async move { worker.finish(visit, worker.payments.status(&keyed).await) })
             }
             Ok(Job::Pay(keyed, head, route)) => {
-                visit.forward(&head);
-                Box::pin(async move { worker.finish(&visit, worker.pay(keyed, head, body, route).await) })
+                Box::pin(async move { worker.finish(visit, worker.pay(keyed, head, body, route).await) })
             }
             Ok(Job::Forward(head, route)) if Cache::covers(&head, &route) => {
                 match worker.cache.look_up(&head, &body, &route) {
-                    Lookup::Answered(answer) => Box::pin(ready(worker.finish(&visit, answer))),
+                    Lookup::Answered(answer) => Box::pin(ready(worker.finish(visit, answer))),
                     Lookup::Missed(miss) => Box::pin(async move {
                         let forward = async || read(&head, body, &route).await;
-                        worker.finish(&visit, worker.cache.fetch(miss, &head, &route, forward).await)
+                        worker.finish(visit, worker.cache.fetch(miss, &head, &route, forward).await)
                     }),
                 }
             }
             Ok(Job::Forward(head, route)) if head.method.is_safe() => {
-                Box::pin(async move { worker.finish(&visit, read(&head, body, &route).await) })
+                Box::pin(async move { worker.finish(visit, read(&head, body, &route).await) })
             }
             Ok(Job::Forward(head, route)) => {
-                visit.forward(&head);
-                Box::pin(async move { worker.finish(&visit, worker.write(head, body, route).await) })
+                Box::pin(async move { worker.finish(visit, worker.write(head, body, route).await) })
             }
         }
     }
@@ -141,7 +144,7 @@ impl Worker {
         Ok(response)
     }
 
-    fn finish(&self, visit: &Visit, answer: Answer) -> Result<Response<Body>, Infallible> {
+    fn finish(&self, visit: Visit, answer: Answer) -> Result<Response<Body>, Infallible> {
         Ok(visit.finish(answer, &self.payments, &self.metrics))
     }
 }

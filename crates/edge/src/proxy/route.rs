@@ -59,7 +59,7 @@ pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
 }
 
 /// The values of a header. Over HTTP/3 only the list is sure to have them.
-fn values<'a>(parts: &'a Parts, name: &HeaderName) -> impl DoubleEndedIterator<Item = &'a [u8]> {
+pub(super) fn values<'a>(parts: &'a Parts, name: &HeaderName) -> impl DoubleEndedIterator<Item = &'a [u8]> {
     let (listed, mapped) = match parts.extensions.get() {
         Some(HeaderList(fields)) => (&fields[..], None),
         None => (&[][..], Some(parts.headers.get_all(name))),

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 use rustls::{InconsistentKeys, KeyLogFile, ServerConfig};
 
@@ -82,6 +82,11 @@ impl ServerTls {
         // Early data can be replayed.
         config.max_early_data_size = 0;
         Arc::new(config)
+    }
+
+    /// Every certificate that it may send, some more than once. A configuration of your own shows none.
+    pub fn certificates(&self) -> impl Iterator<Item = &CertificateDer<'static>> {
+        self.certificates.iter().flat_map(Certificates::chains).flat_map(|chain| &chain.cert)
     }
 
     /// The key with which a QUIC-LB load balancer reads the edge ID from a connection ID.

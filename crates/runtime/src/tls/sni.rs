@@ -21,6 +21,11 @@ impl Certificates {
         certificates
     }
 
+    /// A chain comes once for each of its names.
+    pub(super) fn chains(&self) -> impl Iterator<Item = &Arc<CertifiedKey>> {
+        [&self.first].into_iter().chain(self.named.values().flatten())
+    }
+
     pub(super) fn add(&mut self, certified: Arc<CertifiedKey>) {
         let leaf = certified.cert.first().and_then(|leaf| EndEntityCert::try_from(leaf).ok());
         for name in leaf.iter().flat_map(|leaf| leaf.valid_dns_names()) {

@@ -1,0 +1,40 @@
+//! What an edge runs on, as metrics: its release, its certificates, and whether its settings are the latest.
+
+use larkwire::tls::ServerTls;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+use super::Snapshot;
+
+pub(crate) struct Setup {
+    /// The Unix second at which the first certificate of any chain expires.
+    expiry: Option<u64>,
+    pub(crate) has_reload_failed: bool,
+}
+
+impl Setup {
+    pub(crate) fn new(tls: &ServerTls) -> Self {
+        let certificates = tls.certificates().filter_map(|der| Certificate::from_der(der).ok());
+        let ends = certificates.map(|it| it.tbs_certificate.validity.not_after.to_unix_duration().as_secs());
+        Self { expiry: ends.min(), has_reload_failed: false }
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn add_setup(&self, setup: &Setup) {
+        let info = self.gauges("larkwire_build_info", "The edge's release", &["version"]);
+        info.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
+        self.gauge(
+            "larkwire_reload_failed",
+            "Whether the last reload was refused",
+            setup.has_reload_failed.into(),
+        );
+        if let Some(expiry) = setup.expiry {
+            self.gauge(
+                "larkwire_certificate_expiry_timestamp_seconds",
+                "When the first of the certificates that the edge sends expires",
+                expiry as f64,
+            );
+        }
+    }
+}
