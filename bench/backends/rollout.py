@@ -10,6 +10,7 @@ backend, which counts each key's runs. It needs openssl, dnsmasq, nginx and node
 
 import argparse
 import json
+import random
 import re
 import signal
 import socket
@@ -18,7 +19,7 @@ import sys
 import time
 import urllib.request
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 
 from run import HERE, WARM_UP_S, Json, Process, Site, ports_of
@@ -136,8 +137,12 @@ class Centre:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """One for TCP and UDP, below those that the kernel hands out meanwhile."""
+    while True:
+        address = ("127.0.0.1", random.randrange(20_000, 27_000))
+        with suppress(OSError), socket.create_server(address), socket.socket(type=socket.SOCK_DGRAM) as udp:
+            udp.bind(address)
+            return address[1]
 
 
 def wait_for(process: Process, address: str, port: int) -> None:
@@ -155,7 +160,7 @@ def measure(options: argparse.Namespace, seed: int, rolls_out: bool) -> Json:
         centre = Centre(site)
         target = [f"--edge=127.0.0.1:{centre.edge_port}", f"--ca={site.cert}", "--server-name=api.test"]
         load = ["--kind=trips", f"--phones={options.phones}", f"--seconds={options.seconds}", f"--seed={seed}"]
-        fleet = site.spawn(site.program, "fleet", *target, *load, f"--link={options.link}", "--json")
+        fleet = site.spawn(site.program, "fleet", *target, *load, *options.link.split(), "--json")
         time.sleep(WARM_UP_S)
         shares = centre.roll_out(options.seconds) if rolls_out else None
         report = json.loads(fleet.communicate()[0])
@@ -178,7 +183,7 @@ def main() -> None:
     parser.add_argument("--phones", type=int, default=300)
     parser.add_argument("--seconds", type=int, default=72)
     parser.add_argument("--workers", type=int, default=2)
-    parser.add_argument("--link", default="city")
+    parser.add_argument("--link", default="--link=city", help="the fleet's flags for its links, as one word")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     options = parser.parse_args()
     pairs = [(measure(options, seed, False), measure(options, seed, True)) for seed in options.seeds]
