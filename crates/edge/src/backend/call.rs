@@ -20,6 +20,7 @@ use super::health::{Backend, Health};
 use super::hedge::Grade;
 use super::lanes::{Company, Lane, Sharing};
 use super::pool::{Pool, Tried};
+use super::queue::{self, Queue};
 use super::relay::{Answer, Answered, Relayed};
 use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
@@ -93,13 +94,16 @@ impl Call<'_> {
         let mut room = None;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let mut attempt = match self.pool.pick(
-                self.head,
-                self.delivery,
-                upload.content() == Content::Stream,
-                &tried,
-                self.usage,
-            ) {
+            let is_streamed = upload.content() == Content::Stream;
+            let pick = || self.pool.pick(self.head, self.delivery, is_streamed, &tried, self.usage);
+            let picked = match pick() {
+                // A stream may be over its own connection's share, and would hold up the others.
+                Err(refusal) if queue::may_pass(refusal) && !is_streamed => {
+                    Box::pin(self.queue().wait(pick)).await
+                }
+                picked => picked,
+            };
+            let mut attempt = match picked {
                 Ok(slot) => Attempt { slot, sent: OnceLock::new() },
                 Err(Refusal::NO_BACKENDS) if Box::pin(self.pool.is_filled()).await => continue,
                 Err(refusal) => return give_up(refusal),
@@ -269,6 +273,10 @@ impl Call<'_> {
             Flow::Stream => Lane::Streams,
             Flow::Whole => Lane::Writes,
         }
+    }
+
+    fn queue(&self) -> &Queue {
+        if self.head.profile.is_background() { &self.usage.background_queue } else { &self.usage.queue }
     }
 
     fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {

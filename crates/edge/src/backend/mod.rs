@@ -28,6 +28,7 @@ mod outlier;
 mod pool;
 mod probe;
 mod pulse;
+mod queue;
 mod registry;
 mod relay;
 mod reuse;

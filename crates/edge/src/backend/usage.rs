@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 
 use super::hedge::Hedges;
+use super::queue::Queue;
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -10,6 +11,9 @@ pub(crate) struct Usage {
     pub(super) waiting: AtomicUsize,
     pub(super) open: AtomicUsize,
     pub(super) hedges: Hedges,
+    pub(super) queue: Queue,
+    /// For the requests that may not have the last places.
+    pub(super) background_queue: Queue,
 }
 
 /// The places of one kind at a backend.
