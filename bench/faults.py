@@ -6,6 +6,7 @@ Usage: bench/faults.py LARKWIRE [SCENE...]. Every phone is on the link `city`. A
 
 import csv
 import json
+import random
 import signal
 import socket
 import subprocess
@@ -13,7 +14,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -51,9 +52,13 @@ def line(phone: int, at_ms: int, method: str, kind: str = "other") -> dict[str, 
 
 
 def free_address() -> str:
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{listener.getsockname()[1]}"
+    """Its port is free for TCP and UDP, and lies below those that the kernel gives to phones."""
+    while True:
+        port = random.randrange(10_000, 30_000)
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp, suppress(OSError):
+            tcp.bind(("127.0.0.1", port))
+            udp.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
 
 
 class Stage:
@@ -85,6 +90,8 @@ class Stage:
         files = "--cert cert.pem --key key.pem --ledger ledger.db"
         edge = self.start(address, f"edge --listen {address} --backend http://{backend} {files} --workers 1")
         time.sleep(1)
+        if edge.poll() is not None:
+            sys.exit((self.folder / f"{address}.log").read_text())
         return edge
 
     def fleet(self, edges: list[str], flags: str = "") -> Process:

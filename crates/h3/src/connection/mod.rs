@@ -74,6 +74,8 @@ pub struct Connection {
     queued: usize,
     liveness: Liveness,
     shutdown: Shutdown,
+    /// Writes with no key whose responses may be unacknowledged. A client cannot ask for one again, so a drain waits.
+    answered_writes: Vec<StreamId>,
     connected: bool,
     closed: Option<ConnectionError>,
     events: VecDeque<Event>,
@@ -130,6 +132,7 @@ impl Connection {
             queued: 0,
             liveness: Liveness::new(now),
             shutdown: Shutdown::Open,
+            answered_writes: Vec::new(),
             connected: false,
             closed: None,
             events: VecDeque::new(),

@@ -227,6 +227,7 @@ impl Connection {
         let request = self.requests.remove(&id)?;
         self.queued -= request.outbound.queued;
         self.release_withheld(&request);
+        self.on_request_over(id, &request);
         if self.requests.is_empty() {
             // Most clients are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);

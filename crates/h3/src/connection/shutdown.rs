@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::request::{Phase, Request};
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
+use crate::profile::Effect;
 use crate::quic::StreamId;
 
 /// The GOAWAY that refuses nothing, and only says to open no more requests.
@@ -19,7 +20,7 @@ const LONGEST_STEP: Duration = Duration::from_secs(4);
 const LONGEST_LINGER: Duration = Duration::from_secs(10);
 /// For how long after a drain begins a client that has no request is waited for, to acknowledge its GOAWAY.
 const GOAWAY_PATIENCE: Duration = Duration::from_secs(3);
-/// For how long a peer may be silent while messages to it are unacknowledged. One that has closed unheard stays so.
+/// For how long a peer may be silent while messages to it are unacknowledged, if it could ask for them again.
 const DELIVERY_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How far a connection is on its way to closing.
@@ -79,6 +80,17 @@ impl Connection {
         self.terminate(now, ConnectionError::Silent);
     }
 
+    /// Both directions of a request are over, though QUIC may still be delivering ours.
+    pub(super) fn on_request_over(&mut self, id: StreamId, request: &Request) {
+        if self.is_server() && request.profile.effect == Effect::Write {
+            if self.answered_writes.len() == self.answered_writes.capacity() {
+                self.answered_writes.retain(|id| self.quic.is_delivering(*id));
+                self.answered_writes.reserve(self.answered_writes.len());
+            }
+            self.answered_writes.push(id);
+        }
+    }
+
     /// The server sent GOAWAY.
     pub(super) fn on_goaway(&mut self, now: Instant, first_refused: u64) {
         if !self.is_going_away() {
@@ -119,8 +131,12 @@ impl Connection {
                 .quic
                 .unanswered_since()
                 .map_or(Duration::ZERO, |since| now.saturating_duration_since(since));
-            let is_delivering = self.quic.sending_streams() > self.ours.open_streams()
-                && silence < self.config.silence_limit.min(DELIVERY_PATIENCE);
+            let patience = if self.answered_writes.iter().any(|id| self.quic.is_delivering(*id)) {
+                self.config.silence_limit
+            } else {
+                self.config.silence_limit.min(DELIVERY_PATIENCE)
+            };
+            let is_delivering = self.quic.sending_streams() > self.ours.open_streams() && silence < patience;
             let is_telling = now < tell_until && !self.ours.is_control_acknowledged(&self.quic);
             if is_delivering || is_telling {
                 self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP, tell_until };
@@ -175,7 +191,8 @@ impl Connection {
         ids
     }
 
+    /// The smoothed round trip stays long after a pause, since a connection that its client has left takes no samples.
     fn step(&mut self) -> Duration {
-        (self.quic.rtt() * STEP_ROUND_TRIPS).clamp(SHORTEST_STEP, LONGEST_STEP)
+        (self.quic.min_rtt() * STEP_ROUND_TRIPS).clamp(SHORTEST_STEP, LONGEST_STEP)
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::network::Packet;
 use crate::payments::verdict;
 use crate::suspicion::enter_tunnel;
-use crate::world::{Phone, Visit, World, get, ok, pass, post, stamp, trickle, unkeyed_post};
+use crate::world::{Phone, Visit, World, address, get, ok, pass, post, stamp, trickle, unkeyed_post};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LARGE: usize = 100_000;
@@ -442,6 +442,38 @@ async fn a_tunnel_during_a_drain_loses_no_answer_and_no_later_write() {
     assert_eq!(caught.await.unwrap().unwrap(), "ok");
     world.start(0);
     timed_write(&idle).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_keeps_the_answer_to_a_write_through_any_tunnel_within_its_limit() {
+    for (drain_ms, tunnel_ms) in [(0, 25_000), (20_000, 45_000)] {
+        let mut world = world(1);
+        let phone = world.connected_phone().await;
+        let caught = phone.fetch(unkeyed_post());
+        pass(300).await;
+        let restart = async {
+            pass(drain_ms).await;
+            world.drain(0).await;
+            world.start(0);
+        };
+        tokio::join!(restart, enter_tunnel(&phone, 0, tunnel_ms));
+        assert_eq!(caught.await.unwrap().unwrap(), "ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_does_not_wait_for_phones_that_closed_while_their_edge_was_deaf() {
+    let world = world(2);
+    let phones = join_all((0..10).map(|_| world.phone_at(0))).await;
+    let caught = Vec::from_iter(phones.iter().map(|phone| phone.fetch(unkeyed_post())));
+    pass(700).await;
+    world.internet.deafen(address(0));
+    join_all(caught).await;
+    pass(15_000).await;
+    world.internet.restore_hearing(address(0));
+    let began = Instant::now();
+    world.drain(0).await;
+    assert!(began.elapsed() < 3 * SECOND, "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,12 +15,17 @@ use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::packet_builder::{Draft, PacketBuilder};
 use crate::path::Transmit;
-use crate::time::Time;
+use crate::time::{Span, Time};
 
 /// So that a CONNECTION_CLOSE frame in each of the three spaces fits one datagram.
 const MAX_REASON_BYTES: usize = 200;
 /// A type, a code, the type of the frame at fault, and a length.
 const CLOSE_HEADER_BYTES: usize = 1 + 8 + 1 + 2;
+/// How long a client whose server has fallen silent goes on answering it with the close. It sends nothing unasked.
+/// A server that was paused or cut off would otherwise wait about so long for it, in a drain too.
+const UNHEARD_CLOSING: Span = Span::from_secs(80);
+/// The longest time between two answers with the close, while datagrams keep coming.
+const SLOWEST_ANSWERS: Span = Span::from_secs(1);
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -41,6 +46,7 @@ pub(super) struct Closing {
     is_owed: bool,
     /// Datagrams that have come since.
     received: u64,
+    answered_at: Time,
 }
 
 impl State {
@@ -149,7 +155,10 @@ impl Quic {
     pub(super) fn on_datagram_while_closed(&mut self) -> bool {
         if let State::Closing(closing) = &mut self.state {
             closing.received += 1;
-            closing.is_owed |= closing.received.is_power_of_two();
+            if closing.received.is_power_of_two() || self.now >= closing.answered_at + SLOWEST_ANSWERS {
+                closing.is_owed = true;
+                closing.answered_at = self.now;
+            }
         }
         false
     }
@@ -187,7 +196,15 @@ impl Quic {
     fn start_closing(&mut self, is_application: bool, code: u64, reason: Bytes) -> bool {
         let was_open = self.state.is_open();
         if was_open {
-            let until = self.now + 3 * self.path.probe_timeout();
+            let mut until = self.now + 3 * self.path.probe_timeout();
+            let is_unheard = self
+                .path
+                .contact
+                .unanswered_since
+                .is_some_and(|since| self.now > since + self.path.probe_timeout());
+            if self.side.is_client() && self.is_confirmed() && is_unheard {
+                until = until.max(self.now + UNHEARD_CLOSING);
+            }
             self.state = State::Closing(Box::new(Closing {
                 is_application,
                 code,
@@ -195,6 +212,7 @@ impl Quic {
                 until,
                 is_owed: true,
                 received: 0,
+                answered_at: self.now,
             }));
         }
         was_open

@@ -94,6 +94,10 @@ impl Internet {
         self.0.lock().edges.get_mut(&edge).unwrap().deaf = true;
     }
 
+    pub(crate) fn restore_hearing(&self, edge: SocketAddr) {
+        self.0.lock().edges.get_mut(&edge).unwrap().deaf = false;
+    }
+
     pub(crate) fn resume(&self, edge: SocketAddr) {
         let mut hosts = self.0.lock();
         let port = hosts.edges.get_mut(&edge).unwrap();
