@@ -98,6 +98,9 @@ class Faults:
         """Shorter than the client's silence limit of 10 s."""
         await self.pause_all(self.system.links, self.random.choice([0.5, 1.5, 3, 5, 7]), "tunnel")
 
+    async def long_tunnel(self) -> None:
+        await self.pause_all(self.system.links, self.random.choice([12, 25, 40]), "tunnel")
+
     async def fill_disk(self) -> None:
         """No edge can write to its ledger or its log."""
 

@@ -19,9 +19,10 @@ class Phones:
         self.listener = asyncio.create_task(self.listen())
 
     @staticmethod
-    async def start(system: System, programs: Programs) -> "Phones":
+    async def start(system: System, programs: Programs, is_patient: bool) -> "Phones":
         pipe = asyncio.subprocess.PIPE
-        command = [programs.actors, "phones", str(system.folder / "cert.pem"), system.addresses()]
+        role = "patient-phones" if is_patient else "phones"
+        command = [programs.actors, role, str(system.folder / "cert.pem"), system.addresses()]
         with (path := system.folder / "phones.log").open("ab") as log:
             child = await asyncio.create_subprocess_exec(
                 *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=set_up_child

@@ -278,6 +278,8 @@ def deadlines(record: Record) -> Cases:
 
 def silence_limit(record: Record) -> Cases:
     """While nothing answers, a request ends within three times the limit of 10 s, and a second, whatever its deadline."""
+    if "patient" in record.facts["marks"]:
+        return
     for start in (fault["start"] for fault in record.faults("blackout")):
         for send in record.sends:
             # The blackout lasts 40 s. A request that begins later may rightly see its end.

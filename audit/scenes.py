@@ -35,7 +35,7 @@ class Scene:
     # What else is promised here. `calm`: nothing fails. `ledger-only`: only the ledger is struck.
     # `forgetful`: the ledger loses commits, so replays are not promised. `compression`: headers shrink to a tenth.
     # `failover`: an edge is always left, so no read fails. `healthy`: backends are, until one is slowed.
-    # `hasty`: the operator settles doubts under load.
+    # `hasty`: the operator settles doubts under load. `patient`: phones have no silence limit, as by default.
     marks: tuple[str, ...] = ()
 
 
@@ -106,6 +106,10 @@ def one_edge(faults: Faults, _: Workload) -> Awaitable[object]:
 
 def tunnels(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(SECONDS, faults.tunnel, *faults.of(faults.system.links, "crash"))
+
+
+def long_tunnels(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.long_tunnel, *faults.of(faults.system.links, "crash"))
 
 
 def full_disk(faults: Faults, _: Workload) -> Awaitable[object]:
@@ -222,6 +226,12 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "restore": Scene(Setup(CITY), restore, marks=("forgetful",)),
         "shard-restore": Scene(Setup(CITY, 3), restore, marks=("forgetful",)),
         "shard-laggard": Scene(Setup(CITY, 1), laggards),
+        "patient-storm": Scene(Setup(CITY, relayed=1), storm, marks=("patient",)),
+        "patient-tcp": Scene(Setup(None, relayed=1), storm, marks=("patient",)),
+        "patient-blackout": Scene(Setup(CITY), blackouts, Habits(rest=2), ("patient",)),
+        "long-tunnels": Scene(
+            Setup(CITY), long_tunnels, Habits(mishaps=False, rest=2, deadline=75), ("patient", "calm", "healthy")
+        ),
     }
 
 
@@ -244,7 +254,7 @@ async def play(scene: Scene, folder: Path, new: Programs, released: Programs, se
         await system.start()
         witness.start()
         for programs in [new, released] if scene.setup.released else [new]:
-            workload.processes.append(await Phones.start(system, programs))
+            workload.processes.append(await Phones.start(system, programs, "patient" in scene.marks))
         watch = asyncio.create_task(system.watch())
         await workload.during(script())
         await workload.sweep("sweep", workload.payments)

@@ -4,6 +4,7 @@
 #     scripts/faults.sh small [SEED [PART...]]   every kind of fault once, as four campaigns of about 6 minutes
 #     scripts/faults.sh full [SEED [PART...]]    over 500 faults and 100,000 payments, as eight of 15 to 25 minutes
 #
+# Their phones have a silence limit of 10 s. One more campaign repeats the faults of edges and links with none, as by default.
 # The campaigns are its parts, numbered from 1. Each runs on cores of its own, and waits for them if too few are free.
 # LARKWIRE names a binary to use in place of building one. Logs and histories are kept if a campaign fails, or KEEP is set.
 set -euo pipefail
@@ -36,6 +37,8 @@ full)
     exit 2
     ;;
 esac
+campaigns=("${campaigns[@]/%/ --silence-limit 10}")
+campaigns+=("sqlite --phones 20 --only edge-killed,edge-paused,edge-paused-long,edge-deaf,edge-mute,edge-cut-off,no-edge-left,rolling-restart,phone-outage")
 parts=("${@:3}")
 ((${#parts[@]})) || mapfile -t parts < <(seq ${#campaigns[@]})
 for part in "${parts[@]}"; do

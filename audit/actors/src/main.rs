@@ -4,14 +4,19 @@ mod backend;
 mod phones;
 mod record;
 
+use std::time::Duration;
+
 use larkwire::BoxError;
+use larkwire::proto::Config;
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<(), BoxError> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["backend", address, record, window] => backend::serve(address, record, window.parse()?).await,
-        ["phones", root, edges] => phones::obey(root, edges).await,
-        _ => Err("usage: larkwire-audit backend ADDRESS RECORD WINDOW | phones ROOT_PEM EDGE,EDGE".into()),
+        ["phones", root, edges] => phones::obey(root, edges, Duration::from_secs(10)).await,
+        ["patient-phones", root, edges] => phones::obey(root, edges, Config::client().silence_limit).await,
+        _ => Err("usage: larkwire-audit backend ADDRESS RECORD WINDOW | [patient-]phones ROOT_PEM EDGE,EDGE"
+            .into()),
     }
 }

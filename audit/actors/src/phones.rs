@@ -10,6 +10,7 @@ use http::{HeaderValue, Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::client::Status;
+use larkwire::proto::Config;
 use larkwire::{Body, BoxError, Client, Error, HeaderBytes, Timeouts};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -34,7 +35,7 @@ struct Order {
     read_after: f64,
 }
 
-pub(crate) async fn obey(root: &str, edges: &str) -> Result<(), BoxError> {
+pub(crate) async fn obey(root: &str, edges: &str, silence_limit: Duration) -> Result<(), BoxError> {
     let root = std::fs::read(root)?;
     let mut phones = HashMap::new();
     // A full pipe must not stop the phones' timers.
@@ -45,8 +46,7 @@ pub(crate) async fn obey(root: &str, edges: &str) -> Result<(), BoxError> {
         let order: Order = serde_json::from_str(&line)?;
         let client = phones.entry(order.phone).or_insert_with(|| {
             let builder = Client::builder().root_pem(&root).server_name("localhost");
-            #[cfg(feature = "keyed")]
-            let builder = builder.silence_limit(std::time::Duration::from_secs(10));
+            let builder = builder.config(Config { silence_limit, ..Config::client() });
             // A few phones do without compact blocks and repair, as a stock client does.
             let builder = builder.standard(order.phone % 5 == 4);
             edges.split(',').fold(builder, |builder, edge| builder.edge(edge)).build().expect("a client")

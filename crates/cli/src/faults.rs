@@ -28,6 +28,9 @@ pub(crate) struct Args {
     /// How many phones carry the load, each with a payment a second
     #[arg(long, value_name = "N", default_value = "100")]
     phones: NonZeroU32,
+    /// Fail the phones' requests once nothing has answered for this long [default: at their deadlines]
+    #[arg(long, value_name = "S")]
+    silence_limit: Option<NonZeroU32>,
     /// Decides the faults, their order, the load and the links
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
@@ -43,7 +46,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { out, faults, only, rest_seconds, phones, seed, cluster, small_disk, faketime } = args;
+    let Args { out, faults, only, rest_seconds, phones, silence_limit, seed, cluster, small_disk, faketime } =
+        args;
     process::raise_open_file_limit();
     let faketime = faketime.map(|path| path.canonicalize().context("cannot find --faketime")).transpose()?;
     std::fs::create_dir(&out).with_context(|| format!("cannot make the new folder {}", out.display()))?;
@@ -56,6 +60,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         faults,
         rest: Duration::from_secs(rest_seconds.into()),
         phones: phones.get(),
+        silence_limit: silence_limit.map(|seconds| Duration::from_secs(seconds.get().into())),
         seed,
     };
     let began = Instant::now();

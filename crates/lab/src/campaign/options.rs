@@ -27,6 +27,8 @@ pub struct Options {
     pub rest: Duration,
     /// How many phones carry the load. Each makes a payment a second, besides the rides and tiles of rush hour.
     pub phones: u32,
+    /// The phones' own, if they have one.
+    pub silence_limit: Option<Duration>,
     /// Decides the faults, their order and lengths, the load and the links.
     pub seed: u64,
 }

@@ -70,7 +70,7 @@ impl Rig {
             gatehouse: Gatehouse::start(Backend::new(None, Some(Writer::create(&history, Role::Backend)?)))?,
             target: Target {
                 timeouts: larkwire::Timeouts::default(),
-                silence_limit: Some(std::time::Duration::from_secs(10)),
+                silence_limit: options.silence_limit,
                 edges: edges.iter().map(|edge| edge.node.address.to_string()).collect(),
                 server_name: SERVER_NAME.into(),
                 tls: ClientTls::from_pem_file(stage.certificate())?,
