@@ -45,6 +45,8 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        #[cfg(target_os = "linux")]
+        retransmissions::keep_frequent(&stream);
         let limits = Limits {
             stall: config.silence_limit.into(),
             linger: Some(config.handshake_limit).into(),
@@ -60,7 +62,7 @@ impl Socket {
             stalled: None,
             lingering: None,
         };
-        socket.limit_silence(true)?;
+        socket.limit_silence(silence_limit)?;
         Ok(socket)
     }
 
@@ -76,15 +78,35 @@ impl Socket {
         socket2::SockRef::from(&self.stream).set_linger(resets.then_some(Duration::ZERO))
     }
 
-    /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel gives
-    /// up after its own count of retransmissions.
-    fn limit_silence(&self, is_limited: bool) -> io::Result<()> {
+    /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel would
+    /// give up after its own count of retransmissions, which frequent ones reach in a minute.
+    fn limit_silence(&self, limit: Duration) -> io::Result<()> {
+        let limit = limit.min(Duration::from_millis(i32::MAX as u64));
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&self.stream)
-            .set_tcp_user_timeout(is_limited.then_some(self.silence_limit))?;
+            .set_tcp_user_timeout(Some(limit))?;
         #[cfg(not(any(target_os = "linux", target_os = "android")))]
-        let _ = (is_limited, self.silence_limit);
+        let _ = limit;
         Ok(())
+    }
+}
+
+/// The kernel doubles its wait after each retransmission, so a response would follow a tunnel by up to as long again.
+#[cfg(target_os = "linux")]
+mod retransmissions {
+    use nix::sys::socket::setsockopt;
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+
+    /// From linux/tcp.h.
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    /// It must stay above the round trip of a radio with a full queue.
+    const LONGEST_WAIT_MS: usize = 5000;
+
+    sockopt_impl!(LongestWait, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+
+    /// Before Linux 6.15 it does nothing.
+    pub(super) fn keep_frequent(stream: &tokio::net::TcpStream) {
+        _ = setsockopt(stream, LongestWait, &LONGEST_WAIT_MS);
     }
 }
 
@@ -104,18 +126,18 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let (stall, resets) = (self.limits.stall.get(), self.limits.resets.get());
         self.reset_on_close(resets)?;
-        // Linux applies the silence limit to a live client's closed window too. So it is lifted while a write waits,
+        // Linux applies the silence limit to a live client's closed window too. So it is raised while a write waits,
         // if the response allows a longer pause.
         let allows_more = self.silence_limit < stall;
         if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs) {
             self.stalled = None;
             if std::mem::take(&mut self.is_lifted) {
-                self.limit_silence(true)?;
+                self.limit_silence(self.silence_limit)?;
             }
             return Poll::Ready(written);
         }
         if allows_more && !std::mem::replace(&mut self.is_lifted, true) {
-            self.limit_silence(false)?;
+            self.limit_silence(stall)?;
         }
         ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(stall))).as_mut().poll(cx));
         Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the client stopped reading")))
