@@ -35,7 +35,7 @@ impl RttEstimator {
     /// One sample of 8 s would put the next probe timeout off by 9 s, so packets that waited out an outage give none.
     /// Two in a row may be a path that has become that slow, and then the second is timed.
     pub(crate) fn on_silence_ended(&mut self, now: Time, silence: Span) {
-        if self.min.is_some() && silence > self.probe_timeout() + OUTAGE {
+        if silence > self.probe_timeout() + OUTAGE {
             self.outage_ended.get_or_insert(now);
         }
     }
@@ -47,6 +47,8 @@ impl RttEstimator {
 
     /// RFC 9002 section 5.3.
     pub(crate) fn update(&mut self, sample: Span, ack_delay: Span) {
+        // Then every sample so far has waited out an outage, as a handshake's can.
+        self.min.take_if(|min| *min > sample + OUTAGE);
         let Some(min) = self.min.map(|min| min.min(sample)) else {
             *self = Self {
                 latest: sample,
@@ -99,5 +101,18 @@ mod tests {
         assert!(!rtt.times(Time::START) && rtt.times(woke));
         rtt.on_silence_ended(woke + pause, pause);
         assert!(rtt.times(woke));
+    }
+
+    #[test]
+    fn nor_does_a_pause_set_the_first_estimate_of_a_new_path() {
+        let pause = Span::from_secs(4);
+        let mut moved = RttEstimator::default();
+        moved.on_silence_ended(Time::START + pause, pause);
+        assert!(!moved.times(Time::START));
+
+        let mut dialled = RttEstimator::default();
+        dialled.update(pause, Span::ZERO);
+        dialled.update(Span::from_millis(120), Span::ZERO);
+        assert_eq!(dialled.probe_timeout(), Span::from_millis(360));
     }
 }
