@@ -97,7 +97,13 @@ tunnel, a phone of this release holds its write behind a ping. One of an earlier
 response is waited for through 15 s of silence, so a longer tunnel during a drain loses it.
 
 That alone left a drain after a pause at 30 s. Connections that had closed were still counted, for three probe timeouts that the pause had stretched. They no longer are, and
-together with the wider rule for samples below it took 7 to 8 s. We did not measure the two apart, nor find what takes the time beyond the 3 s.
+together with the wider rule for samples below it took 7 to 8 s. We did not measure the two apart.
+
+A trace then showed what took the time. A drain has two steps of four round trips, and a connection that its phone has left keeps the smoothed round trip of the pause. By the least
+round trip, five drains took 1.3 to 3.6 s. Two more, before [F576](bugs/bug-F576-pause-sets-a-new-paths-round-trip.md) was mended, took 13 s, and were not traced.
+
+The answer to a write with no key is now waited for through the whole drain, since nothing can fetch it again. That would bring back the long drains, for phones that closed while
+their edge could not hear. So such a phone keeps its socket for 80 s, and answers any packet with its close. Answering only the 1st, 2nd, 4th and so on left a drain at 18 s, so it answers once a second too.
 
 ## A pause
 
@@ -112,12 +118,20 @@ An acknowledgement that lay in the socket of a paused edge gave a round trip of 
 
 The third row missed connections that had been answered just before the pause, with later packets still in flight. One further run is void: no write was open at the paused edge.
 
+Later runs still had a worst of 3.0 s, and a trace showed [a hole in that rule](bugs/bug-F576-pause-sets-a-new-paths-round-trip.md). With it mended, three runs gave a p99 of 1.09, 1.02 and 0.97,
+and a worst of 1.39, 2.37 and 2.36. So the hole was not the whole tail.
+
+## What a second tester found
+
+| Lead | Cause |
+| --- | --- |
+| After a tunnel of 40 s, 1 or 2% of open writes were answered at 2.2 s | [The edge refused the burst](bugs/bug-F574-a-train-leaves-a-tunnel.md). The client missed no call |
+| A write over TCP ended 1.9 s past its deadline, at seed 215 of 1,000 | [F571](bugs/bug-F571-tcp-write-passes-its-deadline.md) |
+| A first lookup that failed ended its requests | [F572](bugs/bug-F572-launch-in-a-tunnel.md) |
+| In some runs the fault caught no phone | In the one that we saw, the edge's port was taken and it had not started. `bench/faults.py` now stops for that |
+
 ## What is left
 
-- After a tunnel of 40 s, 1 or 2% of open writes are answered at 2.2 s, in both of two runs. That is when a waiting request next looks at the clock, so a call to it may be
-  missed. We have not confirmed that.
 - At a sick edge, one run of four had a request that waited 7.9 s.
 - With `bench/failover.py`, a paused edge cost 0.57 to 0.70 s at p99 in five runs, against 0.70 in one of 0.3.0, and a killed one 0.57 against 0.60. A sixth gave 0.20, so the fault cannot have caught its phones. In a seventh, 60
   requests failed, and their errors were not kept. A frozen edge that holds SQLite's lock would explain it.
-- The simulation passed 800 seeds, and the first 200 of them four times. In a further 200 it stopped at seed 215, where a write over TCP ended truthfully, but 1.9 s past its deadline.
-- A first lookup that fails still ends its requests at once, as not processed: the resolver does not tell a tunnel from a wrong name.
