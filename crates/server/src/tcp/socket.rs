@@ -83,8 +83,7 @@ impl Socket {
     fn limit_silence(&self, limit: Duration) -> io::Result<()> {
         let limit = limit.min(Duration::from_millis(i32::MAX as u64));
         #[cfg(any(target_os = "linux", target_os = "android"))]
-        socket2::SockRef::from(&self.stream)
-            .set_tcp_user_timeout(Some(limit))?;
+        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(Some(limit))?;
         #[cfg(not(any(target_os = "linux", target_os = "android")))]
         let _ = limit;
         Ok(())
