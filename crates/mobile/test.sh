@@ -102,7 +102,7 @@ run_kotlin() {
     local programs=(tests/*.kt) main=KotlinTestKt versions=("$debian")
     local classes=$work/tests:$work/library:$runtime:$lib/kotlin-test.jar
     if $timing; then
-        programs=(timing/Timing.kt) main=timing.TimingKt
+        programs=(timing/*.kt) main=timing.TimingKt
     else
         kotlin_sample >"$work/Sample.kt" && programs+=("$work/Sample.kt")
         for release in "${allures[@]}"; do versions+=("$(okhttp_of_allure "$release")"); done

@@ -7,6 +7,7 @@ import java.net.InetAddress
 import java.net.InetSocketAddress
 import java.net.ServerSocket
 import java.net.Socket
+import java.net.SocketTimeoutException
 import java.net.UnknownHostException
 import java.security.cert.CertStore
 import java.security.cert.CertificateException
@@ -20,9 +21,11 @@ import java.util.concurrent.TimeUnit
 import java.util.concurrent.atomic.AtomicBoolean
 import javax.net.ssl.CertPathTrustManagerParameters
 import javax.net.ssl.SSLContext
+import javax.net.ssl.SSLEngine
 import javax.net.ssl.SSLPeerUnverifiedException
 import javax.net.ssl.SSLSocket
 import javax.net.ssl.TrustManagerFactory
+import javax.net.ssl.X509ExtendedTrustManager
 import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
 import kotlin.test.assertContains
@@ -51,6 +54,28 @@ private fun checkingRevocation(): X509TrustManager {
     rules.addCertStore(CertStore.getInstance("Collection", CollectionCertStoreParameters(listOf(list))))
     val factory = TrustManagerFactory.getInstance("PKIX").apply { init(CertPathTrustManagerParameters(rules)) }
     return factory.trustManagers[0] as X509TrustManager
+}
+
+private fun stated(manager: X509TrustManager, settings: Settings = {}) = plain { LarkwireInterceptor.trust(this, manager).settings() }
+
+/** As Android has it, with the JVM's own check refusing too, so that plain OkHttp does the same here. */
+class RefusingHost : X509TrustManager by standard {
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String) {
+        if (Thread.currentThread().name != "larkwire trust") throw CertificateException("not for this host")
+    }
+
+    fun checkServerTrusted(chain: Array<X509Certificate>, type: String, host: String): List<X509Certificate> =
+        if (host == get("/").build().url().host()) throw CertificateException("not for this host") else chain.toList()
+}
+
+private class RefusingSocket : X509ExtendedTrustManager(), X509TrustManager by standard {
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String, socket: Socket?) {
+        if ((socket as SSLSocket?)?.handshakeSession != null) throw CertificateException("not on this socket")
+    }
+
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String, engine: SSLEngine?) {}
+    override fun checkClientTrusted(chain: Array<X509Certificate>, type: String, socket: Socket?) {}
+    override fun checkClientTrusted(chain: Array<X509Certificate>, type: String, engine: SSLEngine?) {}
 }
 
 private fun onePort(): Pair<DatagramSocket, ServerSocket> {
@@ -100,6 +125,13 @@ suspend fun trustThroughOkHttp() {
         "the JVM's own trust store" to OkHttpClient(),
         "a revocation list" to plain { trust(checkingRevocation()) },
         "an interceptor that checks certificates" to plain { addNetworkInterceptor(transparency) },
+        "a stated trust manager" to stated(own(false)),
+        "a stated revocation list" to stated(checkingRevocation()),
+        "a stated trust manager with a rule for the host" to stated(RefusingHost()),
+        "a stated trust manager that looks at the socket" to stated(RefusingSocket()),
+        "a stated trust manager and then a stricter factory" to stated(standard) { sslSocketFactory(strictFactory, standard) },
+        "a stated trust manager and an interceptor that checks certificates" to stated(standard) { addNetworkInterceptor(transparency) },
+        "the JVM's trust store and an installed interceptor" to OkHttpClient.Builder().also { LarkwireInterceptor.install(it, client, "other.test") }.build(),
     )
     for ((check, theirs) in refusing) {
         test("as in plain OkHttp, an app with $check refuses the edge") { name ->
@@ -112,6 +144,22 @@ suspend fun trustThroughOkHttp() {
     same("a trust manager of the app's own can accept the edge", "CN=edge", { trust(own(true)) }) {
         val leaf = newCall(get("/count/$it").build()).execute().apply { close() }.handshake()!!.peerCertificates()[0]
         (leaf as X509Certificate).subjectX500Principal.name
+    }
+    test("a stated trust manager accepts the edge with no handshake over TCP") { name ->
+        for (manager in listOf(standard, own(true))) withoutTcp { edge, listener ->
+            var seen = ""
+            val http = stated(manager) {
+                addInterceptor(LarkwireInterceptor(Client(config.copy(edges = listOf(edge), tcpFallback = false))))
+                addNetworkInterceptor { chain ->
+                    val socket = chain.connection()!!.socket() as SSLSocket
+                    seen = "${socket.inetAddress.hostAddress}:${socket.port} ${socket.session.peerPrincipal} ${socket.session.localCertificates}"
+                    chain.proceed(chain.request())
+                }
+            }
+            assertEquals("200 paid 12.50", http.fetch(pay("/pay/$name")))
+            assertEquals("$edge CN=edge null", seen)
+            assertFailsWith<SocketTimeoutException> { listener.apply { soTimeout = 1 }.accept() }
+        }
     }
     test("a paused edge does not hold up the first call") { name ->
         val isPaused = AtomicBoolean()
@@ -143,9 +191,16 @@ suspend fun renewalThroughOkHttp() = test("payments go on after the edge's certi
     assertEquals("200 paid 12.50", ours(interceptor).fetch(payment))
     fun certificate() = plain().newCall(get("/count/$name").build()).execute().use { it.handshake()!!.peerCertificates()[0] }
     val old = certificate()
+    val stale = LarkwireInterceptor(Client(config).apply { connect() })
     plain().fetch(get("/renew/$name"))
     while (certificate() == old) delay(20)
     assertEquals("200 paid 12.50", ours(interceptor).fetch(payment))
+    val revoking = object : X509TrustManager by standard {
+        override fun checkServerTrusted(chain: Array<X509Certificate>, type: String) {
+            if (chain[0] == old) throw CertificateException("it has been revoked")
+        }
+    }
+    assertEquals("200 paid 12.50", stated(revoking) { addInterceptor(stale) }.fetch(payment))
 
     // An edge whose TCP shows the old certificate is refused, and that says nothing of another.
     withoutTcp { mixed, listener ->

@@ -7,7 +7,8 @@ import larkwire.*
 
 fun main() = runBlocking {
     val client = Client(Config(edges = listOf(System.getenv("EDGE")), rootPem = System.getenv("ROOT_PEM")))
-    val okHttp = okhttp3.OkHttpClient.Builder().addInterceptor(LarkwireInterceptor(client)).build()
+    val okHttp = LarkwireInterceptor.trust(okhttp3.OkHttpClient.Builder(), rootManager()).addInterceptor(LarkwireInterceptor(client)).build()
+    timeLaunches()
     time("Kotlin") { client.send(Request(it)).body }
     time("OkHttp") { okHttp.newCall(okhttp3.Request.Builder().url(it).build()).execute().body()!!.bytes() }
 }

@@ -36,8 +36,8 @@ import okio.ByteString;
 /**
  * What an app's own TLS settings say of one certificate.
  *
- * <p>A socket factory does not show its trust manager, and a trust manager does not show its rules. So the factory
- * shakes hands with the server over TCP, as OkHttp would, and must accept the certificate that Larkwire has met.
+ * <p>Where {@link Trust} knows the manager inside the app's socket factory, that is asked. Any other factory shakes
+ * hands with the server over TCP, as OkHttp would, and must accept the certificate that Larkwire has met.
  * Where the server cannot be reached over TCP, the trust manager that OkHttp holds beside the factory is asked.
  */
 final class Approval {
@@ -51,7 +51,7 @@ final class Approval {
     private final InetSocketAddress server;
     private long expiresAt;
     private String objection = "the handshake broke off";
-    /** The factory has accepted the server, but that showed it another certificate. It may have been renewed. */
+    /** The server may have renewed the certificate: it showed the factory another, or the manager refuses this one. */
     boolean isOutdated;
     /** The clients that have dialled again for that reason. */
     private final Set<Client> renewed = Collections.newSetFromMap(new WeakHashMap<>());
@@ -125,9 +125,14 @@ final class Approval {
         try {
             X509Certificate[] certificates = parse(peer);
             long validFor = ACCEPTED_NANOS;
+            String host = chain.request().url().host();
+            X509TrustManager inside = Trust.managerOf(factory);
             try {
-                // An edge may have another certificate for its own name than for the request's host.
-                if (!shakeHands(factory, chain.request().url().host(), chain, peer, certificates[0])
+                if (inside != null) {
+                    askInside(inside, certificates, host);
+                    socket = new EdgeSocket(factory, host, server, certificates);
+                } else if (!shakeHands(factory, host, chain, peer, certificates[0])
+                        // An edge may have another certificate for its own name than for the request's host.
                         && !shakeHands(factory, peer.getName(), chain, peer, certificates[0])) {
                     isOutdated = true;
                     throw new IOException("it has another certificate over TCP");
@@ -165,11 +170,20 @@ final class Approval {
         return certificates;
     }
 
-    /** TLS 1.3 has no key exchange to name, and the JDK's own handshake then passes "UNKNOWN". */
+    private void askInside(X509TrustManager manager, X509Certificate[] certificates, String host) throws CertificateException {
+        try {
+            Trust.check(manager, certificates, host);
+        } catch (CertificateException refusal) {
+            // A resumed session keeps its first certificate, also once that has expired or been revoked.
+            isOutdated = true;
+            throw refusal;
+        }
+    }
+
     private void ask(X509TrustManager manager, X509Certificate[] certificates) throws CertificateException {
-        manager.checkServerTrusted(certificates.clone(), "UNKNOWN");
+        manager.checkServerTrusted(certificates.clone(), Trust.KEY_EXCHANGE);
         if (manager instanceof X509ExtendedTrustManager) {
-            ((X509ExtendedTrustManager) manager).checkServerTrusted(certificates.clone(), "UNKNOWN", socket);
+            ((X509ExtendedTrustManager) manager).checkServerTrusted(certificates.clone(), Trust.KEY_EXCHANGE, socket);
         }
     }
 

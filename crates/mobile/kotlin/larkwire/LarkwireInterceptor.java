@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
+import javax.net.ssl.X509TrustManager;
 import okhttp3.Dispatcher;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
@@ -79,10 +80,20 @@ public final class LarkwireInterceptor implements Interceptor {
         Fallback fallback = fallbackHost == null ? null : new Fallback(fallbackHost);
         LarkwireInterceptor interceptor = new LarkwireInterceptor(client, url -> Fallback.isAt(origin, url), fallback);
         builder.interceptors().add(0, interceptor);
+        Trust.setUnlessChosen(builder);
         Dispatcher dispatcher = builder.build().dispatcher();
         dispatcher.setMaxRequests(Math.max(dispatcher.getMaxRequests(), CALLS_AT_ONCE));
         dispatcher.setMaxRequestsPerHost(Math.max(dispatcher.getMaxRequestsPerHost(), CALLS_AT_ONCE));
         return interceptor;
+    }
+
+    /**
+     * Has {@code builder} trust what {@code manager} does. Use it in place of {@code sslSocketFactory(factory, manager)}:
+     * a factory of the app's own can be asked about an edge only by a handshake over TCP, which delays the first call.
+     */
+    public static OkHttpClient.Builder trust(OkHttpClient.Builder builder, X509TrustManager manager) {
+        Trust.set(builder, manager);
+        return builder;
     }
 
     /** The figures of the call's last response from Larkwire, or null if it had none. They are final in callEnd. */
