@@ -97,6 +97,10 @@ async def replay(args: argparse.Namespace) -> None:
     requests = [json.loads(line) for line in Path(args.workload).read_text().splitlines()]
     ticket: asyncio.Future[SessionTicket] = asyncio.Future()
 
+    def keep(new: SessionTicket) -> None:
+        if not ticket.done() and bool(new.max_early_data_size) == (args.early_data and not args.forged_invitation):
+            ticket.set_result(new)
+
     async def connect(phone: int) -> None:
         settings = configuration(args)
         settings.server_name, settings.cafile = "localhost", args.ca
@@ -104,12 +108,10 @@ async def replay(args: argparse.Namespace) -> None:
             settings.supported_versions = [QuicProtocolVersion.VERSION_2, QuicProtocolVersion.VERSION_1]
         if phone > 0 and (args.resume or args.early_data):
             settings.session_ticket = await ticket
-            if args.early_data:
+            if args.forged_invitation:
                 # As if the ticket came from a server that took it.
                 settings.session_ticket.max_early_data_size = 0xFFFFFFFF
-        quic = QuicConnection(
-            configuration=settings, session_ticket_handler=lambda new: None if ticket.done() else ticket.set_result(new)
-        )
+        quic = QuicConnection(configuration=settings, session_ticket_handler=keep)
         _, peer = await asyncio.get_running_loop().create_datagram_endpoint(lambda: Peer(quic), (args.host, 0))
         peer.connect((args.host, args.port, 0, 0) if ":" in args.host else (args.host, args.port))
         own = [request for request in requests if request["phone"] == phone]
@@ -130,7 +132,7 @@ async def serve(args: argparse.Namespace) -> None:
         configuration=settings,
         create_protocol=Peer,
         retry=args.retry,
-        session_ticket_fetcher=tickets.get,
+        session_ticket_fetcher=lambda name: None if args.forgetful else tickets.get(name),
         session_ticket_handler=lambda ticket: tickets.update({ticket.ticket: ticket}),
     )
     await asyncio.get_running_loop().create_datagram_endpoint(lambda: server, (args.host, args.port))
@@ -144,7 +146,8 @@ if __name__ == "__main__":
     parser.add_argument("port", type=int)
     for option in ["workload", "ca", "cert", "key"]:
         parser.add_argument(f"--{option}")
-    for switch in ["chacha20", "retry", "resume", "early-data", "key-update", "other-version"]:
+    early = ["early-data", "forged-invitation", "forgetful"]
+    for switch in ["chacha20", "retry", "resume", *early, "key-update", "other-version"]:
         parser.add_argument(f"--{switch}", action="store_true")
     arguments = parser.parse_args()
     Peer.updates_keys = arguments.key_update

@@ -12,7 +12,7 @@ from rig import Rig
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Each module runs in one process, but for those whose cases are many or long, and share nothing."""
     for item in items:
-        if item.path.stem not in ("test_quic", "test_uploads"):
+        if item.path.stem not in ("test_early_data", "test_quic", "test_uploads"):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 

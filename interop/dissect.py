@@ -19,6 +19,7 @@ SUITES = {
     48: [CipherSuite.AES_256_GCM_SHA384],
 }
 SECRETS = {
+    "CLIENT_EARLY_TRAFFIC_SECRET": (Kind.ZERO_RTT, True),
     "CLIENT_HANDSHAKE_TRAFFIC_SECRET": (Kind.HANDSHAKE, True),
     "SERVER_HANDSHAKE_TRAFFIC_SECRET": (Kind.HANDSHAKE, False),
     "CLIENT_TRAFFIC_SECRET_0": (Kind.ONE_RTT, True),
@@ -43,7 +44,7 @@ class Type(IntEnum):
 # Each frame's fields: an integer, bytes after their length, 8 bytes, or a connection ID and its reset token.
 LAYOUTS = {0x01: "", 0x04: "iii", 0x05: "ii", 0x06: "ib", 0x07: "b", 0x10: "i", 0x11: "ii", 0x12: "i", 0x13: "i"}
 LAYOUTS |= {0x14: "i", 0x15: "ii", 0x16: "i", 0x17: "i", 0x18: "iic", 0x19: "i", 0x1A: "8", 0x1B: "8", 0x1C: "iib"}
-LAYOUTS |= {0x1D: "ib", 0x1E: "", 0x1F: "", 0xAF: "iiii"}
+LAYOUTS |= {0x1D: "ib", 0x1E: "", 0x1F: "", 0xAF: "iiii", 0x2C58: "i"}
 
 
 @dataclass

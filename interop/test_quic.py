@@ -227,20 +227,11 @@ def test_resumption(stage: Stage) -> None:
         stage.serve([Request(1000), Request(1000, phone=1)])
         stage.fetch("--resume")
     else:
-        # The server ends each connection before the next request. Those of ngtcp2 and aioquic invite early data.
+        # The server ends each connection before the next request.
         flags = {"ngtcp2": "--timeout=1s", "aioquic": "--resume", "nginx": "keepalive_timeout 1s;"}
         stage.serve((Request(1000, at_ms=3000 * number) for number in range(4)), flags[stage.server])
         stage.fetch()
     assert any(PRE_SHARED_KEY in each[-1] for each in hellos(stage.packets, DOWN))
-    assert not of_kind(stage, UP, Kind.ZERO_RTT)
-
-
-@between(["aioquic"], [])
-def test_early_data_is_refused_and_sent_again(stage: Stage) -> None:
-    stage.serve([Request(1000), Request(1000, phone=1)])
-    stage.fetch("--early-data")
-    assert of_kind(stage, UP, Kind.ZERO_RTT) and EARLY_DATA in hellos(stage.packets, UP)[-1][0]
-    assert len(connections(stage.sent(UP, Type.STREAM))) == 2
 
 
 @between(["chromium", "s2n"], [])

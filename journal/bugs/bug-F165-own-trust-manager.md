@@ -1,5 +1,7 @@
 # F165: The app's trust manager was never asked
 
+Superseded in part by [A launch in two round trips](../two-round-trips.md#okhttp).
+
 The trust tester found it. On OkHttp 3, a manager that pinned another key was ignored, and the token was sent.
 
 **Cause.** The interceptor guessed the app's trust from the manager's class and roots.

@@ -86,6 +86,10 @@ impl Config {
         }
     }
 
+    pub(crate) fn encoder(&self) -> qpack::Encoder {
+        qpack::Encoder::new(self.encoder_table_bytes).growing_to(self.flood_table_bytes)
+    }
+
     /// Turns compact blocks and repair off, which leaves plain RFC 9114 on the wire.
     #[must_use]
     pub fn standard(mut self) -> Self {

@@ -41,6 +41,9 @@ pub enum Cause {
     /// The server is shutting down, and its GOAWAY left this request out.
     #[error("the server is shutting down")]
     GoingAway,
+    /// The request went as early data, which the server has turned down. It can be sent again at once.
+    #[error("the server turned early data down")]
+    EarlyDataRejected,
     /// The peer's message broke the rules of HTTP.
     #[error("the peer sent a malformed message: {0}")]
     Malformed(Malformed),

@@ -24,3 +24,4 @@ pub use message::Malformed;
 pub use priority::Priority;
 pub use profile::{Effect, Profile, ShedOrder, Urgency};
 pub use quic::{StreamId, prefetch};
+pub use settings::EarlySettings;

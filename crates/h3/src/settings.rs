@@ -22,6 +22,15 @@ const RESERVED: u64 = 0x21;
 #[derive(Debug)]
 pub(crate) struct Settings(Vec<(u64, u64)>);
 
+/// Those of a server's SETTINGS that a client's early data relies on (RFC 9114 section 7.2.4.2).
+///
+/// No other is remembered. What an application announces, such as a ledger's stamp, may have changed.
+#[derive(Debug, Clone, Copy)]
+pub struct EarlySettings {
+    pub(crate) limits: qpack::Limits,
+    pub(crate) takes_wide_table: bool,
+}
+
 impl Settings {
     pub(crate) fn ours(config: &Config, takes_parity: bool) -> Self {
         let limits = &config.headers;
@@ -76,8 +85,29 @@ impl Settings {
         }
     }
 
-    pub(crate) fn takes_wide_table(&self) -> bool {
-        self.get(WIDE_TABLE) == Some(VERSION)
+    pub(crate) fn for_early_data(&self) -> EarlySettings {
+        EarlySettings {
+            limits: self.decoder_limits(),
+            takes_wide_table: self.get(WIDE_TABLE) == Some(VERSION),
+        }
+    }
+
+    /// Checks that they allow all that the `remembered` ones did (RFC 9114 section 7.2.4.2, RFC 9204 section 3.2.3).
+    pub(crate) fn check_against(&self, remembered: EarlySettings) -> Result<(), ConnectionError> {
+        let EarlySettings { limits, takes_wide_table } = self.for_early_data();
+        if remembered.limits.table_bytes != 0 && remembered.limits.table_bytes != limits.table_bytes {
+            let reason = "a server that took early data has changed its table's capacity";
+            return Err(ConnectionError::violation(Code::DECODER_STREAM_ERROR, reason));
+        }
+        if limits.blocked_streams < remembered.limits.blocked_streams
+            || limits.section_bytes < remembered.limits.section_bytes
+            || remembered.limits.compact && !limits.compact
+            || remembered.takes_wide_table && !takes_wide_table
+        {
+            let reason = "a server that took early data has lowered a setting";
+            return Err(ConnectionError::violation(Code::SETTINGS_ERROR, reason));
+        }
+        Ok(())
     }
 
     pub(crate) fn takes_parity(&self) -> bool {

@@ -1,12 +1,14 @@
 //! A certificate chain as large as those that public authorities issue.
 
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, CustomExtension, DnType, IsCa, KeyPair,
     KeyUsagePurpose, SignatureAlgorithm,
 };
 
+/// What stands before a key's seed (RFC 8410 section 10.3).
+const ED25519_PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The enterprise number for examples (RFC 5612).
 const PADDING_OID: &[u64] = &[1, 3, 6, 1, 4, 1, 32473, 1];
 /// Stands for what an RSA key, its signature and proofs of logging add to a certificate, and cannot be compressed.
@@ -27,10 +29,15 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// A chain for these host names and addresses. Its size is the same each time if the signatures' is.
+    /// A chain for these host names and addresses. One of Ed25519 is for simulation only: it is the same each time, so
+    /// that it compresses to the same size, and its keys are no secret.
     pub fn new(names: &[&str], algorithm: &'static SignatureAlgorithm) -> Result<Self, rcgen::Error> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
-        let new_key = || KeyPair::generate_for(algorithm);
+        let mut seeds = Xoshiro256PlusPlus::seed_from_u64(2);
+        let mut new_key = || match algorithm == &rcgen::PKCS_ED25519 {
+            true => KeyPair::try_from([ED25519_PKCS8_PREFIX, &seeds.random::<[u8; 32]>()].concat()),
+            false => KeyPair::generate_for(algorithm),
+        };
         let root = CertifiedIssuer::self_signed(authority("Lab Root", &mut rng), new_key()?)?;
         let cross =
             CertifiedIssuer::signed_by(authority("Lab Cross-Signed Root", &mut rng), new_key()?, &root)?;

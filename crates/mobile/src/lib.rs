@@ -175,6 +175,13 @@ impl Client {
         runtime::run(async move { peer::of(&client, &request.map(drop)).await }).await
     }
 
+    /// For the bindings' own use: `peer`, but with no wait for a handshake that takes early data.
+    pub async fn early_peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
+        let client = self.for_request()?;
+        let request = request.into_http(self.config.bypass_proxy)?.map(drop);
+        runtime::run(async move { peer::unless_foreign(client.early_peer(&request).await) }).await
+    }
+
     /// For the bindings' own use: `peer`, after a question that edges answer themselves, so that a dead one is left.
     pub async fn live_peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
         let (client, mut request) =

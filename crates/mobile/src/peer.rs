@@ -42,7 +42,13 @@ pub(crate) async fn of(
     client: &larkwire::Client,
     request: &http::Request<()>,
 ) -> Result<Option<Peer>, RequestError> {
-    match client.peer(request).await {
+    unless_foreign(client.peer(request).await)
+}
+
+pub(crate) fn unless_foreign(
+    found: Result<client::Peer, larkwire::Error>,
+) -> Result<Option<Peer>, RequestError> {
+    match found {
         Ok(peer) => Ok(Some(peer.into())),
         Err(error) if error.cause().is::<ForeignHost>() => Ok(None),
         Err(error) => Err(error.into()),

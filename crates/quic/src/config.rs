@@ -29,10 +29,12 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost. Credit gets one either way.
     pub repair: bool,
-    /// Whether a client sends its hello three times at once, which has the server answer as often. Few
-    /// handshakes then need a second round trip at 8% loss, for three times the bytes. So it is only for
-    /// dials that a failure has already made late (journal/failure-detector.md).
+    /// Whether a client's dial follows a silence. It then sends its hello three times at once, and seldom after that:
+    /// its link may only have stalled, and would hold each in front of the requests (journal/failure-detector.md).
     pub urgent_handshake: bool,
+    /// Whether to send or take 0-RTT data. A client also needs TLS settings that allow it, and a server a
+    /// [`TicketStore`](crate::TicketStore).
+    pub early_data: bool,
     /// A folder in which to write a qlog file for each connection.
     #[cfg(feature = "qlog")]
     pub qlog_dir: Option<std::path::PathBuf>,
@@ -68,6 +70,7 @@ impl Config {
             idle_timeout: Duration::from_secs(300),
             repair: true,
             urgent_handshake: false,
+            early_data: true,
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }

@@ -37,13 +37,14 @@ mod stream_id;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 mod third_party;
+mod tickets;
 mod time;
 mod transport_parameters;
 
 pub use cid::{ConnectionIdGenerator, LocalId};
 pub use coding::{Reader, VarInt, put_varint};
 pub use config::Config;
-pub use connection::{Event, FrameCounts, Memory, Quic, Stats};
+pub use connection::{EarlyData, Event, FrameCounts, Memory, Quic, Stats};
 pub use ecn::EcnCodepoint;
 pub use endpoint::{
     AcceptError, ConnectionHandle, DatagramEvent, DialError, Endpoint, EndpointOptions, Incoming, TlsError,
@@ -59,3 +60,4 @@ pub use stream::{ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
 pub use stream_id::{Dir, Side, StreamId};
 #[cfg(feature = "testing")]
 pub use testing::fuzz_parsers;
+pub use tickets::TicketStore;

@@ -14,6 +14,8 @@ pub(crate) const KEY_PHASE: u8 = 0x04;
 pub(crate) const TAG_BYTES: usize = 16;
 /// RFC 9000 section 10.3.
 pub(crate) const MIN_RESET_BYTES: usize = 21;
+/// A longer token would crowd the hello out of its packet.
+pub(crate) const MAX_TOKEN_BYTES: usize = 512;
 
 /// A packet number space (RFC 9000 section 12.3).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,10 +90,11 @@ impl<'a> Header<'a> {
         Some(Self { kind, destination, source, number_at: len - protected.len(), len })
     }
 
+    /// The space whose keys must have come before the packet can be read. Those of 0-RTT come with the handshake's.
     pub(crate) fn space(&self) -> Option<SpaceId> {
         match self.kind {
             Kind::Initial { .. } => Some(SpaceId::Initial),
-            Kind::Handshake => Some(SpaceId::Handshake),
+            Kind::Handshake | Kind::ZeroRtt => Some(SpaceId::Handshake),
             Kind::Short => Some(SpaceId::Data),
             _ => None,
         }

@@ -7,7 +7,7 @@ use rustls::quic::{HeaderProtectionKey, PacketKey};
 use crate::coding::put_varint;
 use crate::frame::{self, Content, Role, SentFrame};
 use crate::keys;
-use crate::packet::{self, FIXED_BIT, KEY_PHASE, SpaceId, TAG_BYTES, VERSION};
+use crate::packet::{self, FIXED_BIT, KEY_PHASE, LONG_FORM, SpaceId, TAG_BYTES, VERSION};
 
 /// With the packet number, enough for a header-protection sample (RFC 9001 section 5.4.2), and for a stateless
 /// reset to be shorter (RFC 9000 section 10.3).
@@ -66,7 +66,11 @@ impl<'a> PacketBuilder<'a> {
                 SpaceId::Data
             }
             HeaderFields::Long { space, destination, source, token } => {
-                let kind = if space == SpaceId::Initial { 0x00 } else { 0x20 };
+                let kind = match space {
+                    SpaceId::Initial => 0x00,
+                    SpaceId::Data => 0x10,
+                    SpaceId::Handshake => 0x20,
+                };
                 packet::put_long_header(kind | low_bits, VERSION, destination, source, out);
                 if space == SpaceId::Initial {
                     put_varint(token.len() as u64, out);
@@ -164,7 +168,7 @@ impl Draft {
     #[inline]
     pub(crate) fn seal(&self, keys: (&dyn HeaderProtectionKey, &dyn PacketKey), out: &mut [u8]) {
         let end = self.start + self.size;
-        if self.space != SpaceId::Data {
+        if out[self.start] & LONG_FORM != 0 {
             let length = (end - self.number_at) as u16 | 0x4000;
             out[self.number_at - 2..self.number_at].copy_from_slice(&length.to_be_bytes());
         }

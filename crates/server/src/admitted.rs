@@ -2,8 +2,8 @@
 
 use larkwire_runtime::driver::{Head, Receiver, Sender};
 
-use super::Peer;
 use super::memory::Hold;
+use super::{EarlyData, Peer};
 
 /// A request that has been admitted.
 pub(super) struct Exchange {
@@ -18,4 +18,6 @@ pub(super) struct Exchange {
 pub(super) struct Responder {
     pub(super) sender: Sender,
     pub(super) hold: Hold,
+    /// Present if the request has come before the end of its handshake.
+    pub(super) early: Option<EarlyData>,
 }

@@ -8,7 +8,7 @@ use std::{io, thread};
 use bytes::Bytes;
 use http::{Request, Response};
 use larkwire_h3::Config;
-use larkwire_h3::quic::{Endpoint, EndpointOptions};
+use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore};
 use larkwire_runtime::net::{Socket, UdpSocket};
 use larkwire_runtime::tls::ServerTls;
 use larkwire_runtime::{Body, BoxError};
@@ -34,6 +34,9 @@ use super::{Common, Server, Settings, tcp};
 
 /// How many packets may be on their way from other workers to one worker.
 const STRAY_PACKETS: usize = 1024;
+/// The tickets for early data may take this part of the memory budget, up to enough for 600,000 phones.
+const TICKET_SHARE: usize = 64;
+const MAX_TICKET_BYTES: usize = 256 << 20;
 
 /// A server's configuration. See [`Server::builder`].
 #[derive(Debug)]
@@ -185,11 +188,17 @@ impl Builder {
         let reset_key = Some(secret.derive("stateless reset", name.as_bytes()));
         let token_key = Some(secret.derive("address token", &[]));
 
+        let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget);
+        let ticket_bytes = MAX_TICKET_BYTES.min(budget / TICKET_SHARE);
+        // A server's limits and QPACK settings never change, and no ticket of the store outlives the server.
+        let tickets = Arc::new(TicketStore::new(ticket_bytes));
+
         let settings = Settings::new(&self.tls, self.protocol);
         let common = Arc::new(Common {
             addr,
             settings: Mutex::new(settings.clone()),
             mapped: self.mapped,
+            ticket_bytes,
             ailments: self.ailments,
             balancers: self.balancers,
             draining: CancellationToken::new(),
@@ -197,15 +206,21 @@ impl Builder {
             stopping: CancellationToken::new(),
             serving: TaskTracker::new(),
         });
-        let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget) / self.workers;
+        let budget = (budget - ticket_bytes) / self.workers;
         let (siblings, strays): (Vec<_>, Vec<_>) =
             (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();
         let part = |(index, strays)| {
             let cid_generator = Some(Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _);
             let epoch = Some((larkwire_runtime::driver::now(), std::time::SystemTime::now()));
-            let options =
-                EndpointOptions { reset_key, token_key, epoch, cid_generator, ..EndpointOptions::default() };
+            let options = EndpointOptions {
+                reset_key,
+                token_key,
+                epoch,
+                cid_generator,
+                tickets: Some(tickets.clone()),
+                ..EndpointOptions::default()
+            };
             Ok(Parts {
                 index,
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))

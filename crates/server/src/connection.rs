@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use larkwire_h3::{Field, StreamId};
+use larkwire_h3::{Field, StreamId, quic};
 use larkwire_runtime::driver::{Head, Receiver, Sender, Session, State};
 
 use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
 use super::memory::Account;
 use super::request_queue::Class;
-use super::{Peer, Protocol};
+use super::{EarlyData, Peer, Protocol};
 
 /// What a running request holds beside its head: its future, the service's, and a socket's registration.
 const REQUEST_BYTES: usize = 4096;
@@ -22,6 +22,8 @@ const GATHERED_BYTES: usize = 8 * 1024;
 pub(super) struct Connection {
     pub(super) session: Arc<Session>,
     pub(super) handshaking: bool,
+    /// What its early requests wait on, from the first of them until the handshake ends.
+    pub(super) early: Option<EarlyData>,
     pub(super) quota: Quota,
 }
 
@@ -32,7 +34,18 @@ impl Connection {
             h3.decode_on_demand();
             h3.mark_refusals(&crate::own_answers::UNREADABLE_FIELD);
         }
-        Self { session, handshaking: true, quota: Quota::new(account, now) }
+        Self { session, handshaking: true, early: None, quota: Quota::new(account, now) }
+    }
+
+    pub(super) fn on_handshake(&mut self, resources: &Resources, state: &State) {
+        debug_assert!(!state.h3.is_reading_early());
+        if let Some(early) = self.early.take() {
+            early.on_handshake();
+        }
+        resources.tally.count(|stats| {
+            stats.handshakes += 1;
+            stats.early_handshakes += u64::from(state.h3.quic().early_data() == quic::EarlyData::Accepted);
+        });
     }
 
     /// Finds the memory for a request and its place in the queue, or rejects it as not processed.
@@ -53,10 +66,11 @@ impl Connection {
             state.h3.reject(id);
             return None;
         };
+        let early = state.h3.is_reading_early().then(|| self.early.get_or_insert_default().clone());
         let exchange = Exchange {
             peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
-            responder: Responder { sender: Sender::new(&self.session, state, id), hold },
+            responder: Responder { sender: Sender::new(&self.session, state, id), hold, early },
             head,
         };
         Some((exchange, class))

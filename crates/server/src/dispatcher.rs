@@ -131,7 +131,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
             if closed || !state.h3.quic().is_handshaking() {
                 connection.handshaking = false;
                 self.handshaking -= 1;
-                resources.tally.count(|stats| stats.handshakes += u64::from(!closed));
+                if !closed {
+                    connection.on_handshake(resources, state);
+                }
             }
         }
         match notice {

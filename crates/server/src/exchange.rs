@@ -53,7 +53,7 @@ impl Exchange {
             Poll::Pending => Call::Due(Box::new((service, request))),
         };
         Some(async move {
-            let Responder { sender, hold } = &mut responder;
+            let Responder { sender, hold, .. } = &mut responder;
             let response = match call {
                 Call::Made(response) => response,
                 Call::Due(mut due) => {
@@ -96,6 +96,9 @@ impl Responder {
         extensions.insert(peer);
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, head.profile, Some((Arc::downgrade(session), id))));
+        if let Some(early) = &self.early {
+            extensions.insert(early.clone());
+        }
         if receiver.is_some() {
             extensions.insert(UploadLimit(Arc::downgrade(session), id));
         }

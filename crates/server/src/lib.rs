@@ -27,6 +27,7 @@ mod builder;
 mod cid;
 mod connection;
 mod dispatcher;
+mod early_data;
 mod exchange;
 mod extensions;
 mod handshake_queue;
@@ -64,6 +65,7 @@ use self::admission::Resources;
 pub use self::ailments::{Ailment, Ailments};
 pub use self::allowance::{Allowance, ConnectionKey};
 pub use self::builder::{Builder, Listener};
+pub use self::early_data::EarlyData;
 pub use self::extensions::{Peer, Protocol, Rejected};
 use self::heads::Mapped;
 pub use self::interim::Interim;
@@ -94,6 +96,8 @@ struct Common {
     addr: SocketAddr,
     settings: Mutex<Settings>,
     mapped: Mapped,
+    /// The part of the memory budget that is for tickets, and that no worker has.
+    ticket_bytes: usize,
     ailments: Ailments,
     balancers: proxy_protocol::Balancers,
     draining: CancellationToken,
@@ -139,7 +143,7 @@ impl Server {
 
     /// Totals over all workers. It visits every connection, on the caller's thread.
     pub fn stats(&self) -> Stats {
-        let mut stats = Stats::default();
+        let mut stats = Stats { memory_budget: self.common.ticket_bytes as u64, ..Stats::default() };
         for resources in &self.workers {
             resources.add_to(&mut stats);
         }

@@ -20,6 +20,8 @@ pub struct Stats {
     pub tcp_connections: u64,
     /// Handshakes completed, over QUIC and TCP.
     pub handshakes: u64,
+    /// Those of them that took early data.
+    pub early_handshakes: u64,
     /// Attempts to connect that were told to prove their address first.
     pub retries: u64,
     /// Attempts to connect that were refused or dropped, for want of memory or time or during a drain.
@@ -146,7 +148,7 @@ impl Stats {
         }
         sum!(tcp_connections handshakes retries refused_connections evicted_connections requests stray_packets panics);
         sum!(shed_bulk shed_interactive shed_resetting header_bytes refused_inserts literal_fallbacks);
-        sum!(received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
+        sum!(early_handshakes received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);
         self.decoder_bytes_peak = self.decoder_bytes_peak.max(other.decoder_bytes_peak);
     }

@@ -6,4 +6,5 @@
 mod clock;
 mod payments;
 mod requests;
+mod returns;
 mod world;

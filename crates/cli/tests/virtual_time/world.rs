@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use axum::routing::any;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response, StatusCode};
+use larkwire::net::{Network, Udp};
 use larkwire::payment::Verdict;
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ConnectOptions, Connection};
@@ -40,6 +41,7 @@ pub(crate) struct World {
 
 impl World {
     /// The backend answers `/work` after `work`. It begins to answer `/stall` at once, and never ends.
+    /// `/mark` gives the header `early-data`, and `/wary` refuses it.
     /// `settings` go at the top of the edge's file, and `rules` in its one route.
     pub(crate) async fn start(work: Duration, settings: &str, rules: &str) -> Self {
         Self::start_on(steady_link(), work, settings, rules).await
@@ -69,8 +71,12 @@ impl World {
 
     /// The whole client, at its defaults, and connected. The link carries no TCP.
     pub(crate) async fn phone(&self) -> Client {
+        self.phone_on(Arc::new(Udp)).await
+    }
+
+    pub(crate) async fn phone_on(&self, network: Arc<dyn Network>) -> Client {
         let builder = Client::builder().edge(self.relay.local_addr()).server_name(HOST).tls(self.tls());
-        let client = builder.tcp_fallback(false).bypass_proxy(true).build().unwrap();
+        let client = builder.network(network).tcp_fallback(false).bypass_proxy(true).build().unwrap();
         client.connect().await.unwrap();
         sleep(Duration::from_secs(1)).await;
         client
@@ -84,7 +90,7 @@ impl World {
         connection
     }
 
-    /// How many requests for `/work` have reached the backend.
+    /// How many requests for `/work` or `/wary` have reached the backend.
     pub(crate) fn executions(&self) -> u32 {
         *self.executions.lock().unwrap()
     }
@@ -108,6 +114,7 @@ pub(crate) fn steady_link() -> LinkSpec {
 }
 
 async fn start_backend(work: Duration, executions: Arc<Mutex<u32>>) -> SocketAddr {
+    let asked = Arc::clone(&executions);
     let work = async move |_: Bytes| {
         *executions.lock().unwrap() += 1;
         sleep(work).await;
@@ -118,6 +125,14 @@ async fn start_backend(work: Duration, executions: Arc<Mutex<u32>>) -> SocketAdd
         axum::body::Body::from_stream(start.chain(stream::pending()))
     };
     let routes = axum::Router::new().route("/work", any(work)).route("/stall", any(stall));
+    let mark = async |headers: HeaderMap| {
+        headers.get("early-data").map_or(&b"none"[..], |it| it.as_bytes()).to_vec()
+    };
+    let wary = async move |headers: HeaderMap| {
+        *asked.lock().unwrap() += 1;
+        if headers.contains_key("early-data") { StatusCode::TOO_EARLY } else { StatusCode::OK }
+    };
+    let routes = routes.route("/mark", any(mark)).route("/wary", any(wary));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, routes).into_future());

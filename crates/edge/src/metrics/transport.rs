@@ -34,6 +34,7 @@ impl Snapshot {
         let counters = [
             ("requests", "Requests taken", stats.requests),
             ("handshakes", "Handshakes completed", stats.handshakes),
+            ("early_handshakes", "Handshakes that took early data", stats.early_handshakes),
             ("handshake_retries", "Handshakes told to prove their address", stats.retries),
             ("refused_connections", "Connections turned away", stats.refused_connections),
             ("evicted_connections", "Connections closed for their memory", stats.evicted_connections),

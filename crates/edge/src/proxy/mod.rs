@@ -12,6 +12,7 @@
 
 mod access;
 mod body;
+mod early;
 mod finish;
 mod forwarded;
 mod route;
@@ -27,6 +28,7 @@ use std::task::{Context, Poll};
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::STAMP;
+use larkwire::server::EarlyData;
 use parking_lot::Mutex;
 
 use self::finish::Visit;
@@ -86,6 +88,10 @@ impl tower_service::Service<Request<Body>> for Proxy {
         let live = worker.live.lock();
         let (peer, arrival) = route::client(&parts, &live.balancers);
         let route = route::find(&live.routes, &mut parts);
+        if let Some(early) = parts.extensions.remove::<EarlyData>() {
+            let may_run_twice = route.is_ok_and(|route| route.rules.hedge);
+            return Box::pin(early::serve(self.clone(), parts, early, may_run_twice));
+        }
         let mut visit = Visit::begin(route.as_ref().ok().cloned());
         if live.access_log {
             visit.log(peer, &parts);

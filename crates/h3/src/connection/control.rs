@@ -10,7 +10,7 @@ use crate::frame::{self, FrameReader, Incoming};
 use crate::priority::Priority;
 use crate::qpack;
 use crate::quic::StreamId;
-use crate::settings::Settings;
+use crate::settings::{EarlySettings, Settings};
 
 const MAX_CONTROL_FRAME_BYTES: u64 = 1024;
 
@@ -20,6 +20,12 @@ pub(super) struct Control {
     frames: FrameReader,
     goaway: Option<u64>,
     max_push_id: Option<u64>,
+}
+
+impl Control {
+    pub(super) fn has_goaway(&self) -> bool {
+        self.goaway.is_some()
+    }
 }
 
 impl Connection {
@@ -79,18 +85,13 @@ impl Connection {
         mut payload: &[u8],
     ) -> Result<(), ConnectionError> {
         if kind == frame::SETTINGS {
-            let settings = self.peer_settings.insert(Settings::decode(payload)?);
+            let settings = Settings::decode(payload)?;
+            self.check_remembered(&settings)?;
             if settings.takes_parity() {
                 self.quic.allow_parity();
             }
-            if settings.takes_wide_table() {
-                self.encoder.allow_wide_table();
-            }
-            let limits = settings.decoder_limits();
-            self.encoder.set_peer_limits(qpack::Limits {
-                compact: limits.compact && self.config.headers.compact,
-                ..limits
-            });
+            self.encode_for(settings.for_early_data());
+            self.peer_settings = Some(settings);
             return Ok(());
         }
         let id = frame::take_varint(&mut payload)?;
@@ -125,6 +126,15 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Only the first call for an encoder has an effect.
+    pub(super) fn encode_for(&mut self, EarlySettings { limits, takes_wide_table }: EarlySettings) {
+        if takes_wide_table {
+            self.encoder.allow_wide_table();
+        }
+        let compact = limits.compact && self.config.headers.compact;
+        self.encoder.set_peer_limits(qpack::Limits { compact, ..limits });
     }
 
     fn on_priority_update(&mut self, id: u64, priority: Priority) {

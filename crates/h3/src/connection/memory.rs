@@ -17,8 +17,9 @@ impl Connection {
     /// is unread, unsent or unacknowledged.
     pub fn buffered_bytes(&self) -> usize {
         let quic = self.quic.memory();
+        let heads = self.held + self.early.held_bytes();
         // A peer can cut its data into fragments that take nearly twice their size.
-        let data = self.held + self.queued + quic.unacked + quic.sent_packets + 2 * quic.unread;
+        let data = heads + self.queued + quic.unacked + quic.sent_packets + 2 * quic.unread;
         data + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 

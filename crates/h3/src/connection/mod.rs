@@ -3,6 +3,7 @@
 //! The sibling files add one duty each to [`Connection`].
 
 mod control;
+mod early;
 mod event;
 mod ids;
 mod liveness;
@@ -25,6 +26,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 
 use self::control::Control;
+use self::early::Early;
 pub use self::event::Event;
 use self::liveness::{Liveness, earliest};
 use self::our_streams::OurStreams;
@@ -54,6 +56,7 @@ pub struct Connection {
     peers: PeerStreams,
     control: Control,
     peer_settings: Option<Settings>,
+    early: Early,
     requests: FxHashMap<StreamId, Box<Request>>,
     /// The ID that the next request stream from the peer will have.
     next_request: u64,
@@ -113,12 +116,13 @@ impl Connection {
     /// Starts HTTP/3 on a connection that [`quic::Endpoint`] has just made with `config.quic`.
     pub fn new(quic: Quic, config: Arc<Config>, now: Instant) -> Self {
         let mut connection = Self {
-            encoder: qpack::Encoder::new(config.encoder_table_bytes).growing_to(config.flood_table_bytes),
+            encoder: config.encoder(),
             decoder: qpack::Decoder::new(config.headers),
             ours: OurStreams::new(&Settings::ours(&config, quic.takes_parity())),
             peers: PeerStreams::default(),
             control: Control::default(),
             peer_settings: None,
+            early: Early::default(),
             requests: FxHashMap::default(),
             next_request: 0,
             early_priorities: FxHashMap::default(),
@@ -205,6 +209,7 @@ impl Connection {
 
     /// Lets the encoder recognise the IDs that `minter` makes, and send only their counters.
     pub fn set_minter(&mut self, minter: qpack::Minter) {
+        self.early.minter = Some(minter.clone());
         self.encoder.set_minter(minter);
     }
 
@@ -263,6 +268,7 @@ impl Connection {
     }
 
     fn try_advance(&mut self, now: Instant) -> Result<(), ConnectionError> {
+        self.settle_early_data();
         let mut writable = Vec::new();
         while let Some(event) = self.quic.poll() {
             match event {

@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use crate::error::{Code, ConnectionError};
 use crate::frame::{self, CONTROL_STREAM, DECODER_STREAM, ENCODER_STREAM};
 use crate::priority::Priority;
-use crate::quic::{Class, Dir, Quic, StreamId, put_varint};
+use crate::quic::{Class, Dir, EarlyData, Quic, StreamId, put_varint};
 use crate::settings::Settings;
 
 /// A peer that leaves this much of our control and decoder streams without credit loses the connection.
@@ -58,7 +58,10 @@ impl OurStreams {
     pub(super) fn flush(&mut self, quic: &mut Quic) -> Result<(), ConnectionError> {
         // SETTINGS go with the handshake only to a client that may be ours, which waits for them. Given them that early,
         // curl on OpenSSL refers to inserts that it never sends, if a timer has fired during its handshake.
-        if quic.is_handshaking() && !quic.peer_takes_ack_frequency() {
+        if quic.is_handshaking()
+            && !quic.peer_takes_ack_frequency()
+            && quic.early_data() != EarlyData::Offered
+        {
             return Ok(());
         }
         for stream in [&mut self.control, &mut self.encoder, &mut self.decoder] {

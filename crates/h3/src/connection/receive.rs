@@ -113,7 +113,8 @@ impl Connection {
 
     /// Bytes, a reset, or the inserts that a block waited for have arrived.
     pub(super) fn on_readable(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
-        let is_behind = self.heads_on_demand && !(self.events.is_empty() && self.unread_heads.is_empty());
+        let is_behind = self.heads_on_demand && !(self.events.is_empty() && self.unread_heads.is_empty())
+            || self.leaves_heads_unread();
         match self.requests.get_mut(&id).map(|request| &mut request.inbound) {
             Some(inbound) if is_behind && inbound.phase == Phase::Head => {
                 if !std::mem::replace(&mut inbound.deferred, true) {
@@ -131,6 +132,9 @@ impl Connection {
 
     /// Reads the head that has waited longest, and says whether there was one.
     pub(super) fn read_next_head(&mut self) -> bool {
+        if self.leaves_heads_unread() {
+            return false;
+        }
         let Some(id) = self.unread_heads.pop_front().filter(|_| self.closed.is_none()) else { return false };
         if let Some(request) = self.requests.get_mut(&id) {
             request.inbound.deferred = false;
@@ -202,7 +206,7 @@ impl Connection {
                 }
             }
             let profile = self.request(id).profile;
-            self.events.push_back(Event::Head { id, fields, end, blocked, profile });
+            self.deliver_head(Event::Head { id, fields, end, blocked, profile });
             self.forget_if_over(id);
             return Ok(());
         }

@@ -74,11 +74,13 @@ impl Connection {
         self.check_size(fields)?;
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
         let judgement = self.judge(now, &head, priority);
+        self.check_early(judgement.profile, fields, end)?;
         if self.withholds(&judgement) {
             self.withheld = true;
             return Err(SendError::Blocked);
         }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
+        self.count_early_stream();
         let interactive = judgement.profile.is_interactive();
 
         let mut request = Request::new(timeouts);

@@ -185,7 +185,7 @@ impl Connection {
         self.events.push_back(Event::Closed(error));
     }
 
-    fn request_ids(&self) -> Vec<StreamId> {
+    pub(super) fn request_ids(&self) -> Vec<StreamId> {
         let mut ids: Vec<_> = self.requests.keys().copied().collect();
         ids.sort_unstable();
         ids

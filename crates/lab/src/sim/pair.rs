@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, TokenCache, Transmit};
-use larkwire_h3::{Config, Connection};
+use larkwire::tls::{ClientTls, Resumption};
+use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
+use larkwire_h3::{Config, Connection, EarlySettings};
 
 use super::site::{self, Site, TLS};
 use crate::link::{Access, Direction, Link, LinkSpec};
-use crate::workload::SERVER_NAME;
+use crate::workload::{SERVER_NAME, Start};
 
 /// Only ever a label: no packet of a simulation leaves the process.
 const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
@@ -33,6 +34,10 @@ pub trait Node {
     fn on_new_network(&mut self, now: Instant) {
         self.transport().network_changed(now);
     }
+    /// Keeps what the next connection needs for early data.
+    fn remember(&self, _: &Resumption) {}
+    /// As [`Connection::send_early`].
+    fn go_early(&mut self, _: Instant, _: EarlySettings) {}
     /// As [`Connection::handle_timeout`].
     fn on_timeout(&mut self, now: Instant);
     /// As [`Connection::poll_timeout`].
@@ -59,7 +64,8 @@ pub struct Pair<C = Connection, S = Connection> {
     phone: u32,
     /// The network that the client's socket is on.
     access: Access,
-    client_tls: Arc<rustls::ClientConfig>,
+    client_tls: ClientTls,
+    resumption: Option<Arc<Resumption>>,
 }
 
 struct End<N> {
@@ -90,15 +96,20 @@ impl<C: Node, S: Node> Pair<C, S> {
             server: End { site: site.clone(), config: server.into(), node: None, touched: false },
             phone,
             access: Access::First,
-            client_tls: TLS.client.clone(),
+            client_tls: ClientTls::from_rustls(Arc::unwrap_or_clone(TLS.client.clone())),
+            resumption: None,
         }
     }
 
-    /// Replaces the client's process with one that has no ticket or token, for a server on [`Site::for_trips`].
-    pub(super) fn start_process(&mut self, seed: u64) {
+    /// Replaces the client's process with one that has no ticket, for a server on [`Site::for_trips`]. After a
+    /// restart it has the address token that the last one saved.
+    pub fn start_process(&mut self, seed: u64, start: Start) {
+        let last = std::mem::replace(&mut self.client_tls, site::new_process_tls());
+        if start == Start::Restart {
+            self.client_tls.tokens = last.tokens;
+        }
         self.client.node = None;
-        self.client.site = Site::of_phone(seed, Some(TokenCache::default()));
-        self.client_tls = site::new_process_tls();
+        self.client.site = Site::of_phone(seed, Some(self.client_tls.tokens.clone()));
     }
 
     /// Moves the client to a socket on another network, as the real one does when its app says that it has changed.
@@ -112,15 +123,19 @@ impl<C: Node, S: Node> Pair<C, S> {
     /// Starts a connection, in place of any earlier one.
     pub fn dial(&mut self) {
         let End { site, config, node, touched } = &mut self.client;
-        let dialled = site.0.borrow_mut().connect(
-            self.now,
-            &config.quic,
-            self.client_tls.clone(),
-            EDGE_ADDRESS,
-            SERVER_NAME,
-        );
+        if let (Some(resumption), Some((_, last))) = (&self.resumption, &node) {
+            last.remember(resumption);
+        }
+        let (tls, resumption) = self.client_tls.dial(SERVER_NAME, EDGE_ADDRESS, config.quic.early_data);
+        let dialled = site.0.borrow_mut().connect(self.now, &config.quic, tls, EDGE_ADDRESS, SERVER_NAME);
         let (handle, quic) = dialled.expect("the name and address are constant");
-        (*node, *touched) = (Some((handle, C::start(quic, config, self.now))), true);
+        let mut client = C::start(quic, config, self.now);
+        if let Some(server) = resumption.as_ref().and_then(|resumption| resumption.early.as_ref()) {
+            client.go_early(self.now, server.settings);
+        }
+        *node = Some((handle, client));
+        *touched = true;
+        self.resumption = resumption;
     }
 
     /// The client, once it has dialled.
@@ -290,6 +305,14 @@ macro_rules! driving_methods {
 }
 
 impl Node for Connection {
+    fn remember(&self, resumption: &Resumption) {
+        resumption.follow(self);
+    }
+
+    fn go_early(&mut self, now: Instant, remembered: EarlySettings) {
+        self.send_early(now, remembered);
+    }
+
     fn start(quic: Quic, config: &Arc<Config>, now: Instant) -> Self {
         Self::new(quic, config.clone(), now)
     }

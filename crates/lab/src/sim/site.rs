@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
 use larkwire::tls::{ClientTls, ServerTls};
-use larkwire_h3::quic::{Endpoint, EndpointOptions, TokenCache};
+use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore, TokenCache};
 
 use super::Tls;
 use crate::certificate::Chain;
@@ -31,8 +31,8 @@ impl Site {
         Self::with(seed, Some(TLS.server.clone()), None)
     }
 
-    /// The same for whole trips: it has a long chain, and resumes sessions.
-    pub(super) fn for_trips(seed: u64) -> Self {
+    /// The same for whole trips: it has a long chain, resumes sessions and takes early data.
+    pub fn for_trips(seed: u64) -> Self {
         Self::with(seed, Some(trip_tls().1.config(&[b"h3"])), None)
     }
 
@@ -42,14 +42,16 @@ impl Site {
     }
 
     fn with(seed: u64, tls: Option<Arc<rustls::ServerConfig>>, token_cache: Option<TokenCache>) -> Self {
-        let options = EndpointOptions { seed: Some(seed), token_cache, ..EndpointOptions::default() };
+        let tickets = tls.is_some().then(|| Arc::new(TicketStore::new(1 << 20)));
+        let options =
+            EndpointOptions { seed: Some(seed), token_cache, tickets, ..EndpointOptions::default() };
         Self(Rc::new(Endpoint::new(options, tls).expect("the default cipher suites suit QUIC").into()))
     }
 }
 
 /// The TLS settings of a new process that talks to [`Site::for_trips`]. It has no tickets yet.
-pub(super) fn new_process_tls() -> Arc<rustls::ClientConfig> {
-    trip_tls().0.fresh_sessions().config(&[b"h3"])
+pub(super) fn new_process_tls() -> ClientTls {
+    trip_tls().0.fresh_sessions()
 }
 
 fn trip_tls() -> &'static (ClientTls, ServerTls) {

@@ -5,6 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
+use larkwire_h3::quic::EarlyData;
 use larkwire_h3::{Connection, Event, Failure, Field, HeaderBytes, Recv, SendError, StreamId, Timeouts};
 use larkwire_qpack::Minter;
 use rustc_hash::FxHashMap;
@@ -94,7 +95,7 @@ impl Trip {
         let mut pair = Pair::new(&site, &link, phone, client, server, start + WARM_UP);
         pair.now = start;
         if has_stays {
-            pair.start_process(seed);
+            pair.start_process(seed, Start::Launch);
         }
         let handovers = link
             .second
@@ -188,6 +189,11 @@ impl Trip {
         self.pair.dial();
         if let Some((client, minter)) = self.pair.client().zip(self.minter.clone()) {
             client.set_minter(minter);
+        }
+        if let Some(client) = self.pair.client()
+            && !self.queued.is_empty()
+        {
+            client.quic_mut().hurry_handshake();
         }
         self.line = Line::Dialling;
         self.totals.count("connections", 1);
@@ -309,12 +315,11 @@ impl Trip {
     }
 
     fn begin_stay(&mut self, start: Start, first: &Request) {
-        // What a client saves is of no use to a phone with one edge, so a restart knows as little as a launch.
         if start != Start::Return {
             self.count_connection();
             self.pair.take_server();
             self.process_seed = self.process_seed.wrapping_add(1 << 48);
-            self.pair.start_process(self.process_seed);
+            self.pair.start_process(self.process_seed, start);
         }
         self.news.push(News::Began { phone: first.phone, start, at: first.at });
     }
@@ -344,8 +349,12 @@ impl Trip {
         if self.line == Line::Down && !self.queued.is_empty() {
             self.dial();
         }
-        while self.line == Line::Up
-            && let Some(request) = self.queued.pop_front()
+        let is_early = self.line == Line::Dialling
+            && self.pair.client().is_some_and(|client| client.quic().early_data() == EarlyData::Offered);
+        // So many wait for the handshake, and reads pass them.
+        let mut passed = 0;
+        while (self.line == Line::Up || is_early)
+            && let Some(request) = self.queued.remove(passed)
         {
             let client = self.pair.client().expect("the line is up");
             let (fields, has_body) = (request.fields(), request.request_bytes > 0);
@@ -358,6 +367,10 @@ impl Trip {
                     }
                     self.open.insert(sent.id, Open::new(request, fields, sent.header_bytes));
                 }
+                Err(SendError::Blocked) if is_early => {
+                    self.queued.insert(passed, request);
+                    passed += 1;
+                }
                 Err(SendError::Blocked) => return self.queued.push_front(request),
                 Err(error) => self.end(Ended::unsent(request, Ending::Failed(error.to_string()))),
             }
@@ -369,6 +382,7 @@ impl Trip {
         if let Some(client) = self.pair.client().as_deref().map(Connection::stats) {
             totals.count("refused_inserts", client.encoder.refused_inserts);
             totals.count("literal_fallbacks", client.encoder.literal_fallbacks);
+            totals.count("early_data_accepted", (client.quic.early_data == EarlyData::Accepted).into());
             totals.count("repair_bytes_up", client.quic.repair_bytes);
         }
         if let Some(server) = self.pair.server().as_deref().map(Connection::stats) {

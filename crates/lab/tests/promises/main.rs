@@ -3,6 +3,7 @@
 mod blocked_streams;
 mod credit;
 mod deadlines;
+mod early_data;
 mod exchange;
 mod handshake;
 mod harness;

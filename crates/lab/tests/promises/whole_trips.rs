@@ -59,6 +59,15 @@ fn a_return_resumes_its_session_and_a_restart_is_sent_the_chain_again() {
 }
 
 #[test]
+fn the_first_answer_takes_two_round_trips_with_a_long_chain_and_one_on_a_return() {
+    let report = run(LinkSpec::clean(), &[(0, 100, LAUNCH), (5_000, 100, RETURN), (10_000, 100, RESTART)]);
+    let trips = report.trips.as_ref().unwrap();
+    let round_trips =
+        [&trips.launch, &trips.return_, &trips.restart].map(|it| it.first_answer_ms.max as u32 / 120);
+    assert_eq!(round_trips, [2, 1, 2], "{report}");
+}
+
+#[test]
 fn a_cancelled_tile_waits_until_then_and_stops_using_the_link() {
     let tile = r#""class": "tile", "cancel_after_ms": 1000"#;
     let report = run(

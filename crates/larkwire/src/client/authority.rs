@@ -7,6 +7,7 @@ use rustls::server::ParsedCertificate;
 
 use super::context::Context;
 use super::link::Link;
+use super::navigator::Target;
 use crate::{Error, ErrorKind, Outcome};
 
 /// A request extension that lists this request's host, as [`Builder::edge_host`](super::Builder::edge_host) does for all.
@@ -32,18 +33,27 @@ pub(super) fn name_of(host: &str) -> Option<ServerName<'static>> {
 
 /// Refuses a settled head whose host the server behind `link` has no right to answer for.
 pub(super) fn check(head: &Parts, link: &Link, context: &Context) -> Result<(), Error> {
+    check_server(head, &link.target, || link.certificates(), context)
+}
+
+pub(super) fn check_server(
+    head: &Parts,
+    target: &Target,
+    certificates: impl Fn() -> Vec<CertificateDer<'static>>,
+    context: &Context,
+) -> Result<(), Error> {
     // With no edges the server is the one that the app's own URI names.
     if !context.has_edges || head.extensions.get::<EdgeHost>().is_some() {
         return Ok(());
     }
     let host = head.uri.host().unwrap_or_default();
-    let edge = context.server_name.as_deref().unwrap_or(&link.target.host.name);
+    let edge = context.server_name.as_deref().unwrap_or(&target.host.name);
     // The handshake has checked the edge's own name, perhaps by the app's own rules.
     if host.eq_ignore_ascii_case(edge) {
         return Ok(());
     }
     match name_of(host) {
-        Some(name) if context.edge_hosts.contains(&name) || names(&link.certificates(), &name) => Ok(()),
+        Some(name) if context.edge_hosts.contains(&name) || names(&certificates(), &name) => Ok(()),
         _ => {
             let cause = ForeignHost { host: host.to_owned(), edge: edge.to_owned() };
             Err(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause))

@@ -18,10 +18,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::announcement::Announcement;
 use super::context::Context;
+use super::early::EarlyDial;
 use super::moment::Moment;
 use super::navigator::{Candidate, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
 use super::tcp::{FirstDial, Tcp};
+use crate::connection::EarlyRequest;
 use crate::{Body, Connection, Error, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -85,6 +87,7 @@ impl Link {
         is_urgent: bool,
         on_reach: oneshot::Sender<()>,
         activity: Arc<Notify>,
+        early_dial: &EarlyDial,
     ) -> Result<Self, Error> {
         context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
@@ -108,7 +111,7 @@ impl Link {
                 if is_urgent {
                     Arc::make_mut(&mut options.protocol).quic.urgent_handshake = true;
                 }
-                let connection = Connection::connect(target.address, name, &options).await?;
+                let connection = early_dial.connect(&target, name, &options).await?;
                 let announcement = Announcement::from_settings(|id| connection.peer_setting(id));
                 (Wire::Quic(connection), announcement)
             }
@@ -150,10 +153,40 @@ impl Link {
             .await
     }
 
-    async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
-        let _counted = Counted::new(&self.unanswered_requests);
+    /// Waits for the response to a read that has left as early data, and sends it again if it was too early.
+    pub(super) async fn see_out(
+        &self,
+        early: EarlyRequest,
+        head: &Parts,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
+        let began = Instant::now();
+        let counted = self.on_request(head);
+        match early.response(head, timeouts).await? {
+            Some(response) => Ok(self.on_response(response)),
+            None => {
+                drop(counted);
+                let left = timeouts.head.saturating_sub(began.elapsed());
+                self.send_now(head, Body::empty(), Timeouts { head: left, ..timeouts }).await
+            }
+        }
+    }
+
+    fn on_request(&self, head: &Parts) -> Counted<'_> {
+        let counted = Counted::new(&self.unanswered_requests);
         self.usage.lock().on_request(head);
         self.activity.notify_one();
+        counted
+    }
+
+    fn on_response(&self, response: Response<Body>) -> Response<Body> {
+        self.overload.hear(response.headers());
+        self.has_served.store(true, Relaxed);
+        response
+    }
+
+    async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
+        let _counted = self.on_request(head);
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 connection.pause_repair(self.overload.is_busy());
@@ -164,9 +197,7 @@ impl Link {
                 if tcp.is_edge || self.has_ledger() { overload::unless_shed(response) } else { Ok(response) }
             }
         }?;
-        self.overload.hear(response.headers());
-        self.has_served.store(true, Relaxed);
-        Ok(response)
+        Ok(self.on_response(response))
     }
 
     /// Whether the server has named a ledger, as only an edge does.

@@ -25,6 +25,7 @@ mod call;
 mod connectivity;
 mod context;
 mod download;
+mod early;
 mod hedge;
 mod host;
 mod link;
@@ -164,6 +165,13 @@ impl Client {
     pub async fn peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
         let link = Call::bodiless(&self.routes, request)?.link().await?;
         Ok(Peer::of(&link, self.routes.context()))
+    }
+
+    /// The same, but for a read that can go as early data it gives that data's server, and waits for no handshake.
+    ///
+    /// Only that server can read early data. The handshake may yet show another, which [`CheckPeer`] is then asked about.
+    pub async fn early_peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
+        Call::bodiless(&self.routes, request)?.early_peer().await
     }
 
     /// Sends no new request over a connection that has shown `peer`'s certificates, and resumes no TLS session with it.

@@ -10,6 +10,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::context::Context;
 use super::link::Link;
+use super::navigator::Target;
 use crate::deadline::Deadline;
 use crate::payment::Handle;
 use crate::{BoxError, Error, ErrorKind, Outcome};
@@ -28,8 +29,16 @@ pub struct Peer {
 
 impl Peer {
     pub(super) fn of(link: &Link, context: &Context) -> Self {
-        let name = context.server_name.as_deref().unwrap_or(&link.target.host.name).to_owned();
-        Self { name, address: link.target.address, certificates: link.certificates() }
+        Self::new(&link.target, link.certificates(), context)
+    }
+
+    pub(super) fn new(
+        target: &Target,
+        certificates: Vec<CertificateDer<'static>>,
+        context: &Context,
+    ) -> Self {
+        let name = context.server_name.as_deref().unwrap_or(&target.host.name).to_owned();
+        Self { name, address: target.address, certificates }
     }
 }
 
@@ -56,9 +65,17 @@ pub(super) async fn check(
     context: &Context,
     deadline: tokio::time::Instant,
 ) -> Result<(), Error> {
+    check_server(head, || Peer::of(link, context), deadline).await
+}
+
+pub(super) async fn check_server(
+    head: &Parts,
+    peer: impl FnOnce() -> Peer,
+    deadline: tokio::time::Instant,
+) -> Result<(), Error> {
     let Some(CheckPeer(check)) = head.extensions.get() else { return Ok(()) };
     let unsent = |kind, cause| Error::new(Outcome::NotProcessed, kind, cause);
-    match Box::pin(Deadline::at(deadline).bound(check(Peer::of(link, context)))).await {
+    match Box::pin(Deadline::at(deadline).bound(check(peer()))).await {
         Some(verdict) => verdict.map_err(|cause| unsent(ErrorKind::Tls, cause)),
         None => Err(unsent(ErrorKind::Timeout, "the server was not checked before the deadline".into())),
     }

@@ -1,5 +1,6 @@
 //! A client's connection to one server.
 
+mod early;
 mod options;
 mod request;
 mod task;
@@ -14,6 +15,7 @@ use http::request::Parts;
 use http::{Request, Response};
 use larkwire_h3::{Stats, Timeouts};
 
+pub(crate) use self::early::{EarlyConnection, EarlyRequest};
 pub use self::options::ConnectOptions;
 use self::task::Shared;
 use crate::deadline::Deadline;
@@ -34,7 +36,33 @@ impl Connection {
         server_name: &str,
         options: &ConnectOptions,
     ) -> Result<Self, Error> {
-        let connection = Self(Arc::new(Shared::start(remote, server_name, options)?));
+        let connection = Self::start(remote, server_name, options, false)?;
+        connection.hurry();
+        connection.established(server_name, options).await
+    }
+
+    /// Sends a hello, which offers early data if `wants_early` and there is a ticket for that.
+    pub(crate) fn start(
+        remote: SocketAddr,
+        server_name: &str,
+        options: &ConnectOptions,
+        wants_early: bool,
+    ) -> Result<Self, Error> {
+        Shared::start(remote, server_name, options, wants_early).map(|shared| Self(Arc::new(shared)))
+    }
+
+    pub(crate) fn hurry(&self) {
+        self.0.session.update(|state, _| state.h3.quic_mut().hurry_handshake());
+    }
+
+    /// Waits for the end of the handshake.
+    pub(crate) async fn established(
+        self,
+        server_name: &str,
+        options: &ConnectOptions,
+    ) -> Result<Self, Error> {
+        let remote = self.remote_addr();
+        let connection = self;
         let handshake = connection.wait_for(|state| match &state.phase {
             Phase::Handshaking => None,
             Phase::Open | Phase::GoingAway => Some(Ok(())),
@@ -171,11 +199,19 @@ impl Connection {
         self.0.session.lock().h3.silence_limit()
     }
 
-    /// Whether it has ended only because nothing was sent on it for long.
+    /// Whether it has ended only because nothing was sent on it for long, or the app had no more use for it.
     pub(crate) fn has_idled_out(&self) -> bool {
         let state = self.0.session.lock();
-        matches!(&state.phase, Phase::Closed(error) if Error::from(error.clone()).kind() == ErrorKind::Silent)
-            && state.h3.quic().unanswered_since().is_none()
+        match &state.phase {
+            Phase::Closed(larkwire_h3::ConnectionError::Closed) => {
+                !state.wrecked && !state.h3.is_going_away()
+            }
+            Phase::Closed(error) => {
+                Error::from(error.clone()).kind() == ErrorKind::Silent
+                    && state.h3.quic().unanswered_since().is_none()
+            }
+            Phase::Handshaking | Phase::Open | Phase::GoingAway => false,
+        }
     }
 
     /// The smoothed round-trip time.

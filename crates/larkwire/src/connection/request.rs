@@ -24,37 +24,9 @@ impl Shared {
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        let (is_head, owes_delivery) = (head.method == Method::HEAD, Delivery::is_owed_for(&body));
-        let is_untimed = head.extensions.get::<UntimedBody>().is_some();
-        let stream_limit = head.extensions.get::<StreamLimit>();
-        let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
-        let sick_notice = head.extensions.get::<SickNotice>();
-        let head = poll_fn(|cx| {
-            let head = receiver.poll_head(cx);
-            if let Some(SickNotice(notice)) = sick_notice
-                && head.is_pending()
-                && receiver.take_sick_notice()
-            {
-                notice.notify_one();
-            }
-            head
-        })
-        .await?;
-        let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
-        if let Some(timeouts) = stream_limit.and_then(|limit| limit.after(response.headers(), timeouts)) {
-            receiver.set_timeouts(timeouts);
-        }
-        response.extensions_mut().insert(header_bytes);
-        if owes_delivery {
-            response.extensions_mut().insert(receiver.delivery());
-        }
-        if is_untimed {
-            response.extensions_mut().insert(receiver.lift_limit());
-        }
-        // These declare the length of a body that they do not carry (RFC 9110 section 8.6).
-        let bodiless = is_head || response.status() == StatusCode::NOT_MODIFIED;
-        let body = receiver.into_body(response.headers().get(header::CONTENT_LENGTH).filter(|_| !bodiless));
-        Ok(response.map(|()| body))
+        let owes_delivery = Delivery::is_owed_for(&body);
+        let (receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
+        response(receiver, header_bytes, head, owes_delivery, timeouts).await
     }
 
     /// Waits for a stream, writes the head to it, and sets the body going.
@@ -79,4 +51,44 @@ impl Shared {
         }
         Ok((started.receiver, started.header_bytes))
     }
+}
+
+/// Waits for the response to a request whose head has been written.
+pub(super) async fn response(
+    mut receiver: Receiver,
+    header_bytes: HeaderBytes,
+    head: &Parts,
+    owes_delivery: bool,
+    timeouts: Timeouts,
+) -> Result<Response<Body>, Error> {
+    let is_head = head.method == Method::HEAD;
+    let is_untimed = head.extensions.get::<UntimedBody>().is_some();
+    let stream_limit = head.extensions.get::<StreamLimit>();
+    let sick_notice = head.extensions.get::<SickNotice>();
+    let head = poll_fn(|cx| {
+        let head = receiver.poll_head(cx);
+        if let Some(SickNotice(notice)) = sick_notice
+            && head.is_pending()
+            && receiver.take_sick_notice()
+        {
+            notice.notify_one();
+        }
+        head
+    })
+    .await?;
+    let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
+    if let Some(timeouts) = stream_limit.and_then(|limit| limit.after(response.headers(), timeouts)) {
+        receiver.set_timeouts(timeouts);
+    }
+    response.extensions_mut().insert(header_bytes);
+    if owes_delivery {
+        response.extensions_mut().insert(receiver.delivery());
+    }
+    if is_untimed {
+        response.extensions_mut().insert(receiver.lift_limit());
+    }
+    // These declare the length of a body that they do not carry (RFC 9110 section 8.6).
+    let bodiless = is_head || response.status() == StatusCode::NOT_MODIFIED;
+    let body = receiver.into_body(response.headers().get(header::CONTENT_LENGTH).filter(|_| !bodiless));
+    Ok(response.map(|()| body))
 }

@@ -1,6 +1,7 @@
 //! The task that drives one client connection.
 
 use std::io;
+use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use super::options::ConnectOptions;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
 use crate::net::{Network, Socket};
-use crate::{BoxError, Error, ErrorKind, Outcome, tls};
+use crate::tls::Resumption;
+use crate::{BoxError, Error, ErrorKind, Outcome};
 
 /// What the clones of a [`Connection`](super::Connection) share. Dropping it lets the task wind down.
 pub(super) struct Shared {
@@ -37,6 +39,8 @@ pub(super) struct Control {
     /// Notified at each of its acknowledgements.
     pub(super) answered: Notify,
     pub(super) waiting: Waiting,
+    /// Absent if the app keeps its tickets itself.
+    pub(super) resumption: Option<Arc<Resumption>>,
     next_socket: Mutex<Option<Box<dyn Socket>>>,
     abandoned: AtomicBool,
 }
@@ -47,15 +51,25 @@ impl Shared {
         remote: SocketAddr,
         server_name: &str,
         options: &ConnectOptions,
+        wants_early: bool,
     ) -> Result<Self, Error> {
-        let (driver, session) = dial(remote, server_name, options).map_err(|cause| {
+        let (tls, resumption) = options.tls.dial(server_name, remote, wants_early);
+        let (driver, session) = dial(remote, server_name, tls, options).map_err(|cause| {
             let cause = format!("cannot connect to {server_name} at {remote}: {cause}");
             Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause)
         })?;
-        let control = Arc::<Control>::default();
+        if let Some(server) = resumption.as_ref().and_then(|resumption| resumption.early.as_ref()) {
+            session.lock().h3.send_early(driver::now(), server.settings);
+        }
+        let control = Arc::new(Control { resumption, ..Control::default() });
         let runtime = tokio::runtime::Handle::current();
         let announcer = Announcer { session: session.clone(), control: control.clone() };
-        runtime.spawn(Task { driver, announcer, answered_at: driver::now() });
+        runtime.spawn(Task {
+            driver,
+            announcer,
+            answered_at: driver::now(),
+            phase: discriminant(&Phase::Handshaking),
+        });
         Ok(Self { session, control, remote, runtime, network: options.network.clone() })
     }
 
@@ -78,6 +92,7 @@ impl Drop for Shared {
 fn dial(
     remote: SocketAddr,
     name: &str,
+    tls: Arc<rustls::ClientConfig>,
     options: &ConnectOptions,
 ) -> Result<(Driver, Arc<Session>), BoxError> {
     let socket = options.network.open(remote)?;
@@ -86,8 +101,7 @@ fn dial(
     let endpoint = EndpointOptions { cid_generator, token_cache, ..EndpointOptions::default() };
     let mut endpoint = Endpoint::new(endpoint, None)?;
     let now = driver::now();
-    let (handle, quic) =
-        endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
+    let (handle, quic) = endpoint.connect(now, &options.protocol.quic, tls, remote, name)?;
     let mut h3 = larkwire_h3::Connection::new(quic, options.protocol.clone(), now);
     if let Some(minter) = &options.minter {
         h3.set_minter(minter.clone());
@@ -102,6 +116,7 @@ struct Task {
     /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
     announcer: Announcer,
     answered_at: Instant,
+    phase: Discriminant<Phase>,
 }
 
 struct Announcer {
@@ -114,7 +129,7 @@ impl Future for Task {
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         larkwire_h3::prefetch(&*self);
-        let Self { driver, announcer, answered_at } = self.get_mut();
+        let Self { driver, announcer, answered_at, phase } = self.get_mut();
         let Announcer { session, control } = &*announcer;
         // RFC 9000 section 9: the server follows no move until the handshake is confirmed.
         let next_socket = control.next_socket.lock().take_if(|_| session.lock().h3.quic().is_confirmed());
@@ -139,7 +154,15 @@ impl Future for Task {
         }
         let (mut has_news, mut gone, mut unused) = (false, false, false);
         driver.end(cx, &mut |state: &mut State, notice| match notice {
-            Notice::Status => has_news = true,
+            Notice::Status => {
+                has_news = true;
+                // Room for another request is a status too, and a common one.
+                if std::mem::replace(phase, discriminant(&state.phase)) != *phase
+                    && let Some(resumption) = &control.resumption
+                {
+                    resumption.follow(&state.h3);
+                }
+            }
             Notice::Advanced => {
                 if state.h3.quic().awaiting_since().is_some() {
                     control.unanswered.notify_waiters();

@@ -234,7 +234,8 @@ async fn post_through_a_kill(
     let kill = async {
         let first = site.arrivals.recv().await.unwrap();
         let saved = serde_json::to_value(client.save()).unwrap();
-        servers.retain(|server| saved["v1"][0]["addresses"][0][1] != server.local_addr().to_string());
+        servers
+            .retain(|server| saved["v2"]["routes"][0]["addresses"][0][1] != server.local_addr().to_string());
         first
     };
     let (sent, first) = tokio::join!(client.send(request), kill);

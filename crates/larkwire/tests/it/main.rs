@@ -4,6 +4,7 @@ mod exchange;
 mod lifecycle;
 mod limits;
 mod offloads;
+mod returns;
 mod sockets;
 mod support;
 mod tcp;

@@ -183,6 +183,8 @@ struct Routes {
     cut: bool,
     cursed: Option<SocketAddr>,
     phones: u32,
+    /// The last phone that had an IP address of its own.
+    last_new_ip: Option<u32>,
 }
 
 struct Plug {
@@ -214,7 +216,15 @@ impl Wire {
 
     /// The address that the last phone to open a socket was given.
     pub(crate) fn newest_phone(&self) -> SocketAddr {
-        SocketAddr::from((Ipv4Addr::from(0x0a00_0000 + self.0.lock().phones), 50_000))
+        let Routes { phones, last_new_ip, .. } = *self.0.lock();
+        let host = last_new_ip.unwrap_or(phones);
+        SocketAddr::from((Ipv4Addr::from(0x0a00_0000 + host), 50_000 + (phones - host) as u16))
+    }
+
+    /// From now on, new sockets differ only in their ports.
+    pub(crate) fn keep_ip_address(&self) {
+        let mut routes = self.0.lock();
+        routes.last_new_ip = Some(routes.phones);
     }
 
     fn plug(&self, addr: SocketAddr) -> Box<dyn Socket> {

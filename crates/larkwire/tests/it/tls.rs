@@ -116,3 +116,42 @@ fn unusable_pem_files_are_named_for_what_they_lack() {
     assert!(matches!(error(&ours.certificate, &other.key), tls::Error::KeyMismatch));
     assert!(ClientTls::from_pem_file("no-such.pem").unwrap_err().to_string().contains("no-such.pem"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_is_served_whole_however_its_files_were_joined() {
+    let site = Site::new(echo());
+    let (leaf, issuer) = (&site.identity.certificate, Identity::new().certificate);
+    for chain in [
+        format!("{leaf}{issuer}"),
+        format!("{leaf}{issuer}# {}", issuer.replace('\n', "\n# ")),
+        format!("{}{issuer}", leaf.trim_end()),
+        format!("\u{feff}{leaf}\u{feff}{issuer}"),
+        format!("{leaf}  {}", issuer.replace('\n', "\t\n  ")),
+        format!("{leaf}{issuer}").replace('\n', " "),
+        format!("Bag Attributes\n{leaf}---\n# ---------- issuer -------\n{issuer}\0").replace('\n', "\r"),
+    ] {
+        site.server.set_tls(ServerTls::from_pem(chain.as_bytes(), site.identity.key.as_bytes()).unwrap());
+        let client = larkwire::Client::builder().edge(EDGE.to_string()).server_name(NAME);
+        let client = client.tls(site.identity.client()).network(Arc::new(site.wire.clone())).build().unwrap();
+        assert_eq!(client.peer(&get("/")).await.unwrap().certificates.len(), 2, "{chain}");
+    }
+}
+
+#[test]
+fn a_chain_with_a_section_that_cannot_be_read_is_refused() {
+    let (ours, issuer) = (Identity::new(), Identity::new().certificate);
+    for (damaged, problem) in [
+        (issuer[1..].to_owned(), "BEGIN"),
+        (issuer.replacen("BEGIN", "begin", 1), "BEGIN"),
+        (issuer.replacen("BEGIN ", "BEGIN\u{a0}", 1), "BEGIN"),
+        (issuer.replace("-----", "\u{2014}\u{2013}"), "BEGIN"),
+        (issuer[..200].to_owned(), "END"),
+        (format!("{}\n{issuer}", &issuer[..200]), "END"),
+        (issuer.replace("CERTIFICATE", "TRUSTED CERTIFICATE"), "openssl x509"),
+        (issuer.replace("CERTIFICATE", "PKCS7"), "openssl pkcs7"),
+    ] {
+        let chain = format!("{}{damaged}", ours.certificate);
+        let error = ServerTls::from_pem(chain.as_bytes(), ours.key.as_bytes()).unwrap_err();
+        assert!(error.to_string().contains(problem), "{error}: {damaged}");
+    }
+}

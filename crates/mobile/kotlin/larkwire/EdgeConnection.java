@@ -57,7 +57,11 @@ final class EdgeConnection implements Connection {
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
                 null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url), false);
         Client larkwire = owner.client();
-        Peer peer = peer(owner, url, origin, false, cancellation);
+        // Network interceptors could check only the remembered certificates, and the server may have renewed them.
+        boolean isRead = chain.request().method().equals("GET") || chain.request().method().equals("HEAD");
+        Peer peer = isRead && client.networkInterceptors().isEmpty()
+                ? ExtrasKt.awaitEarlyPeer(larkwire, origin, cancellation::isDue) : null;
+        peer = peer != null ? peer : peer(owner, url, origin, false, cancellation);
         Approval approval = Approval.find(chain, client, peer);
         boolean isRenewed = false;
         while (true) {
@@ -96,7 +100,7 @@ final class EdgeConnection implements Connection {
 
     /** A later attempt may meet an edge with other certificates. */
     Call start(Request request, BodyShape shape) {
-        boolean isBoundToFirst = wasInspected;
+        boolean isBoundToFirst = wasInspected && !client.networkInterceptors().isEmpty();
         return larkwire.startChecked(request, shape, first, other -> {
             if (isBoundToFirst) {
                 return other.getName() + " has other certificates than the network interceptors have seen";

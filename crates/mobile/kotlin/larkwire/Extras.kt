@@ -115,6 +115,10 @@ internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCanc
     unlessCancelled(isCancelled) { if (isLive) client.livePeer(request) else client.peer(request) }
 
 @Throws(IOException::class)
+internal fun awaitEarlyPeer(client: Client, request: Request, isCancelled: BooleanSupplier): Peer? =
+    unlessCancelled(isCancelled) { client.earlyPeer(request) }
+
+@Throws(IOException::class)
 internal fun reach(client: Client, isCancelled: BooleanSupplier) = unlessCancelled(isCancelled) { client.reach() }
 
 @Throws(IOException::class)

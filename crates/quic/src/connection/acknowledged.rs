@@ -53,8 +53,7 @@ impl Quic {
             self.path.rtt.on_silence_ended(self.now, self.now - since);
         }
         self.path.contact.on_answer(self.now);
-        // RFC 9001 section 4.1.2.
-        self.confirm();
+        self.confirm_by_ack(ack.largest);
         if !is_progress && !is_newest {
             return Ok(());
         }

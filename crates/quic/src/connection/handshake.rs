@@ -1,10 +1,13 @@
 //! Drives TLS, and takes up the keys and parameters that it yields (RFC 9001 section 4, RFC 9000 section 7).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rustls::quic::{KeyChange, Keys, Suite};
 use rustls::{AlertDescription, Error, HandshakeType, PeerMisbehaved};
 
 use super::Quic;
+use super::early_data::ZeroRtt;
 use crate::ack::MIN_ACK_DELAY;
 use crate::cid::{ACTIVE_IDS, ConnectionId, LocalId, ResetToken};
 use crate::config::Config;
@@ -18,6 +21,7 @@ use crate::path::{BackOff, FourTuple};
 use crate::space::{CryptoStream, Space};
 use crate::stream::TooFragmented;
 use crate::stream_id::Side;
+use crate::tickets::Ticketer;
 use crate::time::{Span, Time};
 use crate::transport_parameters::TransportParameters;
 
@@ -30,10 +34,14 @@ pub(super) struct Peer {
 
 /// How far ahead of what TLS has read a CRYPTO frame may reach (RFC 9000 section 7.5).
 const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;
-/// Milliseconds before each early resend of a hello. The first leaves time for most links to answer.
-const HELLO_GAPS: &[u16] = &[170, 40, 80, 160, 320];
-/// The same for [`Config::urgent_handshake`], at both ends: two copies at once, and few for a stalled link to hold.
-const URGENT_HELLO_GAPS: [&[u16]; 2] = [&[8, 24, 150, 320], &[0, 24, 130, 160, 320]];
+/// Milliseconds before each early resend of either end's first flight. The first leaves time for most links to answer.
+const FLIGHT_GAPS: &[u16] = &[170, 40, 80, 160, 320];
+/// The same after [`Quic::hurry_handshake`].
+const HURRIED_HELLO_GAPS: &[u16] = &[1, 7, 24, 138, 40, 80, 160];
+/// The same for [`Config::urgent_handshake`]: two copies at once, and few for a stalled link to hold.
+const URGENT_HELLO_GAPS: &[u16] = &[8, 24, 150, 320];
+/// The same for a server whose client has repeated its hello.
+const REPEATED_FLIGHT_GAPS: &[u16] = &[0, 24, 130, 160, 320];
 /// A probe's second datagram (RFC 9002 section 6.2.4). An urgent handshake has none, as its link may have stalled.
 const PROBE_GAPS: &[u16] = &[40];
 /// The client's Finished is a few dozen bytes, and every request waits behind it.
@@ -54,6 +62,8 @@ pub(crate) struct Setup {
     pub(crate) retry_source: Option<ConnectionId>,
     /// What a client's Initial packets carry.
     pub(crate) token: Bytes,
+    /// Present on a server that takes early data.
+    pub(crate) ticketer: Option<Arc<Ticketer>>,
 }
 
 /// What a connection keeps until its handshake is confirmed.
@@ -61,6 +71,7 @@ pub(super) struct Handshake {
     pub(super) setup: Setup,
     /// Initial and Handshake, while they have keys.
     pub(super) levels: [Option<Level>; 2],
+    pub(super) zero_rtt: ZeroRtt,
     /// The space whose messages TLS is to read, and to write.
     reading: SpaceId,
     writing: SpaceId,
@@ -149,11 +160,12 @@ impl Quic {
         self.path.peer_ids.current = setup.original_destination;
         let (gaps, probe_gaps): (&[u16], &[u16]) = match (config.repair, config.urgent_handshake) {
             (false, _) => (&[], &[]),
-            (true, false) => (HELLO_GAPS, PROBE_GAPS),
-            (true, true) => (URGENT_HELLO_GAPS[0], &[]),
+            (true, false) => (FLIGHT_GAPS, PROBE_GAPS),
+            (true, true) => (URGENT_HELLO_GAPS, &[]),
         };
         self.handshake = Some(Box::new(Handshake {
             levels: [Level::new(setup.initial_keys()), None],
+            zero_rtt: ZeroRtt::None,
             setup,
             reading: SpaceId::Initial,
             writing: SpaceId::Initial,
@@ -168,6 +180,22 @@ impl Quic {
             window: config.initial_window.into(),
         }));
         self.write_tls().expect("no keys come before the peer is heard");
+        if self.side.is_client() && config.early_data {
+            self.offer_early_data(config);
+        }
+    }
+
+    /// Has a new client with repair on send its hello four times within 32 ms, since someone waits for the connection.
+    ///
+    /// Each that arrives lets the server send 3.6 kB more (RFC 9000 section 8.1), so a long chain needs no round trip
+    /// of its own, and few losses do. It costs about 8 kB (journal/two-round-trips.md).
+    pub fn hurry_handshake(&mut self) {
+        if let Some(handshake) = &mut self.handshake
+            && self.side.is_client()
+            && handshake.gaps == FLIGHT_GAPS
+        {
+            handshake.gaps = HURRIED_HELLO_GAPS;
+        }
     }
 
     pub(super) fn crypto_mut(&mut self, id: SpaceId) -> Option<&mut CryptoStream> {
@@ -210,9 +238,10 @@ impl Quic {
         // RFC 9002 section 6.2.3. It happens once, and only before the first resend.
         if is_repeated_hello
             && self.side.is_server()
-            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.gaps == HELLO_GAPS)
+            && !self.repair.paused
+            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.gaps == FLIGHT_GAPS)
         {
-            handshake.gaps = URGENT_HELLO_GAPS[1];
+            handshake.gaps = REPEATED_FLIGHT_GAPS;
         }
         Ok(taken)
     }
@@ -318,7 +347,7 @@ impl Quic {
         self.path.back_off = if peer.timestamps == 1 { BackOff::Bounded } else { BackOff::Doubling };
         self.idle.limit_to(Span::from_millis(peer.max_idle_timeout));
         self.path.mtu = MtuDiscovery::new(peer.max_udp_payload_size.try_into().unwrap_or(u16::MAX));
-        self.streams.on_peer_parameters(&peer);
+        self.settle_early_data(&peer)?;
         self.local_ids.supply(peer.active_connection_id_limit);
         (self.path.peer_ids.reset_token, self.has_endpoint_news) = (peer.reset_token, true);
         if peer.timestamps == 1 && self.repair.is_enabled() {

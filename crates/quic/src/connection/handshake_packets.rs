@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use subtle::ConstantTimeEq;
 
-use super::Quic;
 use super::receive::Datagram;
+use super::{EarlyData, Quic};
 use crate::cid::ConnectionId;
 use crate::congestion::Sent;
 use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
@@ -17,9 +17,10 @@ use crate::path::Transmit;
 use crate::recovery::{SentPacket, Status};
 use crate::time::{Span, Time, earliest};
 
-/// How many packets may wait for their keys, and how many bytes. That is a client's first flight of requests.
-const EARLY_PACKETS: usize = 32;
-const EARLY_BYTES: usize = 32 * 1024;
+/// How many packets may wait for their keys, and how many KiB: at a server a first flight of requests, and at a
+/// client the answers to its early data.
+const WAITING_REQUESTS: usize = 32;
+const WAITING_ANSWERS: usize = 128;
 /// The longest that a handshake's probe timeout backs off to, unless the round trip is longer. The application
 /// bounds a handshake, and within that bound a lossy link needs its tries.
 const LONGEST_PROBE_TIMEOUT: Span = Span::from_secs(2);
@@ -59,6 +60,7 @@ impl Quic {
                 initial.space.sent.clear();
                 initial.space.crypto.rewind();
                 self.path.contact.on_progress();
+                self.resend_zero_rtt_packets();
             }
             _ => return false,
         }
@@ -69,7 +71,8 @@ impl Quic {
     pub(super) fn keep_early(&mut self, datagram: Datagram, id: SpaceId, packet: &[u8]) {
         let Some(handshake) = &mut self.handshake else { return };
         let kept: usize = handshake.early.iter().map(|(.., packet)| packet.len()).sum();
-        if handshake.early.len() < EARLY_PACKETS && kept + packet.len() <= EARLY_BYTES {
+        let most = if self.side.is_server() { WAITING_REQUESTS } else { WAITING_ANSWERS };
+        if handshake.early.len() < most && kept + packet.len() <= most * 1024 {
             handshake.early.push((datagram.arrived, datagram.ecn, packet.to_vec()));
         }
         // Only who has had our answer knows our ID (RFC 9000 section 8.1).
@@ -221,7 +224,8 @@ impl Quic {
         levels.iter_mut().for_each(|level| level.space.crypto.rewind());
         levels.last_mut().into_iter().for_each(|newest| newest.probes = true);
         if self.side.is_server() {
-            self.resend_oldest(usize::MAX);
+            // The first has SETTINGS. The answers to early data have their own repair.
+            self.resend_oldest(if self.early_data() == EarlyData::Accepted { 1 } else { usize::MAX });
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod acknowledged;
 mod close;
+mod early_data;
 mod handshake;
 mod handshake_packets;
 mod migration;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use self::close::State;
+pub use self::early_data::EarlyData;
 pub(crate) use self::handshake::Setup;
 use self::handshake::{Handshake, Peer};
 use self::migration::Migration;

@@ -10,13 +10,12 @@ use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
 use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{Control, Frame, Frames};
+use crate::keys::Opened;
 use crate::mtu::BASE_MTU;
-use crate::packet::{Header, Kind, MIN_RESET_BYTES, SpaceId};
+use crate::packet::{Header, Kind, MAX_TOKEN_BYTES, MIN_RESET_BYTES, SpaceId};
 use crate::path::FourTuple;
 use crate::time::{Span, Time};
 
-/// A longer token would crowd the hello out of its packet.
-const MAX_TOKEN_BYTES: usize = 512;
 /// How many of a packet's ACK frames are read. Each can cost a pass over all sent packets, and hundreds would fit.
 const MAX_ACK_FRAMES: u8 = 2;
 
@@ -113,6 +112,7 @@ impl Quic {
                 Ok(false)
             }
             Kind::Initial { token } if self.side.is_client() && !token.is_empty() => Ok(false),
+            Kind::ZeroRtt => self.on_zero_rtt_packet(datagram, number_at, packet),
             _ if self.handshake.as_ref().is_some_and(|handshake| handshake.awaits(id)) => {
                 self.keep_early(datagram, id, packet);
                 Ok(false)
@@ -161,6 +161,18 @@ impl Quic {
         // RFC 9001 section 6.5.
         let keep = || 3 * self.path.probe_timeout();
         let Some(opened) = keys.open(self.now, packet, number_at, numbers, keep)? else { return Ok(false) };
+        self.on_opened(datagram, addressed_as, opened, size)
+    }
+
+    /// Takes in a genuine 1-RTT or 0-RTT packet of `size` bytes. Returns whether it was new.
+    #[inline]
+    pub(super) fn on_opened(
+        &mut self,
+        datagram: Datagram,
+        addressed_as: LocalId,
+        opened: Opened<'_>,
+        size: usize,
+    ) -> Result<bool, TransportError> {
         // RFC 9000 section 12.3.
         if self.path.received.is_duplicate(opened.number) {
             return Ok(false);

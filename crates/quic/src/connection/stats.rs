@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Quic;
+use super::{EarlyData, Quic};
 
 /// What a connection has measured and sent.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -32,6 +32,8 @@ pub struct Stats {
     pub repair_bytes: u64,
     /// Frames sent.
     pub sent_frames: FrameCounts,
+    /// What has come of its 0-RTT data.
+    pub early_data: EarlyData,
 }
 
 /// How many frames of some kinds were sent.

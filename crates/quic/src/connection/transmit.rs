@@ -186,9 +186,13 @@ impl Quic {
             && self.peer.takes_ack_frequency
             && self.streams.held() > self.path.controller.window()
             && self.path.controller.poll_hurry(now);
-        let header = HeaderFields::Short {
-            destination: &self.path.peer_ids.current,
-            key_phase: self.keys.as_ref()?.phase(),
+        let destination = &self.path.peer_ids.current;
+        let header = match &self.keys {
+            Some(keys) => HeaderFields::Short { destination, key_phase: keys.phase() },
+            None => {
+                let handshake = self.handshake.as_ref()?;
+                handshake.zero_rtt.header(destination, &handshake.setup.local_id)?
+            }
         };
         let (numbers, record) = self.path.sent.next_packet();
         let mut packet = PacketBuilder::new(out, record, header, numbers, limit)?;
@@ -268,9 +272,17 @@ impl Quic {
 
     /// Protects a packet, and records that it has left.
     pub(super) fn send_short(&mut self, packet: ShortDraft, ecn: Option<EcnCodepoint>, out: &mut [u8]) {
-        let (ShortDraft { draft, .. }, now, Some(keys)) = (packet, self.now, &self.keys) else { return };
+        let draft = packet.draft;
+        let now = self.now;
+        let keys = match (&self.keys, &self.handshake) {
+            (Some(keys), _) => keys.local(),
+            (None, Some(handshake)) if let Some(keys) = handshake.zero_rtt.sending_keys() => {
+                (&*keys.header, &*keys.packet)
+            }
+            (None, _) => return,
+        };
         self.qlog.packet_sent(now, SpaceId::Data, draft.number, draft.size, draft.payload(out));
-        draft.seal(keys.local(), out);
+        draft.seal(keys, out);
         self.stats.sent_packets += 1;
         if packet.has_ack {
             self.path.received.on_sent(now, draft.number, !draft.eliciting);
@@ -380,9 +392,10 @@ impl Quic {
         self.streams.has_control() || !self.control.is_empty() || self.crypto.is_due()
     }
 
-    /// Until a server's handshake is over, what it may send is better spent on the handshake.
+    /// While the amplification limit holds a server's handshake back, what it may send is better spent on that.
     fn are_copies_due(&self) -> bool {
-        self.established && self.repair.copies_due().is_some_and(|due| due <= self.now)
+        (self.established || self.path.route.is_validated())
+            && self.repair.copies_due().is_some_and(|due| due <= self.now)
     }
 }
 

@@ -21,6 +21,7 @@ use crate::packet::{self, Header, Kind, SpaceId, VERSION};
 use crate::packet_builder::{HeaderFields, PacketBuilder};
 use crate::path::{FourTuple, Transmit};
 use crate::stream_id::Side;
+use crate::tickets::Ticketer;
 
 /// What is to be done with a datagram.
 #[derive(Debug)]
@@ -87,12 +88,17 @@ impl Endpoint {
     ) -> Result<(ConnectionHandle, Quic), Box<AcceptError>> {
         let fail = |cause, response| Box::new(AcceptError { cause, response });
         let datagrams = self.waiting.remove(&incoming.destination).map(|(_, kept)| kept).unwrap_or_default();
-        let Some((tls, suite)) = self.server.clone() else { return Err(fail(None, None)) };
+        let Some((mut tls, suite)) = self.server.clone() else { return Err(fail(None, None)) };
         let retry = incoming.token.and_then(|token| token.retry);
         let original = retry.map_or(incoming.destination, |retry| retry.original_destination);
         let mut setup = self.setup(Side::Server, incoming.path, suite, original);
         setup.is_validated = incoming.token.is_some_and(|token| !self.used_tokens.is_used(&token));
         setup.retry_source = retry.map(|retry| retry.source);
+        if let Some(store) = &self.tickets
+            && config.early_data
+        {
+            setup.ticketer = Ticketer::attach(&mut tls, store, config);
+        }
         let local_id = setup.local_id;
         let tls =
             ServerConnection::new(tls, Version::V1, setup.transport_parameters(config)).map_err(|error| {
@@ -104,6 +110,9 @@ impl Endpoint {
         for (ecn, mut datagram) in datagrams {
             is_genuine |= quic.handle_datagram(now, incoming.path, ecn, &mut datagram);
         }
+        self.forerunners.take(incoming.destination, incoming.path, |ecn, datagram| {
+            quic.handle_datagram(now, incoming.path, ecn, datagram);
+        });
         if !is_genuine || quic.is_closed() {
             let lost = |event| if let Event::ConnectionLost { reason } = event { Some(reason) } else { None };
             let cause = std::iter::from_fn(|| quic.poll()).find_map(lost);

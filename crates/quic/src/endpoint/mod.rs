@@ -1,5 +1,6 @@
 //! Routes datagrams to connections, starts new ones, and answers what belongs to none.
 
+mod forerunners;
 mod incoming;
 mod routes;
 pub(crate) mod token;
@@ -17,6 +18,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::quic::{ClientConnection, Suite, Version};
 
+use self::forerunners::Forerunners;
 use self::incoming::Waiting;
 pub use self::incoming::{AcceptError, DatagramEvent, Incoming};
 pub use self::routes::ConnectionHandle;
@@ -31,6 +33,7 @@ use crate::mtu::BASE_MTU;
 use crate::packet::{self, FIXED_BIT, Header, Kind, LONG_FORM, MIN_RESET_BYTES, VERSION};
 use crate::path::FourTuple;
 use crate::stream_id::Side;
+use crate::tickets::TicketStore;
 
 /// A stateless reset this long passes for a packet with any connection ID (RFC 9000 section 10.3).
 const PLAUSIBLE_RESET_BYTES: usize = 43;
@@ -41,6 +44,8 @@ pub struct Endpoint {
     server: Option<(Arc<rustls::ServerConfig>, Suite)>,
     /// The datagrams of each [`Incoming`], by the ID that its client chose.
     waiting: HashMap<ConnectionId, Waiting>,
+    forerunners: Forerunners,
+    tickets: Option<Arc<TicketStore>>,
     ids: Option<Box<dyn ConnectionIdGenerator>>,
     reset_key: hmac::Key,
     token_key: TokenKey,
@@ -62,6 +67,8 @@ pub struct EndpointOptions {
     pub epoch: Option<(Instant, SystemTime)>,
     /// Where a client keeps the tokens that spare its next connections a Retry.
     pub token_cache: Option<TokenCache>,
+    /// Where a server keeps the tickets that admit early data. Without it, it takes none.
+    pub tickets: Option<Arc<TicketStore>>,
     /// Makes this endpoint's connection IDs.
     pub cid_generator: Option<Box<dyn ConnectionIdGenerator>>,
     /// Makes a run repeat exactly, given an Ed25519 certificate. For simulation only: the keys and
@@ -100,6 +107,8 @@ impl Endpoint {
             routes: Routes::default(),
             server: None,
             waiting: HashMap::new(),
+            forerunners: Forerunners::default(),
+            tickets: options.tickets,
             ids: options.cid_generator,
             reset_key: hmac::Key::new(hmac::HMAC_SHA256, &options.reset_key.unwrap_or_else(|| rng.random())),
             token_key: TokenKey::new(&options.token_key.unwrap_or_else(|| rng.random())),
@@ -206,6 +215,7 @@ impl Endpoint {
             original_destination,
             retry_source: None,
             token: Bytes::new(),
+            ticketer: None,
         }
     }
 
@@ -229,6 +239,14 @@ impl Endpoint {
         match header? {
             header @ Header { kind: Kind::Initial { .. }, .. } if may_begin => {
                 return self.on_initial(now, from, ecn, &header, datagram, out);
+            }
+            Header { kind: Kind::ZeroRtt, destination, .. } if self.tickets.is_some() => {
+                let destination = ConnectionId::new(destination)?;
+                let handle = self.routes.find_first(&destination);
+                if handle.is_none() {
+                    self.forerunners.keep(destination, from, ecn, datagram);
+                }
+                return handle.map(DatagramEvent::Connection);
             }
             Header { kind: Kind::OtherVersion, destination, source, .. } if may_begin => {
                 // RFC 9000 sections 6.1 and 17.2.1, with a reserved version to keep clients tolerant.

@@ -11,6 +11,7 @@ use ring::{aead, hkdf};
 
 use crate::cid::ConnectionId;
 use crate::coding::Reader;
+use crate::packet::MAX_TOKEN_BYTES;
 
 const RETRY_LIFETIME: Duration = Duration::from_secs(15);
 const NEW_TOKEN_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -134,7 +135,16 @@ impl TokenLog {
 pub struct TokenCache(Arc<Mutex<VecDeque<(String, Bytes)>>>);
 
 impl TokenCache {
-    pub(super) fn insert(&self, server_name: &str, token: Bytes) {
+    /// The tokens that have not been used, each with its server's name, the newest first.
+    pub fn unused(&self) -> Vec<(String, Bytes)> {
+        self.0.lock().iter().cloned().collect()
+    }
+
+    /// Keeps a token in place of the server's last. One that would crowd the hello out of its packet is dropped.
+    pub fn insert(&self, server_name: &str, token: Bytes) {
+        if token.len() > MAX_TOKEN_BYTES {
+            return;
+        }
         let mut tokens = self.0.lock();
         tokens.retain(|(name, _)| name != server_name);
         tokens.truncate(CACHED_TOKENS - 1);

@@ -1,14 +1,17 @@
 //! Whom a client trusts, and what it remembers.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use larkwire_h3::quic::TokenCache;
-use rustls::client::{ClientSessionMemoryCache, ClientSessionStore, Resumption, WebPkiServerVerifier};
+use rustls::client::WebPkiServerVerifier;
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
+use super::compression::Zlib;
+use super::resumption::{Resumption, Sessions};
 use super::verifier::Verifier;
-use super::{Error, Pin, certificates, provider, read};
+use super::{Error, H3, Pin, certificates, provider, read};
 
 /// A client's trust roots and resumption tickets. Clones share the tickets.
 #[derive(Clone, Debug)]
@@ -17,7 +20,7 @@ pub struct ClientTls {
     /// The verifier inside `config`, unless the app brought its own.
     verifier: Option<Arc<Verifier>>,
     /// The tickets inside `config`, unless the app brought its own.
-    sessions: Option<Arc<ClientSessionMemoryCache>>,
+    sessions: Option<Arc<Sessions>>,
     /// They prove our address to servers that have seen it before.
     #[doc(hidden)]
     pub tokens: TokenCache,
@@ -50,8 +53,9 @@ impl ClientTls {
             ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let verifier = Arc::new(verifier);
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
-        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) }
-            .with_sessions(256))
+        let mut config = builder.with_no_client_auth();
+        config.cert_decompressors = vec![&Zlib];
+        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(config) }.with_sessions(256))
     }
 
     /// Trusts only the certificates in a PEM file.
@@ -93,8 +97,9 @@ impl ClientTls {
     }
 
     fn with_sessions(mut self, count: usize) -> Self {
-        let sessions = Arc::new(ClientSessionMemoryCache::new(count));
-        Arc::make_mut(&mut self.config).resumption = Resumption::store(sessions.clone());
+        let sessions = Arc::new(Sessions::new(count));
+        Arc::make_mut(&mut self.config).resumption =
+            rustls::client::Resumption::store(sessions.general.clone());
         Self { sessions: Some(sessions), ..self }
     }
 
@@ -102,9 +107,29 @@ impl ClientTls {
     #[doc(hidden)]
     pub fn forget_sessions(&self, name: &str) {
         if let (Some(sessions), Ok(name)) = (&self.sessions, name.to_owned().try_into()) {
-            while sessions.take_tls13_ticket(&name).is_some() {}
-            sessions.remove_tls12_session(&name);
+            sessions.forget(&name);
         }
+    }
+
+    /// The rustls configuration for one HTTP/3 connection, which offers early data if `wants_early` and a ticket allows.
+    #[doc(hidden)]
+    pub fn dial(
+        &self,
+        name: &str,
+        address: SocketAddr,
+        wants_early: bool,
+    ) -> (Arc<ClientConfig>, Option<Arc<Resumption>>) {
+        let mut config = self.config(&[H3]);
+        let Some(sessions) = &self.sessions else { return (config, None) };
+        let mut resumption = Resumption::new(sessions.clone(), address);
+        if wants_early && let Ok(name) = name.to_owned().try_into() {
+            resumption.choose_early(&name);
+        }
+        let resumption = Arc::new(resumption);
+        let own = Arc::make_mut(&mut config);
+        own.enable_early_data = resumption.early.is_some();
+        own.resumption = rustls::client::Resumption::store(resumption.clone());
+        (config, Some(resumption))
     }
 
     /// The rustls configuration, offering the protocols in `alpn`.

@@ -1,8 +1,11 @@
 //! Certificates, trust roots and resumption.
 
 mod client;
+mod compression;
 mod pins;
+mod resumption;
 mod secret;
+mod sections;
 mod server;
 mod signatures;
 mod sni;
@@ -17,12 +20,16 @@ pub use rustls;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::pem;
 
 pub use self::client::ClientTls;
 pub use self::pins::Pin;
 #[doc(hidden)]
+pub use self::resumption::{KnownServer, Resumption};
+#[doc(hidden)]
 pub use self::secret::Secret;
+#[doc(hidden)]
+pub use self::sections::sections;
 pub use self::server::ServerTls;
 
 /// The ALPN name of HTTP/3 (RFC 9114 section 3.1).
@@ -47,6 +54,16 @@ pub enum Error {
     /// A PEM section is damaged.
     #[error("the {0} is not valid PEM: {1}")]
     Pem(&'static str, pem::Error),
+    /// A PEM section has lost its first or its last line, and would be passed over.
+    #[error(
+        "the {0} is not valid PEM: each section needs a whole \"-----BEGIN ...-----\" and a matching \"-----END ...-----\""
+    )]
+    BrokenSection(&'static str),
+    /// A certificate is in a form that would be passed over.
+    #[error(
+        "a certificate is in a \"{0}\" section; write it out as a \"CERTIFICATE\" with `openssl x509` or `openssl pkcs7 -print_certs`"
+    )]
+    OtherForm(String),
     /// The private key belongs to another certificate.
     #[error("the private key does not match the first certificate of the chain")]
     KeyMismatch,
@@ -77,13 +94,6 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
     std::fs::read(path).map_err(|cause| Error::Read { path: path.to_owned(), cause })
-}
-
-/// Every section of one kind in `text`, of which there must be at least one.
-fn sections<T: PemObject>(text: &[u8], what: &'static str) -> Result<Vec<T>, Error> {
-    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-    let found = T::pem_slice_iter(text).collect::<Result<Vec<_>, _>>().map_err(|e| Error::Pem(what, e))?;
-    if found.is_empty() { Err(Error::Missing(what)) } else { Ok(found) }
 }
 
 fn certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {

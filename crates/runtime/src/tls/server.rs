@@ -7,9 +7,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 use rustls::{InconsistentKeys, KeyLogFile, ServerConfig};
 
+use super::compression::Zlib;
+use super::sections::whole_chain;
 use super::sni::Certificates;
 use super::tickets::Tickets;
-use super::{Error, Secret, certificates, provider, read, sections};
+use super::{Error, Secret, provider, read, sections};
 
 /// A server's certificate chain and private key.
 ///
@@ -29,10 +31,11 @@ impl ServerTls {
     pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, Error> {
         let (certified, secret) = certified_key(chain, key)?;
         let certificates = Certificates::new(certified);
-        let config = ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(certificates.clone()));
+        config.cert_compressors = vec![&Zlib];
         Ok(Self { config, certificates: Some(certificates), secret })
     }
 
@@ -54,7 +57,7 @@ impl ServerTls {
 
     /// Uses a configuration of your own, as for client authentication.
     ///
-    /// Its ALPN list and ticketer are replaced, and early data is turned off. `secret` is as in
+    /// Its ALPN list, ticketer and limit on early data are replaced. `secret` is as in
     /// [`with_secret`](Self::with_secret).
     pub fn from_rustls(config: ServerConfig, secret: &[u8]) -> Self {
         Self { config, certificates: None, secret: Secret::new(secret) }
@@ -79,7 +82,7 @@ impl ServerTls {
         let mut config = self.config.clone();
         config.alpn_protocols = alpn.iter().map(|name| name.to_vec()).collect();
         config.ticketer = Arc::new(Tickets(self.secret.clone()));
-        // Early data can be replayed.
+        // A QUIC endpoint allows it for each handshake, with tickets that are good once.
         config.max_early_data_size = 0;
         Arc::new(config)
     }
@@ -103,7 +106,7 @@ impl ServerTls {
 
 /// Also returns the secret that the key stands for.
 fn certified_key(chain: &[u8], key: &[u8]) -> Result<(Arc<CertifiedKey>, Secret), Error> {
-    let chain = certificates(chain)?;
+    let chain = whole_chain(chain)?;
     let key = sections::<PrivateKeyDer<'_>>(key, "unencrypted private key")?.swap_remove(0);
     let secret = Secret::new(key.secret_der());
     match CertifiedKey::from_der(chain, key, &provider()) {

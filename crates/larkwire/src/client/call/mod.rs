@@ -1,5 +1,6 @@
 //! One request, through as many attempts as are safe.
 
+mod early;
 mod head;
 mod ledger;
 mod sickness;
@@ -30,6 +31,7 @@ use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Caution, Class, Detour, Need, Rank, Route, Routes};
 use super::success::{Streaming, Write};
 use super::upload::Upload;
+use crate::connection::EarlyRequest;
 use crate::deadline::{SUSPENSION, after};
 use crate::payment::{self, Drawn, Handle};
 use crate::sick_notice::SickNotice;
@@ -44,6 +46,7 @@ pub(super) struct Call {
     pub(super) route: Arc<Route>,
     head: Arc<Parts>,
     body: Upload,
+    has_body: bool,
     pub(super) handle: Option<Handle>,
     /// `None` for a read.
     pub(super) write: Option<Write>,
@@ -100,6 +103,7 @@ impl Call {
         call.key_is_drawn = key_is_drawn;
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
         call.write = Write::of(&call.head, &body, call.accepted, call.timeouts.head);
+        call.has_body = !body.is_end_stream();
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -133,6 +137,7 @@ impl Call {
             profile: semantics::profile(&head.method, &head.headers),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
+            has_body: false,
             handle: None,
             write: None,
             prepared: None,
@@ -277,9 +282,9 @@ impl Call {
 
     async fn make_attempts(&mut self, hedges: &Hedges) -> Result<Answer, Error> {
         loop {
-            let link = self.link().await?;
+            let (link, early) = self.link_and_early_request().await?;
             self.first_link.get_or_insert_with(|| (Instant::now(), link.connected_at <= self.accepted));
-            match self.attempt(&link, hedges).await {
+            match self.attempt(&link, early, hedges).await {
                 Ok(response) => {
                     self.keep_detour(&link);
                     return Ok((response, link));
@@ -330,7 +335,12 @@ impl Call {
         }
     }
 
-    async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
+    async fn attempt(
+        &mut self,
+        link: &Link,
+        early: Option<EarlyRequest>,
+        hedges: &Hedges,
+    ) -> Result<Response<Body>, Failure> {
         let checked = oversight::check(&self.head, link, &self.route.context, self.deadline).await;
         checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
         if self.handle.is_some() {
@@ -369,7 +379,10 @@ impl Call {
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
         let profile = self.profile;
         let mut attempt = Box::pin(async move {
-            let mut response = own_link.send(&head, profile, body, timeouts).await?;
+            let mut response = match early {
+                Some(early) => Box::pin(own_link.see_out(early, &head, timeouts)).await?,
+                None => own_link.send(&head, profile, body, timeouts).await?,
+            };
             untimed::lift_limit(&mut response);
             Ok(response)
         });

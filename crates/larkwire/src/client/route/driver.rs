@@ -87,12 +87,14 @@ impl Driver {
                 self.work
                     .push(Box::pin(reached.map(move |reached| reached.ok().map(|()| Done::Reached(id)))));
                 let activity = self.shared.activity.clone();
+                let shared = self.shared.clone();
                 self.start_on(id, async move {
                     let transport = candidate.transport;
                     Done::Dialled(
                         id,
                         transport,
-                        Link::dial(&context, candidate, is_urgent, on_reach, activity).await,
+                        Link::dial(&context, candidate, is_urgent, on_reach, activity, &shared.early_dial)
+                            .await,
                     )
                 });
             }

@@ -27,6 +27,7 @@ use self::state::Shared;
 use self::wait_queue::Order;
 pub(super) use self::wait_queue::{Class, Rank};
 use super::context::Context;
+use super::early::EarlyDial;
 use super::host::Host;
 use super::link::Link;
 use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
@@ -48,6 +49,7 @@ pub(super) struct Routes {
 
 impl Routes {
     pub(super) fn new(context: Context, edges: Vec<Edge>, saved: SavedState) -> Self {
+        saved.restore_tokens(&context.quic.tls.tokens);
         let context = Arc::new(context);
         let to_edges =
             (!edges.is_empty()).then(|| Route::new(&context, Edges::new(edges, rand::random()), &saved));
@@ -99,7 +101,8 @@ impl Routes {
     }
 
     pub(super) fn save(&self) -> SavedState {
-        SavedState::new(self.all().iter().map(|route| route.shared.state.lock().navigator.save()).collect())
+        let routes = self.all().iter().map(|route| route.shared.state.lock().navigator.save()).collect();
+        SavedState::new(routes, &self.context.quic.tls.tokens)
     }
 
     pub(super) fn links(&self) -> Vec<Link> {
@@ -148,6 +151,10 @@ impl Route {
     pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
         self.start_driver();
         need.meet(&self.shared, || Way::Main).await
+    }
+
+    pub(super) fn early_dial(&self) -> &EarlyDial {
+        &self.shared.early_dial
     }
 
     pub(super) fn current(&self) -> Option<Link> {

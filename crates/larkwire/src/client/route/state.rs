@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::wait_queue::{Order, WaitQueue};
 use crate::client::context::Context;
+use crate::client::early::EarlyDial;
 use crate::client::host::Host;
 use crate::client::link::Link;
 use crate::client::navigator::{Action, Candidate, Direction, Event, LinkId, Navigator, Transport, Way};
@@ -21,6 +22,7 @@ pub(super) struct Shared {
     /// Its lock is taken before any link's.
     pub(super) state: Mutex<State>,
     pub(super) queue: WaitQueue,
+    pub(super) early_dial: EarlyDial,
     /// Wakes the driver.
     pub(super) activity: Arc<Notify>,
 }
@@ -82,7 +84,13 @@ impl Shared {
             is_offline: false,
             order: Order::AsAsked,
         };
-        Self { context, state: Mutex::new(state), queue: WaitQueue::default(), activity: Arc::default() }
+        Self {
+            context,
+            state: Mutex::new(state),
+            queue: WaitQueue::default(),
+            early_dial: EarlyDial::default(),
+            activity: Arc::default(),
+        }
     }
 
     /// For a caller other than the driver. What the event does to open links is done on return.
@@ -97,6 +105,7 @@ impl Shared {
         let now = Instant::now().into_std();
         state.navigator.set_wanted(Way::Main, state.main.count > 0);
         state.navigator.set_wanted(Way::Detour, state.detour.count > 0);
+        self.early_dial.set_awaited(state.main.count + state.detour.count > 0);
         for (id, link) in &state.links {
             state.navigator.observe(*id, link.vitals());
         }

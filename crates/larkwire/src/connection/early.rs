@@ -1,0 +1,71 @@
+//! Reads that leave with a connection's hello.
+
+use std::sync::{Arc, Weak};
+
+use http::request::Parts;
+use http::{Response, StatusCode};
+use larkwire_h3::quic::EarlyData;
+use larkwire_h3::{HeaderBytes, Timeouts};
+use rustls::pki_types::CertificateDer;
+
+use super::Connection;
+use super::task::Shared;
+use crate::driver::Receiver;
+use crate::{Body, Error, message};
+
+/// A connection whose handshake is under way, and takes early data. It does not keep the connection open.
+#[derive(Clone)]
+pub(crate) struct EarlyConnection {
+    shared: Weak<Shared>,
+    /// Those of the server that gave the ticket. The handshake may show others, but that server then reads nothing.
+    pub(crate) certificates: Arc<[CertificateDer<'static>]>,
+}
+
+/// A read that has left as early data. Dropping it cancels the read.
+pub(crate) struct EarlyRequest {
+    shared: Weak<Shared>,
+    receiver: Receiver,
+    header_bytes: HeaderBytes,
+}
+
+impl EarlyConnection {
+    /// Sends a request with no body, unless it may not go early, there is no room, or the handshake has ended.
+    pub(crate) fn send(&self, head: &Parts, timeouts: Timeouts) -> Option<EarlyRequest> {
+        let session = self.shared.upgrade()?.session.clone();
+        let fields = message::request_fields(head, Some(0)).ok()?;
+        session.update(|state, now| {
+            if state.wrecked || state.h3.quic().early_data() != EarlyData::Offered {
+                return None;
+            }
+            let sent = state.h3.send_request(now, &fields, timeouts, true).ok()?;
+            let receiver = Receiver::new(&session, state, sent.id);
+            Some(EarlyRequest { shared: self.shared.clone(), receiver, header_bytes: sent.header_bytes })
+        })
+    }
+}
+
+impl Connection {
+    pub(crate) fn early(&self) -> Option<EarlyConnection> {
+        let certificates = self.0.control.resumption.as_ref()?.early.as_ref()?.certificates.clone();
+        Some(EarlyConnection { shared: Arc::downgrade(&self.0), certificates })
+    }
+}
+
+impl EarlyRequest {
+    /// Whether it left on `connection`, whose server has taken its early data.
+    pub(crate) fn is_open_on(&self, connection: &Connection) -> bool {
+        self.shared.ptr_eq(&Arc::downgrade(&connection.0))
+            && connection.inspect(|h3| h3.quic().early_data() == EarlyData::Accepted)
+    }
+
+    /// Gives `None` if the server has found it too early (RFC 8470 section 5.2).
+    pub(crate) async fn response(
+        self,
+        head: &Parts,
+        timeouts: Timeouts,
+    ) -> Result<Option<Response<Body>>, Error> {
+        let response =
+            super::request::response(self.receiver, self.header_bytes, head, false, timeouts).await?;
+        Ok((response.status() != StatusCode::TOO_EARLY).then_some(response))
+    }
+}
