@@ -43,6 +43,16 @@ impl Key {
         Self { text: self.text[..self.resource_bytes].to_vec(), resource_bytes: self.resource_bytes }
     }
 
+    pub(super) fn pool(&self) -> &[u8] {
+        self.text[..self.resource_bytes].splitn(3, |&byte| byte == END).last().unwrap_or_default()
+    }
+
+    /// The key of the same resource in another pool.
+    pub(super) fn in_pool(&self, pool: &[u8]) -> Self {
+        let text = [&self.text[..self.resource_bytes - self.pool().len()], pool].concat();
+        Self { resource_bytes: text.len(), text }
+    }
+
     pub(super) fn variant(mut self, vary: &Vary, head: &Head) -> Self {
         debug_assert_eq!(self.text.len(), self.resource_bytes);
         self.text.reserve(64);

@@ -3,7 +3,7 @@
 //! A hit takes only the read lock of one shard. Every change is made under the lock of the fetches, so none that began before
 //! a purge or a write can store what it brings afterwards.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::RandomState;
 use std::sync::Arc;
 
@@ -52,6 +52,8 @@ pub(super) enum Found {
 #[derive(Default)]
 struct Fetches {
     by_resource: HashMap<Key, Round>,
+    /// Every pool that has been fetched from. A route may have several, and a reload may bring an old one back.
+    pools: BTreeSet<Vec<u8>>,
     last_id: u64,
 }
 
@@ -148,11 +150,14 @@ impl Store {
         self.ticket(self.fetches.lock().round(&resource), key, resource)
     }
 
-    /// Removes every variant of a resource.
+    /// Removes every variant of a resource, from every pool.
     pub(super) fn invalidate(&self, resource: &Key) {
-        let mut fetches = self.fetches.lock();
-        fetches.by_resource.remove(resource);
-        self.slots.remove(resource);
+        let fetches = &mut *self.fetches.lock();
+        for pool in &fetches.pools {
+            let key = resource.in_pool(pool);
+            fetches.by_resource.remove(&key);
+            self.slots.remove(&key);
+        }
     }
 
     /// Returns how many responses it removed. It reads every key, and holds no lock for long.
@@ -176,6 +181,9 @@ impl Store {
 
 impl Fetches {
     fn round(&mut self, resource: &Key) -> &mut Round {
+        if !self.pools.contains(resource.pool()) {
+            self.pools.insert(resource.pool().into());
+        }
         let id = self.new_id();
         self.by_resource.entry(resource.clone()).or_insert_with(|| Round {
             id,

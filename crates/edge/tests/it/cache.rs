@@ -128,6 +128,25 @@ async fn hosts_queries_and_pools_have_responses_of_their_own_and_other_routes_ha
 }
 
 #[tokio::test]
+async fn a_write_through_one_pool_removes_what_another_gave_or_is_about_to() {
+    let mut rig = Rig::start().await;
+    let settings = one_route(&[&rig.1.url], CACHED);
+    rig.miss("/stored", &[], PUBLIC, "old").await;
+    let under_way = rig.0.send(get("/coming"));
+    let exchange = rig.1.next().await;
+    rig.0.edge.reload(&config(rig.0.folder.path(), &settings.replace("pool.main", "pool.next"))).unwrap();
+    for path in ["/stored", "/coming"] {
+        rig.forward(request("PUT", path, &[], "new"), &response(200, "x: y", "")).await;
+    }
+    exchange.respond(response(200, PUBLIC, "old")).await;
+    under_way.await.unwrap();
+    rig.0.edge.reload(&config(rig.0.folder.path(), &settings)).unwrap();
+    for path in ["/stored", "/coming"] {
+        rig.miss(path, &[], PUBLIC, "new").await;
+    }
+}
+
+#[tokio::test]
 async fn each_variant_goes_only_to_requests_with_the_same_fields_and_a_write_removes_them_all() {
     let mut rig = Rig::start().await;
     let fields = format!("{PUBLIC}\r\nvary: X-User\r\nvary: cookie");
