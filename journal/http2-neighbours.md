@@ -25,7 +25,9 @@ default grpcio server all succeeded too.
 Silence does not close a connection by itself. A paused backend is silent too, and closing would put its payments in doubt. So a connection of reads is closed only
 once a new one has opened, and one of writes waits for the route's limits.
 
-**What is left.** A write that leaves in those 10 ms or 1 s after the connection died still ends as unknown.
+HTTP/1.1 has no ping, and there only reads take a connection that has rested. They set `TCP_USER_TIMEOUT` to 1 s on it.
+
+**What is left.** A write that leaves in those 10 ms or 1 s after the connection died still ends as unknown. Over HTTP/1.1, a relay that acknowledges a read and drops it looks like a slow handler.
 
 ## Resets
 

@@ -29,6 +29,8 @@ use crate::metrics::Counts;
 
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
+/// A NAT may have forgotten an HTTP/1.1 connection that has rested. A read on one is sent again after this long with no ACK.
+const ACK_LIMIT: Duration = Duration::from_secs(1);
 
 /// Only its worker touches an upstream, apart from the monitor's looks, so its locks are free.
 #[repr(align(128))]
@@ -183,17 +185,24 @@ impl Upstream {
         self.waiting() * 4 / quarters >= limits.waiting || self.open() * 4 / quarters >= limits.open
     }
 
-    fn take_idle(&self, takes: Takes) -> Option<Box<Http1>> {
+    fn take_idle(&self, takes: Takes, company: &Company) -> Option<Box<Http1>> {
         let mut idle = self.idle.lock();
-        let taken = idle.pop_if(|(_, used)| takes.allows(used.elapsed()));
+        let rested = idle.last()?.1.elapsed();
+        let taken = idle.pop_if(|_| takes.allows(rested));
         // The new one takes the place of the oldest, or rare writes would each leave one behind.
-        if taken.is_none() && takes == Takes::Recent && !idle.is_empty() {
+        if taken.is_none() && takes == Takes::Recent {
             idle.remove(0);
         }
-        taken.map(|(connection, _)| connection)
+        let (mut connection, _) = taken?;
+        // A large body may go unacknowledged because the backend is slow to read it.
+        if !Takes::Recent.allows(rested) && company.upload.is_none() {
+            connection.set_ack_limit(Some(ACK_LIMIT));
+        }
+        Some(connection)
     }
 
-    fn keep(&self, connection: Box<Http1>) {
+    fn keep(&self, mut connection: Box<Http1>) {
+        connection.set_ack_limit(None);
         self.idle.lock().push((connection, Instant::now()));
     }
 
@@ -306,7 +315,7 @@ impl Slot {
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
                 return Ok(Connection::Http2(connection, None));
             }
-        } else if let Some(connection) = self.upstream.take_idle(takes) {
+        } else if let Some(connection) = self.upstream.take_idle(takes, company) {
             return Ok(Connection::Http1(connection));
         }
         // Boxed, or every request would carry the room for a TLS handshake.

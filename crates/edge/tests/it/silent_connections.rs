@@ -1,4 +1,4 @@
-//! HTTP/2 connections that a NAT has forgotten, while new ones work.
+//! Connections that a NAT has forgotten, while new ones work.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::http2::{Backend, ok};
-use crate::support::{Site, get, one_route, request};
+use crate::support::{Site, get, one_route, request, soon};
 
 /// Gives a URL that leads to `backend`, and what silences the connections that are then open.
 async fn nat(backend: &Backend) -> (String, Arc<Notify>) {
@@ -54,4 +54,17 @@ async fn no_request_is_lost_to_a_connection_that_went_silent_while_it_rested() {
         forget.notify_waiters();
         sleep(Duration::from_secs(2)).await;
     }
+}
+
+#[tokio::test]
+async fn nor_is_a_read_over_http1() {
+    let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
+    let (answer, exchange) = (site.send(get("/tile")), backend.next().await);
+    let silence = exchange.silencer();
+    exchange.ok("first").await;
+    answer.await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    silence();
+    backend.always("second");
+    assert_eq!(soon("an answer", site.ask(get("/tile"))).await.body, "second");
 }

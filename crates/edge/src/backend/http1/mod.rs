@@ -50,6 +50,7 @@ pub(super) struct Http1 {
     is_large: bool,
     /// Whether closing delivers what has been written. Otherwise it resets.
     is_gentle: bool,
+    ack_limit: Option<Duration>,
 }
 
 /// Proof that the backend cannot have acted: nothing was written, a body that it needs was still held, or it had
@@ -91,6 +92,7 @@ impl Http1 {
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
+            ack_limit: None,
         }
     }
 
@@ -189,6 +191,16 @@ impl Http1 {
     /// How much of the response's body is still to come, if that is known.
     pub(super) fn remaining(&self) -> Option<u64> {
         self.reader.remaining()
+    }
+
+    /// Has the kernel end the connection if what is written stays unacknowledged for `limit`.
+    pub(super) fn set_ack_limit(&mut self, limit: Option<Duration>) {
+        if std::mem::replace(&mut self.ack_limit, limit) != limit
+            && let Some(tcp) = self.io.tcp()
+        {
+            // It fails only on a socket that has already ended.
+            let _ = socket2::SockRef::from(tcp).set_tcp_user_timeout(limit);
+        }
     }
 
     pub(super) fn is_tls(&self) -> bool {

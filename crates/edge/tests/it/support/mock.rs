@@ -144,6 +144,13 @@ impl Exchange {
         self.respond(format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{text}", text.len())).await
     }
 
+    /// Gives what has the connection drop every packet from then on.
+    pub(crate) fn silencer(&self) -> impl Fn() + use<> {
+        const RETURN: u16 = 0x06;
+        let socket = socket2::SockRef::from(self.stream.get_ref()).try_clone().unwrap();
+        move || socket.attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)]).unwrap()
+    }
+
     /// Ends the connection as a close with unread bytes does.
     pub(crate) fn reset(self) {
         socket2::SockRef::from(self.stream.get_ref()).set_linger(Some(std::time::Duration::ZERO)).unwrap();
