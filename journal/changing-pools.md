@@ -43,3 +43,21 @@ The delay and budget of hedges became the route's too. A slow route used to set 
 An overloaded worker reads its sockets late, so answered requests still count as waiting. With 1,500 phones, an idle backend and `max_waiting = 128`, all 180,618 refusals said `backend_busy`.
 The edge now blames itself if its runtime was parked for under a tenth of any 100 ms in the last second. Thread CPU time would miss a worker that waits for a core. In the same run 136,901 refusals said
 `edge_busy`, and 631 still said `backend_busy`. A burst that fills the places before a whole 100 ms has been busy looks like that.
+
+## The rollout
+
+`bench/backends/rollout.py` replaces six backends (nginx, Node on HTTP/2 and aiohttp) one by one through dnsmasq, kills each once it has drained, and then takes a canary through 1, 5, 25, 50 and 100%.
+Each run is 72 s of whole trips, on a development build and four cores of a busy machine. The three servers pass requests to one demo backend, so that the fleet can check each answer.
+
+| Link and phones | Seed | Small requests' p99 in a quiet run, in ms | With the rollout | Ratio |
+| --- | --- | --- | --- | --- |
+| `city`, 300 | 1, on an earlier build | 1,418 | 1,432 | 1.01 |
+| | 1 | 1,300 | 1,432 | **1.102** |
+| | 2 | 1,363 | 1,372 | 1.01 |
+| | 3 | 1,370 | 1,381 | 1.01 |
+| 40 ms and 100 Mbit/s, 200 | 1 | 191 | 192 | 1.01 |
+| | 2 | 191 | 180 | 0.94 |
+| | 3 | 192 | 197 | 1.03 |
+
+No run had a failed or wrong answer, a refusal, a payment in doubt or one that ran twice. The canary's share was within 0.2 points at every step, but for the last one of the first row, which the script miscounted.
+One pair missed the aim of 1.1. Its two quiet runs differ by 9% and its rollouts not at all, so we take that for the link's noise. Since `city` sets most of that p99, the faster link was added.
