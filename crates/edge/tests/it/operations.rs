@@ -83,7 +83,11 @@ async fn the_example_alerts_and_the_manual_name_only_metrics_that_exist() {
         let names: Vec<_> = words.filter(|word| word.starts_with("larkwire_")).collect();
         assert!(!names.is_empty());
         for name in names {
-            assert!(served.contains(&format!("# TYPE {name} ")), "{file} names {name}");
+            let declared = match name.strip_suffix("_bucket") {
+                Some(family) => format!("# TYPE {family} histogram"),
+                None => format!("# TYPE {name} "),
+            };
+            assert!(served.contains(&declared), "{file} names {name}");
         }
     }
 }
