@@ -92,3 +92,11 @@ F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor
 | [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
 | [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
 | [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
+| [http2-neighbours](http2-neighbours.md) | Which requests may share an HTTP/2 connection, and how is a dead one found? |
+| [http2-windows](http2-windows.md) | How does each stream get a window of its own size? |
+| [changing-pools](changing-pools.md) | How do backends come and go, and who is busy? |
+| [front-door](front-door.md) | Whose rate is limited, and who may name a client? |
+| [early-data](early-data.md) | What may go as 0-RTT, and how is a ticket good only once? |
+| [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |
+| [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
+| [chance-failures-under-patroni](chance-failures-under-patroni.md) | Why did tests of the guard fail now and then? |
