@@ -1,6 +1,7 @@
 //! `larkwire demo`: the whole system on this machine, each node in a process of its own.
 //!
-//! The same phones then run again on standard HTTP/3, so that the figures have something to stand beside.
+//! The same phones then run again on standard HTTP/3, or with one path, so that the figures have something to stand
+//! beside.
 
 use std::ffi::OsString;
 use std::num::NonZeroU32;
@@ -21,6 +22,9 @@ use crate::scenario::Output;
 
 const EDGES: usize = 3;
 const ANY_PORT: &str = "127.0.0.1:0";
+const WI_FI: [&str; 4] = ["--rtt-ms=40", "--loss-percent=1", "--up-kbit=5000", "--down-kbit=20000"];
+/// Longer than any demo.
+const FOR_GOOD_MS: u32 = 86_400_000;
 /// What a shell reports for a command that Ctrl-C ended.
 const INTERRUPTED: u8 = 130;
 
@@ -41,6 +45,9 @@ pub(crate) struct Args {
     /// Kill one of the edges halfway through
     #[arg(long)]
     kill_edge: bool,
+    /// Start the phones on Wi-Fi too, and have them walk out of it halfway through
+    #[arg(long, conflicts_with = "standard")]
+    walk_out: bool,
     /// Run only on standard HTTP/3: no compact blocks and no repair
     #[arg(long)]
     standard: bool,
@@ -57,10 +64,30 @@ pub(crate) struct Args {
 /// One run of the phones.
 struct Run {
     stage: Stage,
-    standard: bool,
+    phones: Phones,
     ledger: OsString,
     /// Decides the requests and the links.
     seed: u64,
+}
+
+/// What the phones of a run do without.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phones {
+    Whole,
+    Standard,
+    /// Their system moves them to cellular 3 s after Wi-Fi has gone.
+    OnePath,
+}
+
+impl Phones {
+    /// The run's key in the JSON report, and its heading.
+    fn names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Whole => ("larkwire", "Larkwire"),
+            Self::Standard => ("standard", "No repair or compact blocks"),
+            Self::OnePath => ("one_path", "One network at a time"),
+        }
+    }
 }
 
 /// The processes of a run.
@@ -75,6 +102,20 @@ struct Cast {
 impl Args {
     fn link(&self) -> Preset {
         self.link.unwrap_or(Preset::City)
+    }
+
+    fn compared_with(&self) -> Phones {
+        if self.walk_out { Phones::OnePath } else { Phones::Standard }
+    }
+
+    fn halfway(&self) -> Duration {
+        Duration::from_secs(self.seconds.get().into()) / 2
+    }
+
+    /// The flags of each phone's cellular link.
+    fn link_flags(&self) -> Vec<String> {
+        let radio = self.radio().map(|radio| format!("--radio={}", name(radio)));
+        [format!("--link={}", name(self.link()))].into_iter().chain(radio).collect()
     }
 
     fn radio(&self) -> Option<Radio> {
@@ -101,14 +142,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     eprintln!();
     let ((report, findings), standard) = (&results[0], results.get(1));
+    let (key, heading) = args.compared_with().names();
     let mut text = findings.to_string();
     if let Some((standard, findings)) = standard {
         if !findings.violations.is_empty() {
-            text += &format!("\nWith repair and compact blocks off:\n{findings}");
+            text += &format!("\n{heading}:\n{findings}");
         }
-        text += &side_by_side(report, standard);
+        text += &side_by_side(report, standard, heading);
     }
-    let code = args.output.show_beside(report, standard.map(|(report, _)| ("standard", report)))?;
+    let code = args.output.show_beside(report, standard.map(|(report, _)| (key, report)))?;
     if args.output.json {
         eprint!("{text}");
     } else {
@@ -120,7 +162,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(if results.iter().all(is_sound) { code } else { ExitCode::FAILURE })
 }
 
-fn side_by_side(larkwire: &Report, standard: &Report) -> String {
+fn side_by_side(larkwire: &Report, standard: &Report, heading: &str) -> String {
     type Cell = fn(&Report) -> String;
     let lines: [(&str, Cell); 7] = [
         ("Rides and payments, median ms", |report| wait_text(report.interactive_ms.p50)),
@@ -134,7 +176,7 @@ fn side_by_side(larkwire: &Report, standard: &Report) -> String {
         }),
     ];
     let line = |name: &str, ours: &str, theirs: &str| format!("{name:<34}{ours:>10}{theirs:>32}\n");
-    let heading = line("The same phones on the same links", "Larkwire", "No repair or compact blocks");
+    let heading = line("The same phones on the same links", Phones::Whole.names().1, heading);
     let body = lines.map(|(name, cell)| line(&format!("  {name}"), &cell(larkwire), &cell(standard)));
     format!("\n{heading}{}", body.concat())
 }
@@ -143,16 +185,17 @@ fn side_by_side(larkwire: &Report, standard: &Report) -> String {
 async fn perform_all(args: &Args, folder: &Path, cast: &mut Cast) -> anyhow::Result<Vec<(Report, Findings)>> {
     let seed = rand::random();
     // Each run has its own ledger, or the second one's payments would be answered from the first one's.
-    let run = |name: &str, standard, ledger: Option<OsString>| {
+    let run = |name: &str, phones, ledger: Option<OsString>| {
         let stage = Stage::new(std::env::current_exe()?, folder.join(name), SERVER_NAME)?;
         let ledger = ledger.unwrap_or_else(|| stage.file("ledger.db").into());
-        anyhow::Ok(Run { stage, standard, ledger, seed })
+        anyhow::Ok(Run { stage, phones, ledger, seed })
     };
-    let mut results = vec![perform(args, &run("first", args.standard, args.ledger.clone())?, cast).await?];
+    let first = if args.standard { Phones::Standard } else { Phones::Whole };
+    let mut results = vec![perform(args, &run("first", first, args.ledger.clone())?, cast).await?];
     if !args.standard {
         cast.end().await?;
-        eprintln!("\nNow the same phones again, with repair and compact blocks off.");
-        results.push(perform(args, &run("second", true, None)?, cast).await?);
+        eprintln!("\nNow the same phones again, with {}.", args.compared_with().names().1.to_lowercase());
+        results.push(perform(args, &run("second", args.compared_with(), None)?, cast).await?);
     }
     Ok(results)
 }
@@ -173,25 +216,37 @@ async fn perform(args: &Args, run: &Run, cast: &mut Cast) -> anyhow::Result<(Rep
     let histories = [stage.file("backend.jsonl"), stage.file("phones.jsonl")];
     start_servers(args, run, &histories[0], cast).await?;
 
-    let links: Vec<_> = cast.links.iter().map(|link| link.address().to_string()).collect();
+    let entrances = if args.walk_out { &cast.edges } else { &cast.links };
+    let links: Vec<_> = entrances.iter().map(|link| link.address().to_string()).collect();
     let mut command =
         stage.command(["fleet", "--json", "--progress", "--audit", "--server-name", SERVER_NAME]);
     command.args(["--edge", &links.join(","), "--phones", &args.phones.to_string()]);
     command.args(["--seconds", &args.seconds.to_string(), "--seed", &run.seed.to_string()]);
     command.arg("--ca").arg(stage.certificate()).arg("--history").arg(&histories[1]);
-    command.args(run.standard.then_some("--standard")).args(args.mint_ids.then_some("--mint-ids"));
+    command
+        .args((run.phones == Phones::Standard).then_some("--standard"))
+        .args(args.mint_ids.then_some("--mint-ids"));
     let LinkSpec { rtt, loss, .. } = args.link().spec();
     let mut about_links =
         format!("A round trip takes {rtt:?}, and {:.0}% of packets are lost each way.", loss * 100.0);
     if let Some(radio) = args.radio() {
         about_links += &format!(" Capacity rises and falls as on a `{}` radio.", name(radio));
     }
+    let halfway = args.halfway();
+    if args.walk_out {
+        // The phones play their own links, as they must know when their system changes network.
+        command.args(WI_FI).arg(format!("--outage={}:{FOR_GOOD_MS}", halfway.as_millis()));
+        command.arg(format!("--second-link={}", args.link_flags().join(" ")));
+        command.args((run.phones == Phones::OnePath).then_some("--second-path=handover"));
+        about_links = format!(
+            "They start on Wi-Fi, which goes silent after {halfway:?}. Cellular is worse. {about_links}"
+        );
+    }
     eprintln!("Connecting {} phones. {about_links}", args.phones);
     let phones = cast.phones.insert(Process::start(command.stdout(Stdio::piped()))?);
 
     let mut markers = Vec::new();
     if args.kill_edge {
-        let halfway = Duration::from_secs(args.seconds.get().into()) / 2;
         tokio::time::sleep(WARM_UP + halfway).await;
         cast.edges[EDGES - 1].kill().await?;
         eprintln!("Killed edge {EDGES}");
@@ -202,7 +257,9 @@ async fn perform(args: &Args, run: &Run, cast: &mut Cast) -> anyhow::Result<(Rep
     report.markers.extend(markers);
 
     // The phones cannot count what was lost on its way to them.
-    report.link_bytes.down = 0;
+    if !cast.links.is_empty() {
+        report.link_bytes.down = 0;
+    }
     for link in &mut cast.links {
         link.terminate().await?;
         report.link_bytes.down +=
@@ -234,10 +291,13 @@ async fn start_servers(args: &Args, run: &Run, history: &Path, cast: &mut Cast) 
         let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
         let address = edge.address().to_string();
         cast.edges.push(edge);
+        if args.walk_out {
+            eprintln!("Started edge {number} on {address}");
+            continue;
+        }
         let mut command = stage.command(["link", "--listen", ANY_PORT, "--to", &address]);
         // With one seed, a phone's radio is the same whichever edge it talks to.
-        command.args(["--link", &link, "--seed", &seed.to_string()]);
-        command.args(args.radio().map(|radio| format!("--radio={}", name(radio))));
+        command.args(args.link_flags()).args(["--seed", &seed.to_string()]);
         cast.links.push(stage.serve(&format!("link-{number}"), &mut command).await?);
         eprintln!("Started edge {number} on {address}, behind `{link}` links");
     }

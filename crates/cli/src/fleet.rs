@@ -107,6 +107,8 @@ impl Args {
             silence_limit: self.silence_limit.map(|seconds| Duration::from_secs(seconds.into())),
         };
         let Scenario { standard, mint_ids, cold, ref link, .. } = self.scenario;
+        let link_spec = link.spec_if_given();
+        let second_link = self.scenario.second_link(link_spec.as_ref())?;
         // The seed decides the idempotency keys too, and a ledger would replay those of an earlier run.
         let workload = self.scenario.workload_from(link.seed.unwrap_or_else(rand::random))?;
         let warm_up = self.warm_up_seconds.map_or(WARM_UP, |seconds| Duration::from_secs(seconds.into()));
@@ -119,7 +121,8 @@ impl Args {
             .as_deref()
             .map(|path| history::Writer::create(path, fleet::history_role(target.timeouts)));
         Ok(Options {
-            link: link.spec_if_given().map(Arc::new),
+            link: link_spec.map(Arc::new),
+            second_link,
             standard,
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use larkwire_lab::link::LinkArgs;
+use larkwire_lab::link::{LinkArgs, LinkSpec, SecondLinkUse};
 use larkwire_lab::report::Report;
 use larkwire_lab::workload::{Apps, Generator, Kind, Workload};
 
@@ -56,6 +56,9 @@ pub(crate) struct Scenario {
     /// Connect with the first request, and not during 5 s before it
     #[arg(long)]
     pub(crate) cold: bool,
+    /// What phones do with their second network [default: when-late, given --second-link]
+    #[arg(long, value_name = "USE")]
+    second_path: Option<SecondLinkUse>,
     #[command(flatten)]
     pub(crate) link: LinkArgs,
 }
@@ -71,6 +74,17 @@ pub(crate) struct Output {
 }
 
 impl Scenario {
+    /// What phones on `link` do with a second network. With no link at all, a relay may play both networks.
+    pub(crate) fn second_link(&self, link: Option<&LinkSpec>) -> anyhow::Result<Option<SecondLinkUse>> {
+        match (link.map(|link| link.second.is_some()), self.second_path) {
+            (Some(true), choice) => Ok(Some(choice.unwrap_or_default())),
+            (Some(false), Some(_)) | (None, Some(SecondLinkUse::Handover)) => {
+                anyhow::bail!("--second-path needs a second network, such as --second-link='--link city'")
+            }
+            (_, choice) => Ok(choice),
+        }
+    }
+
     pub(crate) fn workload(&self) -> anyhow::Result<Workload> {
         self.workload_from(self.link.spec().seed)
     }

@@ -29,6 +29,7 @@ pub(crate) fn run(Args { scenario, table_bytes, blocked_streams, output }: Args)
         simulation = simulation.with_blocked_streams(streams.into());
     }
     simulation.cold = scenario.cold;
+    simulation.second_link = scenario.second_link(Some(&simulation.link))?.unwrap_or_default();
     if scenario.standard {
         simulation = simulation.standard();
     }

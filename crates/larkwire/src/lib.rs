@@ -4,6 +4,7 @@ pub mod client;
 
 mod connection;
 mod deadline;
+mod networks;
 mod sick_notice;
 mod stream_limit;
 

@@ -8,6 +8,7 @@ mod handle;
 mod invalid_input;
 mod message;
 mod metrics;
+mod networks;
 mod peer;
 mod per_process;
 mod proxy;
@@ -30,6 +31,8 @@ pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
 pub use self::message::{Challenge, Head, Header, PaymentStatus, Request, Response};
 pub use self::metrics::Metrics;
+use self::networks::NetworkSettings;
+pub use self::networks::{DeviceNetwork, SecondPath, SocketBinder};
 pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
@@ -69,6 +72,9 @@ pub struct Config {
     /// Fails a request once nothing has answered for this long. By default it waits until its own deadline.
     #[uniffi(default = None)]
     pub silence_limit_ms: Option<i64>,
+    /// When the second network of `set_networks` is used. By default, when the first is late.
+    #[uniffi(default = None)]
+    pub second_path: Option<SecondPath>,
 }
 
 impl Config {
@@ -85,6 +91,9 @@ impl Config {
                 Ok(limit @ 1..) => builder = builder.silence_limit(Duration::from_millis(limit)),
                 _ => return Err(InvalidInput::new("the silence limit must be above 0 ms, or be left out")),
             }
+        }
+        if let Some(second_path) = self.second_path {
+            builder = builder.second_path(second_path.into());
         }
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
@@ -109,6 +118,7 @@ pub struct Client {
     inner: PerProcess<larkwire::Client>,
     config: Config,
     edges: Mutex<Vec<String>>,
+    networks: Mutex<NetworkSettings>,
     lookout: PerProcess<Lookout>,
 }
 
@@ -120,6 +130,7 @@ impl Client {
         Ok(Self {
             inner: PerProcess::of(config.build()?),
             edges: Mutex::new(config.edges.clone()),
+            networks: Mutex::default(),
             lookout: PerProcess::new(),
             config,
         })
@@ -284,6 +295,35 @@ impl Client {
         self.inner().network_changed();
     }
 
+    /// Hands the client the device's networks, the preferred one first. Call it again whenever they change.
+    ///
+    /// The second is used while the first is late or failing. With an empty list, the system chooses one network.
+    #[uniffi::method(default(binder = None))]
+    pub fn set_networks(&self, networks: Vec<DeviceNetwork>, binder: Option<Box<dyn SocketBinder>>) {
+        let inner = self.inner();
+        let binder = binder.map(Arc::from);
+        let mut settings = self.networks.lock().unwrap_or_else(PoisonError::into_inner);
+        settings.networks = networks.into_iter().map(|network| network.bound_by(binder.clone())).collect();
+        inner.set_networks(settings.networks.clone());
+    }
+
+    /// The UDP payload that this client has sent and received on metered networks.
+    pub fn metered_bytes(&self) -> i64 {
+        self.inner().metered_bytes().try_into().unwrap_or(i64::MAX)
+    }
+
+    /// Leaves metered networks once `metered_bytes` reaches `bytes`, unless all are metered. There is no cap at first.
+    pub fn set_metered_cap(&self, bytes: Option<i64>) -> Result<(), InvalidInput> {
+        let cap = bytes.map(u64::try_from).transpose();
+        let cap =
+            cap.map_err(|_| InvalidInput::new("the metered cap must be 0 or more bytes, or be left out"))?;
+        let inner = self.try_inner()?;
+        let mut settings = self.networks.lock().unwrap_or_else(PoisonError::into_inner);
+        settings.metered_cap = cap;
+        inner.set_metered_cap(cap);
+        Ok(())
+    }
+
     /// What the client has learned about its edges, for `saved_state` in the app's next run. It holds no secret.
     pub fn save_state(&self) -> String {
         serde_json::to_string(&self.inner().save()).expect("saved state is plain data")
@@ -338,7 +378,13 @@ impl Client {
     }
 
     fn try_inner(&self) -> Result<&larkwire::Client, InvalidInput> {
-        self.inner.get_or_make(|| self.config().build())
+        self.inner.get_or_make(|| {
+            let client = self.config().build()?;
+            let settings = self.networks.lock().unwrap_or_else(PoisonError::into_inner);
+            client.set_networks(settings.networks.clone());
+            client.set_metered_cap(settings.metered_cap);
+            Ok(client)
+        })
     }
 
     fn for_request(&self) -> Result<larkwire::Client, RequestError> {

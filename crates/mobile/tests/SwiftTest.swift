@@ -24,6 +24,14 @@ struct SwiftTest {
             }
             return size == 3_000_000
         }
+        try await test("a client uses the interface that it is handed") { client, _ in
+            var config = client.config()
+            config.tcpFallback = false
+            let own = try Client(config: config)
+            own.setNetworks(networks: ["lo", "lo0"].map { DeviceNetwork(name: $0, metered: true) })
+            let response = try await own.send(request: Request(url: "\(url)/bytes/50000"))
+            return response.body.count == 50_000 && own.meteredBytes() > 50_000
+        }
         try await test("a stream goes both ways") { client, name in
             let call = client.open(request: Request(url: "\(url)/open/echo/\(name)", method: "POST"))
             let (pieces, outbox) = AsyncStream<Data>.makeStream()

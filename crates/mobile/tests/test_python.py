@@ -16,11 +16,13 @@ from larkwire import (
     Cause,
     Client,
     Config,
+    DeviceNetwork,
     Handle,
     Header,
     InvalidInput,
     Request,
     RequestError,
+    SecondPath,
 )
 
 URL = "https://api.test"
@@ -47,6 +49,26 @@ class Binding(unittest.IsolatedAsyncioTestCase):
     async def test_many_requests_run_at_once(self):
         bodies = await asyncio.gather(*(self.get(f"/bytes/{size}") for size in range(200)))
         self.assertEqual([len(body) for body in bodies], list(range(200)))
+
+    async def test_a_binder_ties_sockets_to_networks_and_one_that_fails_is_passed_over(self):
+        bound = {}
+
+        class Binder:
+            def bind(self, network, descriptor):
+                with socket.socket(fileno=os.dup(descriptor)) as it:
+                    bound[network] = it.type
+                if network == "raises":
+                    raise OSError("the network has gone")
+                return network == "works"
+
+        self.client = new_client(second_path=SecondPath.ALWAYS, tcp_fallback=False)
+        names = ["refuses", "raises", "works"]
+        self.client.set_networks([DeviceNetwork(name=name, metered=True) for name in names], Binder())
+        self.assertEqual(len(await self.get("/bytes/50000")), 50000)
+        self.assertEqual(bound, dict.fromkeys(names, socket.SOCK_DGRAM))
+        self.assertGreater(self.client.metered_bytes(), 50000)
+        with self.assertRaisesRegex(InvalidInput, "cap"):
+            self.client.set_metered_cap(-1)
 
     async def test_headers_urgency_and_minted_ids_reach_the_backend(self):
         self.assertEqual(await self.get("/header/priority", urgency=1), b"u=1")

@@ -4,6 +4,7 @@ use crate::coding::put_varint;
 use crate::ecn::{EcnCodepoint, EcnCounts};
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{self, Ack, AckFrequency, TIMESTAMP_MICROS};
+use crate::path_id::PathId;
 use crate::time::{Span, Time};
 
 /// Our `max_ack_delay`, `min_ack_delay` and `ack_delay_exponent`. The first and last are the defaults.
@@ -21,6 +22,7 @@ const MAX_RANGES: u8 = 32;
 /// One packet number space's.
 #[derive(Debug)]
 pub(crate) struct ReceivedPackets {
+    path: PathId,
     /// One more than the largest number.
     next: u64,
     largest_at: Time,
@@ -47,7 +49,7 @@ pub(crate) struct ReceivedPackets {
     window: [u64; WORDS as usize],
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 struct Policy {
     next_sequence: u64,
     threshold: u64,
@@ -67,6 +69,7 @@ impl ReceivedPackets {
     /// With no `max_delay`, every ack-eliciting packet is acknowledged at once.
     pub(crate) fn new(max_delay: Span) -> Self {
         Self {
+            path: PathId::FIRST,
             next: 0,
             largest_at: Time::START,
             due: None,
@@ -82,6 +85,11 @@ impl ReceivedPackets {
             sends_timestamps: false,
             window: [0; WORDS as usize],
         }
+    }
+
+    /// An empty record for another path, which acknowledges as the peer has asked this one to.
+    pub(crate) fn sibling(&self, path: PathId) -> Self {
+        Self { path, policy: self.policy, sends_timestamps: self.sends_timestamps, ..Self::new(Span::ZERO) }
     }
 
     pub(crate) fn send_timestamps(&mut self) {
@@ -173,7 +181,12 @@ impl ReceivedPackets {
             put_varint((self.largest_at - Time::START).as_micros() / TIMESTAMP_MICROS, out);
         }
         let has_ecn = self.ecn != EcnCounts::default();
-        out.push(if has_ecn { frame::ACK_ECN } else { frame::ACK } as u8);
+        if self.path == PathId::FIRST {
+            out.push(if has_ecn { frame::ACK_ECN } else { frame::ACK } as u8);
+        } else {
+            out.push(if has_ecn { frame::PATH_ACK_ECN } else { frame::PATH_ACK } as u8);
+            put_varint(self.path.into(), out);
+        }
         put_varint(largest, out);
         put_varint((now - self.largest_at).as_micros() >> DELAY_EXPONENT, out);
         let count_at = out.len();

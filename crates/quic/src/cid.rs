@@ -5,9 +5,12 @@ use std::ops::Deref;
 use subtle::ConstantTimeEq;
 
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
+use crate::path_id::PathId;
 
 /// How many IDs each end keeps in hand: our `active_connection_id_limit`, and the most that we issue.
 pub(crate) const ACTIVE_IDS: u64 = 4;
+/// How many we issue for each path but the first: one to use and one to move with. No peer's limit is lower.
+const FURTHER_PATH_IDS: usize = 2;
 /// How many retirements may wait for an acknowledgement (RFC 9000 section 5.1.2).
 const MAX_RETIRING: usize = 32;
 
@@ -74,14 +77,21 @@ pub(crate) struct IssuedId {
     pub(crate) reset_token: ResetToken,
 }
 
-/// The IDs that the peer may address us by.
-#[derive(Debug, Default)]
+/// The IDs that the peer may address us by. Each is for one path, which numbers its own.
+#[derive(Debug)]
 pub(crate) struct LocalIds {
-    active: Vec<IssuedId>,
-    issued: u64,
+    active: Vec<(PathId, IssuedId)>,
+    /// The paths that get IDs, and how many each has had.
+    issued: Vec<(PathId, u64)>,
     wanted: usize,
     /// Retired, and still in the endpoint's table.
     retired: Vec<ConnectionId>,
+}
+
+impl Default for LocalIds {
+    fn default() -> Self {
+        Self { active: Vec::new(), issued: vec![(PathId::FIRST, 0)], wanted: 0, retired: Vec::new() }
+    }
 }
 
 impl LocalIds {
@@ -90,26 +100,56 @@ impl LocalIds {
         self.wanted = peer_limit.min(ACTIVE_IDS) as usize;
     }
 
-    pub(crate) fn lacks(&self) -> bool {
-        self.active.len() < self.wanted
+    /// The same for a further path.
+    pub(crate) fn supply_path(&mut self, path: PathId) {
+        if !self.issued.iter().any(|(supplied, _)| *supplied == path) {
+            self.issued.push((path, 0));
+        }
+    }
+
+    /// The paths that have too few.
+    pub(crate) fn lacking(&self) -> impl Iterator<Item = PathId> {
+        self.issued.iter().map(|(path, _)| *path).filter(|path| {
+            let wanted = if *path == PathId::FIRST { self.wanted } else { FURTHER_PATH_IDS };
+            self.active.iter().filter(|(owner, _)| owner == path).count() < wanted
+        })
     }
 
     /// Returns its sequence number.
-    pub(crate) fn issue(&mut self, id: LocalId, reset_token: ResetToken) -> u64 {
-        self.active.push(IssuedId { sequence: self.issued, id: id.into(), reset_token });
-        self.issued += 1;
-        self.issued - 1
+    pub(crate) fn issue(&mut self, path: PathId, id: LocalId, reset_token: ResetToken) -> u64 {
+        let (_, issued) = self.issued.iter_mut().find(|it| it.0 == path).expect("the path is supplied");
+        self.active.push((path, IssuedId { sequence: *issued, id: id.into(), reset_token }));
+        *issued += 1;
+        *issued - 1
     }
 
-    pub(crate) fn get(&self, sequence: u64) -> Option<&IssuedId> {
-        self.active.iter().find(|issued| issued.sequence == sequence)
+    pub(crate) fn issued(&self, path: PathId) -> u64 {
+        self.issued.iter().find(|(supplied, _)| *supplied == path).map_or(0, |(_, issued)| *issued)
+    }
+
+    pub(crate) fn get(&self, path: PathId, sequence: u64) -> Option<&IssuedId> {
+        self.active.iter().find(|(owner, it)| *owner == path && it.sequence == sequence).map(|(_, it)| it)
+    }
+
+    pub(crate) fn path_of(&self, id: &LocalId) -> Option<PathId> {
+        self.active.iter().find(|(_, issued)| *issued.id == *id).map(|(path, _)| *path)
     }
 
     /// RFC 9000 section 19.16.
-    pub(crate) fn retire(&mut self, sequence: u64) -> Result<(), TransportError> {
-        ensure(sequence < self.issued, Code::PROTOCOL_VIOLATION, "an ID that was never issued is retired")?;
-        self.retired.extend(self.active.extract_if(.., |it| it.sequence == sequence).map(|it| it.id));
+    pub(crate) fn retire(&mut self, path: PathId, sequence: u64) -> Result<(), TransportError> {
+        ensure(
+            sequence < self.issued(path),
+            Code::PROTOCOL_VIOLATION,
+            "an ID that was never issued is retired",
+        )?;
+        let retired = self.active.extract_if(.., |(owner, it)| *owner == path && it.sequence == sequence);
+        self.retired.extend(retired.map(|(_, it)| it.id));
         Ok(())
+    }
+
+    pub(crate) fn retire_path(&mut self, path: PathId) {
+        self.issued.retain(|(supplied, _)| *supplied != path);
+        self.retired.extend(self.active.extract_if(.., |(owner, _)| *owner == path).map(|(_, it)| it.id));
     }
 
     pub(crate) fn take_retired(&mut self) -> Vec<ConnectionId> {
@@ -131,11 +171,24 @@ pub(crate) struct PeerIds {
     /// Retirements that are not acknowledged, and how many of the last have yet to be queued.
     retiring: Vec<u64>,
     unqueued: usize,
+    /// The path is a further one, and the peer has issued no ID for it yet.
+    is_awaited: bool,
 }
 
 impl PeerIds {
+    pub(crate) fn awaited() -> Self {
+        Self { is_awaited: true, ..Self::default() }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
     /// RFC 9000 section 19.15.
     pub(crate) fn add(&mut self, new: IssuedId, retire_prior_to: u64) -> Result<(), TransportError> {
+        if std::mem::take(&mut self.is_awaited) {
+            self.adopt(new);
+        }
         ensure(!self.current.is_empty(), Code::PROTOCOL_VIOLATION, "a peer with an empty ID issued another")?;
         match self.spare.binary_search_by_key(&new.sequence, |spare| spare.sequence) {
             Ok(at) => ensure(self.spare[at] == new, Code::PROTOCOL_VIOLATION, "two IDs have one number")?,
@@ -168,7 +221,7 @@ impl PeerIds {
         }
         self.retire(self.sequence);
         let next = self.spare.remove(0);
-        (self.current, self.sequence, self.reset_token) = (next.id, next.sequence, Some(next.reset_token));
+        self.adopt(next);
         true
     }
 
@@ -180,6 +233,12 @@ impl PeerIds {
     pub(crate) fn on_retirement_acked(&mut self, sequence: u64) {
         self.retiring.retain(|retiring| *retiring != sequence);
         self.unqueued = self.unqueued.min(self.retiring.len());
+    }
+
+    fn adopt(&mut self, issued: IssuedId) {
+        self.current = issued.id;
+        self.sequence = issued.sequence;
+        self.reset_token = Some(issued.reset_token);
     }
 
     fn retire(&mut self, sequence: u64) {

@@ -35,9 +35,34 @@ pub struct Config {
     /// Whether to send or take 0-RTT data. A client also needs TLS settings that allow it, and a server a
     /// [`TicketStore`](crate::TicketStore).
     pub early_data: bool,
+    /// Whether to offer multipath QUIC (RFC 10069). It costs nothing until a client is given its addresses.
+    pub multipath: bool,
+    /// When urgent frames are copied to a second path. A client's choice holds for its server too.
+    pub second_path: SecondPath,
     /// A folder in which to write a qlog file for each connection.
     #[cfg(feature = "qlog")]
     pub qlog_dir: Option<std::path::PathBuf>,
+}
+
+/// When urgent frames are copied to a second path, if there is one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum SecondPath {
+    /// Only when the first path is late, so that the second radio can sleep.
+    #[default]
+    WhenLate,
+    /// As they leave. That shortens the slowest waits further, but keeps the second radio awake. It suits a
+    /// phone on a charger (journal/two-paths.md).
+    Always,
+}
+
+impl SecondPath {
+    /// How long a handshake has the preferred network to itself, before another starts on the second.
+    pub fn head_start(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::WhenLate => 300,
+            Self::Always => 50,
+        })
+    }
 }
 
 impl Config {
@@ -71,6 +96,8 @@ impl Config {
             repair: true,
             urgent_handshake: false,
             early_data: true,
+            multipath: true,
+            second_path: SecondPath::WhenLate,
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }

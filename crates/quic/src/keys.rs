@@ -4,9 +4,13 @@ use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, 
 
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::packet::{self, KEY_PHASE, LONG_FORM, TAG_BYTES};
+use crate::path_id::PathId;
 use crate::prefetch::prefetch;
 use crate::stream_id::Side;
-use crate::time::{Span, Time};
+use crate::time::Time;
+
+/// Packet numbers end at 2^62 (RFC 9000 section 12.3).
+const LAST_NUMBER: u64 = 1 << 61;
 
 /// RFC 9001 section 5.2.
 pub(crate) fn initial_keys(suite: Suite, destination: &[u8], side: Side) -> Keys {
@@ -21,16 +25,19 @@ pub(crate) fn initial_keys(suite: Suite, destination: &[u8], side: Side) -> Keys
 #[inline]
 pub(crate) fn seal(
     (header_key, packet_key): (&dyn HeaderProtectionKey, &dyn PacketKey),
-    number: u64,
+    (path, number): (PathId, u64),
     number_at: usize,
     packet: &mut [u8],
 ) {
     let number_len = usize::from(packet[0] & 3) + 1;
     let (header, rest) = packet.split_at_mut(number_at + number_len);
     let (payload, tag) = rest.split_at_mut(rest.len() - TAG_BYTES);
-    tag.copy_from_slice(
-        packet_key.encrypt_in_place(number, header, payload).expect("a packet is short").as_ref(),
-    );
+    // RFC 10069 section 2.4. The first path's nonce is the usual one.
+    let sealed = match path {
+        PathId::FIRST => packet_key.encrypt_in_place(number, header, payload),
+        PathId(path) => packet_key.encrypt_in_place_for_path(path, number, header, payload),
+    };
+    tag.copy_from_slice(sealed.expect("a packet is short").as_ref());
     let (first, number_bytes) = header.split_at_mut(number_at);
     let sample = &rest[4 - number_len..][..TAG_BYTES];
     header_key.encrypt_in_place(sample, &mut first[0], number_bytes).expect("the sample has its length");
@@ -68,8 +75,16 @@ impl<'a> Sealed<'a> {
 
     #[inline]
     pub(crate) fn open(self, key: &dyn PacketKey) -> Option<Opened<'a>> {
-        let payload = key.decrypt_in_place(self.number, self.header, self.payload).ok()?;
-        Some(Opened { number: self.number, first: self.header[0], payload })
+        self.open_on(PathId::FIRST, key)
+    }
+
+    #[inline]
+    fn open_on(self, path: PathId, key: &dyn PacketKey) -> Option<Opened<'a>> {
+        let payload = match path {
+            PathId::FIRST => key.decrypt_in_place(self.number, self.header, self.payload),
+            PathId(path) => key.decrypt_in_place_for_path(path, self.number, self.header, self.payload),
+        };
+        Some(Opened { number: self.number, first: self.header[0], payload: payload.ok()? })
     }
 }
 
@@ -82,15 +97,42 @@ impl Opened<'_> {
     }
 }
 
+/// Where the current keys began in one path's packet numbers.
+#[derive(Debug, Default)]
+pub(crate) struct KeyMarks {
+    /// How many updates the keys had had when these were set.
+    updates: u64,
+    /// The first packet number that we sent, and the lowest that the peer did, with those keys.
+    first_sent: u64,
+    first_received: u64,
+}
+
+/// What the keys need to know of a packet's path.
+pub(crate) struct Numbering<'a> {
+    pub(crate) path: PathId,
+    pub(crate) marks: &'a mut KeyMarks,
+    /// The number that the peer's next packet is likely to have, and that ours will.
+    pub(crate) expected: u64,
+    pub(crate) next_sent: u64,
+}
+
+impl KeyMarks {
+    #[inline]
+    fn follow(&mut self, updates: u64, next_sent: u64) {
+        if self.updates != updates {
+            *self = Self { updates, first_sent: next_sent, first_received: u64::MAX };
+        }
+    }
+}
+
 /// The 1-RTT keys, through their updates.
 pub(crate) struct OneRttKeys {
     header: [Box<dyn HeaderProtectionKey>; 2],
     current: PacketKeySet,
-    phase: bool,
-    /// The first packet number that we sent, and the lowest that the peer did, with the current keys.
-    first_sent: u64,
-    first_received: u64,
-    /// The packet number from which we want new keys, and that at which the current ones are spent.
+    updates: u64,
+    /// The packets that the current keys have sealed, on all paths together (RFC 10069 section 7.3).
+    sealed: u64,
+    /// The count from which we want new keys, and that at which the current ones are spent.
     update_at: u64,
     spent_at: u64,
     /// For the peer's late packets, with the time at which to drop it, once the peer has the current keys.
@@ -106,9 +148,8 @@ impl OneRttKeys {
         let mut keys = Self {
             header: [local.header, remote.header],
             current: PacketKeySet { local: local.packet, remote: remote.packet },
-            phase: false,
-            first_sent: 0,
-            first_received: 0,
+            updates: 0,
+            sealed: 0,
             update_at: 0,
             spent_at: 0,
             previous: None,
@@ -126,35 +167,37 @@ impl OneRttKeys {
     }
 
     pub(crate) fn phase(&self) -> bool {
-        self.phase
+        self.updates % 2 == 1
     }
 
-    pub(crate) fn local(&self) -> (&dyn HeaderProtectionKey, &dyn PacketKey) {
+    /// The keys with which to seal one packet.
+    pub(crate) fn use_local(&mut self) -> (&dyn HeaderProtectionKey, &dyn PacketKey) {
+        self.sealed += 1;
         (&*self.header[0], &*self.current.local)
     }
 
-    /// Authenticates a packet, and follows the peer if it has updated its keys (section 6.2). `next_sent` is the
-    /// number of our next packet, and `keep` how long old keys are kept.
+    /// Authenticates a packet, and follows the peer if it has updated its keys (section 6.2). Old keys stay
+    /// until [`Self::drop_previous_at`] has set their time.
     #[inline]
     pub(crate) fn open<'a>(
         &mut self,
         now: Time,
         packet: &'a mut [u8],
         number_at: usize,
-        (expected, next_sent): (u64, u64),
-        keep: impl Fn() -> Span,
+        Numbering { path, marks, expected, next_sent }: Numbering<'_>,
     ) -> Result<Option<Opened<'a>>, TransportError> {
         let Some(sealed) = Sealed::new(&*self.header[1], packet, number_at, expected) else {
             return Ok(None);
         };
         self.previous.take_if(|(_, until)| until.is_some_and(|until| until <= now));
-        let is_current = (sealed.header[0] & KEY_PHASE != 0) == self.phase;
+        let is_current = (sealed.header[0] & KEY_PHASE != 0) == self.phase();
+        marks.follow(self.updates, next_sent);
         // Section 6.5: the packet number tells the last phase from the next.
-        let previous = self.previous.as_ref().filter(|_| !is_current && sealed.number < self.first_received);
+        let previous = self.previous.as_ref().filter(|_| !is_current && sealed.number < marks.first_received);
         let is_next = !is_current && previous.is_none();
         let key =
             previous.map_or(if is_next { &self.next.remote } else { &self.current.remote }, |(key, _)| key);
-        let Some(opened) = sealed.open(&**key) else {
+        let Some(opened) = sealed.open_on(path, &**key) else {
             // Section 6.6.
             self.forgeries += 1;
             let is_within = self.forgeries < self.current.remote.integrity_limit();
@@ -164,15 +207,23 @@ impl OneRttKeys {
         if is_next {
             // Section 6.4.
             ensure(opened.number >= expected, Code::KEY_UPDATE_ERROR, "newer keys protect an older packet")?;
-            self.update(next_sent);
+            self.update();
+            marks.follow(self.updates, next_sent);
         }
         if is_current || is_next {
-            self.first_received = self.first_received.min(opened.number);
-            if let Some((_, until @ None)) = &mut self.previous {
-                *until = Some(now + keep());
-            }
+            marks.first_received = marks.first_received.min(opened.number);
         }
         Ok(Some(opened))
+    }
+
+    /// Sets the time at which the old keys are dropped, if the packet just opened showed that the peer has the new.
+    #[inline]
+    pub(crate) fn drop_previous_at(&mut self, marks: &KeyMarks, time: impl FnOnce() -> Time) {
+        if let Some((_, until @ None)) = &mut self.previous
+            && marks.first_received < u64::MAX
+        {
+            *until = Some(time());
+        }
     }
 
     /// Has the keys updated as soon as that is allowed.
@@ -183,28 +234,37 @@ impl OneRttKeys {
     /// Updates the keys before packet `number` if they are wearing out, and the peer is known to have them
     /// (sections 6.1 and 6.6). Call it only once the handshake is confirmed.
     #[inline]
-    pub(crate) fn prepare(&mut self, number: u64, largest_acked: Option<u64>) -> Result<(), TransportError> {
-        if number < self.update_at {
+    pub(crate) fn prepare(
+        &mut self,
+        marks: &mut KeyMarks,
+        number: u64,
+        largest_acked: Option<u64>,
+    ) -> Result<(), TransportError> {
+        marks.follow(self.updates, number);
+        if self.sealed < self.update_at && number < LAST_NUMBER {
             return Ok(());
         }
-        if self.previous.is_none() && largest_acked.is_some_and(|acked| acked >= self.first_sent) {
-            self.update(number);
+        if self.previous.is_none() && largest_acked.is_some_and(|acked| acked >= marks.first_sent) {
+            self.update();
+            marks.follow(self.updates, number);
         }
-        ensure(number < self.spent_at, Code::AEAD_LIMIT_REACHED, "the keys are spent, and cannot be updated")
+        let is_usable = self.sealed < self.spent_at && number < LAST_NUMBER;
+        ensure(is_usable, Code::AEAD_LIMIT_REACHED, "the keys are spent, and cannot be updated")
     }
 
-    fn update(&mut self, next_sent: u64) {
+    fn update(&mut self) {
         let next = std::mem::replace(&mut self.next, self.secrets.next_packet_keys());
         self.previous = Some((std::mem::replace(&mut self.current, next).remote, None));
-        (self.phase, self.first_sent, self.first_received) = (!self.phase, next_sent, u64::MAX);
+        self.updates += 1;
+        self.sealed = 0;
         self.set_limits();
     }
 
     fn set_limits(&mut self) {
-        // Packet numbers end at 2^62 (RFC 9000 section 12.3). The last of a key's packets are left for closing.
+        // The last of a key's packets are left for closing.
         let limit = self.current.local.confidentiality_limit();
-        self.update_at = self.first_sent.saturating_add(limit / 2).min(1 << 61);
-        self.spent_at = self.first_sent.saturating_add(limit - limit / 8).min(1 << 61);
+        self.update_at = limit / 2;
+        self.spent_at = limit - limit / 8;
     }
 }
 

@@ -23,6 +23,7 @@ mod mtu;
 mod packet;
 mod packet_builder;
 mod path;
+mod path_id;
 mod prefetch;
 #[cfg_attr(not(feature = "qlog"), path = "qlog_off.rs")]
 mod qlog;
@@ -43,7 +44,7 @@ mod transport_parameters;
 
 pub use cid::{ConnectionIdGenerator, LocalId};
 pub use coding::{Reader, VarInt, put_varint};
-pub use config::Config;
+pub use config::{Config, SecondPath};
 pub use connection::{EarlyData, Event, FrameCounts, Memory, Quic, Stats};
 pub use ecn::EcnCodepoint;
 pub use endpoint::{

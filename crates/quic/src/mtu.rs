@@ -51,8 +51,13 @@ impl MtuDiscovery {
         self.current
     }
 
+    /// A search from the start, towards the same peer.
+    pub(crate) fn afresh(&self) -> Self {
+        Self::new(self.peer_limit)
+    }
+
     pub(crate) fn on_new_path(&mut self) {
-        *self = Self::new(self.peer_limit);
+        *self = self.afresh();
     }
 
     /// The size of a probe to send now. No timer asks for one, so an idle connection stays silent.

@@ -8,6 +8,7 @@ use crate::coding::put_varint;
 use crate::frame::{self, Content, Role, SentFrame};
 use crate::keys;
 use crate::packet::{self, FIXED_BIT, KEY_PHASE, LONG_FORM, SpaceId, TAG_BYTES, VERSION};
+use crate::path_id::PathId;
 
 /// With the packet number, enough for a header-protection sample (RFC 9001 section 5.4.2), and for a stateless
 /// reset to be shorter (RFC 9000 section 10.3).
@@ -167,11 +168,21 @@ impl Draft {
 
     #[inline]
     pub(crate) fn seal(&self, keys: (&dyn HeaderProtectionKey, &dyn PacketKey), out: &mut [u8]) {
+        self.seal_on(PathId::FIRST, keys, out);
+    }
+
+    #[inline]
+    pub(crate) fn seal_on(
+        &self,
+        path: PathId,
+        keys: (&dyn HeaderProtectionKey, &dyn PacketKey),
+        out: &mut [u8],
+    ) {
         let end = self.start + self.size;
         if out[self.start] & LONG_FORM != 0 {
             let length = (end - self.number_at) as u16 | 0x4000;
             out[self.number_at - 2..self.number_at].copy_from_slice(&length.to_be_bytes());
         }
-        keys::seal(keys, self.number, self.number_at - self.start, &mut out[self.start..end]);
+        keys::seal(keys, (path, self.number), self.number_at - self.start, &mut out[self.start..end]);
     }
 }

@@ -8,7 +8,7 @@ use std::io::{BufWriter, Write};
 use serde_json::{Value, json};
 
 use crate::config::Config;
-use crate::frame::{Frame, Frames};
+use crate::frame::{Frame, Frames, MultipathFrame};
 use crate::packet::SpaceId;
 use crate::recovery::RttEstimator;
 use crate::stream_id::{Dir, Side};
@@ -130,6 +130,20 @@ fn frame(frame: Frame<'_>) -> Value {
         }
         Frame::Parity(body) => ("parity", json!({"length": body.len()})),
         Frame::Timestamp(at) => ("timestamp", json!({"time": millis(at)})),
+        Frame::Multipath(path, frame) => {
+            let name = match frame {
+                MultipathFrame::Ack(_) => "path_ack",
+                MultipathFrame::Abandon => "path_abandon",
+                MultipathFrame::Status(status) if status.is_backup => "path_status_backup",
+                MultipathFrame::Status(_) => "path_status_available",
+                MultipathFrame::NewConnectionId { .. } => "path_new_connection_id",
+                MultipathFrame::RetireConnectionId(_) => "path_retire_connection_id",
+                MultipathFrame::MaxPathId => "max_path_id",
+                MultipathFrame::PathsBlocked => "paths_blocked",
+                MultipathFrame::IdsBlocked { .. } => "path_cids_blocked",
+            };
+            (name, json!({"path_id": path}))
+        }
     };
     fields["frame_type"] = name.into();
     fields

@@ -96,6 +96,10 @@ mod tests {
             // Small bytes make the lengths and types that parse.
             let (len, top) = (rng.random_range(0..120), [3, 17, 32, 255][rng.random_range(0..4)]);
             let mut input: Vec<u8> = (0..len).map(|_| rng.random_range(0..=top)).collect();
+            if rng.random_ratio(1, 8) {
+                // The types of RFC 10069 take two bytes.
+                input.splice(..0, [0x7e, rng.random_range(0x75..=0x7c)]);
+            }
             input.insert(0, rng.random());
             super::fuzz_parsers(&input);
         }

@@ -14,6 +14,8 @@ const INITIAL_SOURCE_ID: u64 = 0x0f;
 const RETRY_SOURCE_ID: u64 = 0x10;
 /// From draft-ietf-quic-ack-frequency.
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
+/// RFC 10069 section 2.1.
+const INITIAL_MAX_PATH_ID: u64 = 0x3e;
 
 macro_rules! parameters {
     ($($(#[$doc:meta])* $name:ident = $id:literal, $default:literal;)*) => {
@@ -22,6 +24,8 @@ macro_rules! parameters {
             $($(#[$doc])* pub(crate) $name: u64,)*
             /// In microseconds. With it the sender takes ACK_FREQUENCY frames.
             pub(crate) min_ack_delay: Option<u64>,
+            /// With it the sender takes multipath frames.
+            pub(crate) initial_max_path_id: Option<u64>,
             pub(crate) disable_active_migration: bool,
             pub(crate) initial_source_id: Option<ConnectionId>,
             pub(crate) original_destination_id: Option<ConnectionId>,
@@ -36,6 +40,7 @@ macro_rules! parameters {
                 Self {
                     $($name: $default,)*
                     min_ack_delay: None,
+                    initial_max_path_id: None,
                     disable_active_migration: false,
                     initial_source_id: None,
                     original_destination_id: None,
@@ -56,6 +61,7 @@ macro_rules! parameters {
                 match id {
                     $($id => Some(&mut self.$name),)*
                     MIN_ACK_DELAY => Some(self.min_ack_delay.insert(0)),
+                    INITIAL_MAX_PATH_ID => Some(self.initial_max_path_id.insert(0)),
                     _ => None,
                 }
             }
@@ -79,12 +85,16 @@ parameters! {
     active_connection_id_limit = 0x0e, 2;
     /// Larkwire's own. With 1 the sender asks for TIMESTAMP frames.
     timestamps = 0x4c57_0010, 0;
+    /// Larkwire's own. With 1 a client asks for urgent frames on two paths always, and not only when one is late.
+    always_copies = 0x4c57_0020, 0;
 }
 
 impl TransportParameters {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        for (id, value) in self.integers().chain(self.min_ack_delay.map(|delay| (MIN_ACK_DELAY, delay))) {
+        let optional = [(MIN_ACK_DELAY, self.min_ack_delay), (INITIAL_MAX_PATH_ID, self.initial_max_path_id)];
+        let present = optional.into_iter().filter_map(|(id, value)| Some((id, value?)));
+        for (id, value) in self.integers().chain(present) {
             put_varints(&[id, varint_len(value) as u64, value], &mut out);
         }
         let opaque = [
@@ -150,6 +160,7 @@ impl TransportParameters {
             && self.max_ack_delay < 1 << 14
             && self.min_ack_delay.is_none_or(|least| least <= 1000 * self.max_ack_delay)
             && self.active_connection_id_limit >= 2
+            && self.initial_max_path_id.is_none_or(|id| id <= u32::MAX.into())
             && self.initial_max_streams_bidi.max(self.initial_max_streams_uni) <= MAX_STREAM_COUNT
             && (self.preferred_id.is_none() || self.initial_source_id.is_some_and(|id| !id.is_empty()))
     }

@@ -22,9 +22,11 @@ const UNPACED_UP: &[&str] = &["client.pacing=false", "client.min-window-packets=
 const HEDGE: &[&str] = &["client.copies=3"];
 
 /// Each stack's name, and the flags that it stands for.
-const ALL: [(&str, Kind, Role, &[&[&str]]); 15] = [
+const ALL: [(&str, Kind, Role, &[&[&str]]); 17] = [
     ("larkwire", Kind::Larkwire, Role::Build, &[]),
     ("larkwire-standard", Kind::Larkwire, Role::Reference, &[&["client.standard"]]),
+    ("larkwire-when-late", Kind::Larkwire, Role::Reference, &[&["client.second-path=when-late"]]),
+    ("larkwire-always", Kind::Larkwire, Role::Reference, &[&["client.second-path=always"]]),
     ("baseline", Kind::Baseline, Role::Reference, &[]),
     ("stock-client", Kind::StockClient, Role::Reference, &[]),
     ("quinn", Kind::Quinn, Role::Peer, &[]),
@@ -145,10 +147,10 @@ impl Stack {
         Ok(stack)
     }
 
-    /// A floor is the better of Larkwire's and a bare QUIC stream's, so it needs no other stacks. A multipath peer
+    /// A floor is the better of Larkwire's and a bare QUIC stream's, so it needs no other stacks. A stack with two paths
     /// needs two networks.
     pub(super) fn runs_on(&self, case: &Case) -> bool {
-        if self.role == Role::Multipath {
+        if self.role == Role::Multipath || self.flags.iter().any(|flag| flag.contains("second-path")) {
             return case.link.capacity == Capacity::Paired;
         }
         case.traffic != Traffic::Floor || self.role == Role::Build || self.name == "quinn"

@@ -49,6 +49,22 @@ async fn the_same_phones_run_again_on_standard_http3() {
     assert!(report.header_bytes.mean < standard.header_bytes.mean);
 }
 
+#[tokio::test]
+async fn phones_walk_out_of_wi_fi_with_two_paths_and_then_with_one() {
+    let (_folder, stage) = stage();
+    let output =
+        demo(&stage, "--phones 10 --seconds 4 --link clean --walk-out --json").output().await.unwrap();
+    let progress = text(&output.stderr);
+    assert!(output.status.success() && progress.contains("One network at a time"), "{progress}");
+
+    let mut json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let one_path: Report = serde_json::from_value(json["one_path"].take()).unwrap();
+    let report: Report = serde_json::from_value(json).unwrap();
+    assert_eq!((report.requests, report.failed), (one_path.requests, 0), "{report}");
+    assert!(report.link_bytes.second > Some(0) && !report.counters.contains_key("handovers"));
+    assert!(one_path.counters["handovers"] > 0);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn nothing_outlives_a_demo_that_is_interrupted_or_killed() {

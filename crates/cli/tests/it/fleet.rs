@@ -155,8 +155,19 @@ async fn a_phone_whose_first_network_has_faded_gets_its_answer_over_the_second()
     let edge = stage.serve("edge", command.args(["--workers", "1"])).await.unwrap();
     write_workload(&stage, [(0, "GET", "/a")]);
 
-    let (code, report) =
-        replay(&stage, edge.address(), "--outage 0:900000 --second-link='--rtt-ms 20'").await;
+    let (code, report) = replay(
+        &stage,
+        edge.address(),
+        "--outage 0:900000 --second-link='--rtt-ms 20' --second-path handover",
+    )
+    .await;
     assert_eq!((code, report.failed, report.counters["handovers"]), (Some(0), 0, 1), "{report}");
     assert!(report.other_ms.max >= 3_000.0 && report.link_bytes.second > Some(0), "{report}");
+
+    for choice in ["", "--second-path always"] {
+        let flags = format!("--outage 0:900000 --second-link='--rtt-ms 20' {choice}");
+        let (code, report) = replay(&stage, edge.address(), &flags).await;
+        assert_eq!((code, report.failed, report.counters.get("handovers")), (Some(0), 0, None), "{report}");
+        assert!(report.link_bytes.second > Some(0), "{report}");
+    }
 }

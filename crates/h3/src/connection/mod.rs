@@ -253,6 +253,12 @@ impl Connection {
         self.advance(now);
     }
 
+    /// As [`Quic::set_local_addresses`]. If the connection must move and may not, it ends.
+    pub fn set_local_addresses(&mut self, now: Instant, addresses: &[std::net::IpAddr]) {
+        self.quic.set_local_addresses(now, addresses);
+        self.advance(now);
+    }
+
     /// The transport underneath, for pings. Its streams belong to HTTP/3.
     pub fn quic_mut(&mut self) -> &mut Quic {
         &mut self.quic

@@ -11,7 +11,7 @@ use larkwire::tls::ClientTls;
 
 use super::{Cuts, Finished, Phone};
 use crate::history::{self};
-use crate::link::LinkSpec;
+use crate::link::{LinkSpec, SecondLinkUse};
 use crate::workload::WARM_UP;
 use crate::workload::{Request, Workload};
 
@@ -60,6 +60,8 @@ pub struct Options {
     pub workload: Workload,
     /// The link that each phone gets a copy of. With none, packets go straight out.
     pub link: Option<Arc<LinkSpec>>,
+    /// What phones do with a second network, if they have one. Without a link it is only another source address.
+    pub second_link: Option<SecondLinkUse>,
     /// Keep to standard HTTP/3.
     pub standard: bool,
     /// Swap the workload's request and trace IDs for minted ones.
@@ -91,6 +93,7 @@ impl Options {
             target,
             workload,
             link: None,
+            second_link: None,
             standard: false,
             mint_ids: false,
             warm_up: WARM_UP,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use larkwire::client::SavedState;
+use larkwire::client::{DeviceNetwork, SavedState};
 use larkwire::net::Network;
 use larkwire::payment::Handle;
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio_util::task::TaskTracker;
 
 use super::{Handling, Options, Phone};
 use crate::history::Purpose;
+use crate::link::SecondLinkUse;
 use crate::workload::{Request, Start};
 
 /// How many payments one phone audits at once.
@@ -26,6 +27,8 @@ pub(super) struct Rider {
     pub(super) receipts: Mutex<Vec<(Request, Handle, Purpose)>>,
     options: Arc<Options>,
     network: Arc<dyn Network>,
+    /// What the app hands its client.
+    networks: Vec<DeviceNetwork>,
     process: Mutex<Process>,
 }
 
@@ -36,9 +39,22 @@ enum Process {
 }
 
 impl Rider {
-    pub(super) fn new(number: u32, options: Arc<Options>, network: Arc<dyn Network>) -> Self {
+    pub(super) fn new(
+        number: u32,
+        options: Arc<Options>,
+        network: Arc<dyn Network>,
+        networks: Vec<DeviceNetwork>,
+    ) -> Self {
         let process = Mutex::new(Process::Ended(SavedState::default()));
-        Self { number, open: TaskTracker::new(), receipts: Mutex::default(), options, network, process }
+        Self {
+            number,
+            open: TaskTracker::new(),
+            receipts: Mutex::default(),
+            options,
+            network,
+            networks,
+            process,
+        }
     }
 
     /// The app's process, which this starts if need be.
@@ -48,10 +64,12 @@ impl Rider {
             Process::Running(phone) => return phone.clone(),
             Process::Ended(saved) => std::mem::take(saved),
         };
-        let Options { target, standard, history, .. } = &*self.options;
+        let Options { target, standard, history, second_link, .. } = &*self.options;
         let client = target.client().standard(*standard).network(self.network.clone()).restore(saved);
-        let phone = target.phone(self.number, client, history.clone());
+        let second_path = second_link.and_then(SecondLinkUse::second_path).unwrap_or_default();
+        let phone = target.phone(self.number, client.second_path(second_path), history.clone());
         let phone = phone.expect("the fleet has built a client from this target before it started");
+        phone.client.set_networks(self.networks.clone());
         *process = Process::Running(phone.clone());
         phone
     }

@@ -17,11 +17,12 @@ use std::time::Instant;
 use std::{fmt, io};
 
 use bytes::Bytes;
+use larkwire::client::{DeviceNetwork, Metering};
 use larkwire::net::{self, Datagram, Network, Socket, Transmit, UdpSocket};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
-use crate::link::{Access, Direction, Link, LinkSpec, SECOND_SOURCE};
+use crate::link::{Access, Direction, Link, LinkSpec, SECOND_SOURCE, Wakefulness};
 use crate::report::LinkBytes;
 
 /// Asked of the kernel for each socket, so that a busy thread adds no loss of its own.
@@ -72,6 +73,7 @@ struct Phone {
     links: Option<Links>,
     /// The network that its next socket is on.
     access: Access,
+    second_radio: Option<Box<Wakefulness>>,
     due: Option<Instant>,
     inboxes: Vec<Inbox>,
 }
@@ -93,6 +95,8 @@ struct Radio {
     tower: Tower,
     index: u32,
     number: u32,
+    /// The network that it is tied to. With none it follows the phone's system.
+    access: Option<Access>,
 }
 
 /// One connection's [`Socket`].
@@ -132,12 +136,37 @@ impl Tower {
         });
         let mut state = self.0.lock();
         let index = state.phones.len() as u32;
-        if link.is_some_and(|link| link.second.is_some()) {
-            state.bytes.second.get_or_insert(0);
-        }
         state.phones.push(Phone { links, ..Phone::default() });
         state.indexes.insert(number, index);
-        Arc::new(Radio { tower: self.clone(), index, number })
+        Arc::new(Radio { tower: self.clone(), index, number, access: None })
+    }
+
+    /// A phone's two networks, as its app would hand them to the client.
+    pub(super) fn networks_of(&self, number: u32) -> Vec<DeviceNetwork> {
+        let index = self.0.lock().indexes[&number];
+        let radio = |access| Arc::new(Radio { tower: self.clone(), index, number, access: Some(access) });
+        vec![
+            DeviceNetwork::new("first", Metering::Unmetered, radio(Access::First)),
+            DeviceNetwork::new("second", Metering::Metered, radio(Access::Second)),
+        ]
+    }
+
+    pub(super) fn watch_second_radio(&self, number: u32, radio: Wakefulness) {
+        let mut state = self.0.lock();
+        let index = state.indexes[&number];
+        state.phones[index as usize].second_radio = Some(radio.into());
+        state.bytes.second.get_or_insert(0);
+    }
+
+    /// How long the phones' second radios have been awake, all together.
+    pub(super) fn second_radio_millis(&self) -> u64 {
+        self.0
+            .lock()
+            .phones
+            .iter()
+            .filter_map(|phone| phone.second_radio.as_deref())
+            .map(Wakefulness::millis)
+            .sum()
     }
 
     /// All UDP payload sent so far by the phones, and to them, whether or not it arrived.
@@ -216,6 +245,7 @@ impl State {
     fn send(&mut self, index: u32, packet: Outgoing) {
         let ((SocketId { access, .. }, _), _) = packet;
         self.count(Direction::Up, access, packet.1.len());
+        self.phones[index as usize].on_packet(access);
         match &mut self.phones[index as usize].links {
             Some(links) => {
                 links.up.push_over(access, Instant::now(), packet.1.len(), packet);
@@ -249,6 +279,7 @@ impl State {
 
     fn pass_down(&mut self, now: Instant, index: u32, route: Route, datagram: Datagram) {
         let phone = &mut self.phones[index as usize];
+        phone.on_packet(route.0.access);
         match &mut phone.links {
             Some(links) => {
                 links.down.push_over(route.0.access, now, datagram.payload.len(), (route, datagram));
@@ -296,6 +327,14 @@ impl State {
     }
 }
 
+impl Phone {
+    fn on_packet(&mut self, access: Access) {
+        if let (Access::Second, Some(radio)) = (access, &mut self.second_radio) {
+            radio.on_packet(Instant::now());
+        }
+    }
+}
+
 fn deliver(inboxes: &mut [Inbox], route: Route, datagram: Datagram) {
     let mut readers = inboxes.iter_mut().filter(|inbox| inbox.route == route);
     let Some(first) = readers.next() else { return };
@@ -320,7 +359,7 @@ impl Network for Radio {
     fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
         let mut state = self.tower.0.lock();
         let number = state.ports_opened;
-        let access = state.phones[self.index as usize].access;
+        let access = self.access.unwrap_or(state.phones[self.index as usize].access);
         let id = SocketId { slot: number % state.pool_size, ipv6: remote.is_ipv6(), access };
         if let Entry::Vacant(slot) = state.sockets.entry(id) {
             let source: IpAddr = match remote.ip() {

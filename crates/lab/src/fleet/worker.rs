@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::rider::Rider;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::{Outcome, Purpose};
-use crate::link::{Access, handovers};
+use crate::link::{Access, SecondLinkUse, Wakefulness, handovers};
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
 use crate::workload::{IdSwapper, Request, Start};
 
@@ -74,7 +74,7 @@ impl Worker {
 
     async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         let link = &self.options.link;
-        let networks = if link.as_ref().is_some_and(|link| link.second.is_some()) { 2 } else { 1 };
+        let networks = if self.options.second_link.is_some() { 2 } else { 1 };
         let tower = Tower::start(
             (self.options.sockets / self.options.threads / networks).try_into()?,
             self.options.cuts.clone(),
@@ -84,10 +84,16 @@ impl Worker {
         let mut riders = Vec::with_capacity(self.phones.len());
         for (index, &number) in self.phones.iter().enumerate() {
             let network = tower.add_phone(link.as_ref(), number, self.epoch);
-            let rider = Arc::new(Rider::new(number, self.options.clone(), network));
-            let moves =
-                link.as_ref().map(|link| handovers(link, number.into(), self.epoch, end)).unwrap_or_default();
-            if !moves.is_empty() {
+            let networks = match self.options.second_link {
+                Some(SecondLinkUse::Always | SecondLinkUse::WhenLate) => tower.networks_of(number),
+                Some(SecondLinkUse::Handover) | None => Vec::new(),
+            };
+            if self.options.second_link.is_some() {
+                tower.watch_second_radio(number, Wakefulness::during(self.epoch..self.epoch + end));
+            }
+            let rider = Arc::new(Rider::new(number, self.options.clone(), network, networks));
+            if let (Some(link), Some(SecondLinkUse::Handover)) = (link, self.options.second_link) {
+                let moves = handovers(link, number.into(), self.epoch, end);
                 tokio::spawn(self.clone().hand_over(tower.clone(), Arc::downgrade(&rider), moves));
             }
             if !self.options.warm_up.is_zero() {
@@ -274,6 +280,9 @@ impl Tally {
 
     fn read_meters(&mut self, tower: &Tower, riders: &[Arc<Rider>]) {
         self.link_bytes = tower.link_bytes();
+        if self.link_bytes.second.is_some() {
+            self.count("second_radio_awake_ms", tower.second_radio_millis());
+        }
         for phone in riders.iter().filter_map(|rider| rider.running()) {
             self.read_client(&phone);
             self.read_connection(&phone);

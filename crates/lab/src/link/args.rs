@@ -82,7 +82,7 @@ pub struct LinkArgs {
     /// Drop what exceeds these rates, without queueing it
     #[arg(long, value_name = "UP_KBIT:DOWN_KBIT:BURST_BYTES", value_parser = policer)]
     pub policer: Option<Policer>,
-    /// Give each phone a second, metered network, with these flags. It moves there 3 s into a fade of the first
+    /// Give each phone a second, metered network, with these flags
     #[arg(long, value_name = "'FLAGS'", value_parser = second_link, allow_hyphen_values = true)]
     pub second_link: Option<Arc<LinkArgs>>,
     /// Decides every random event [default: 1]

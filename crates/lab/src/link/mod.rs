@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use self::access::{Access, SECOND_SOURCE};
+pub use self::access::{Access, SECOND_SOURCE, SecondLinkUse, Wakefulness};
 pub use self::args::{LinkArgs, Preset};
 pub(crate) use self::channel::Channel;
 pub use self::direction::Direction;
@@ -127,6 +127,11 @@ impl<P: Clone> Link<P> {
             self.in_flight.shrink_to(4);
         }
         Some((access, packet))
+    }
+
+    /// Loses the packets on their way that are not wanted.
+    pub(crate) fn retain(&mut self, is_wanted: impl Fn(&P) -> bool) {
+        self.in_flight.retain(|(.., packet)| is_wanted(packet));
     }
 
     /// What has been pushed so far.

@@ -23,7 +23,7 @@ pub use self::site::Site;
 pub use self::tls::Tls;
 pub use self::totals::Totals;
 pub use self::trip::{Ended, Trip};
-use crate::link::LinkSpec;
+use crate::link::{LinkSpec, SecondLinkUse};
 use crate::report::{Floor, Recorder, Report};
 use crate::workload::{IdSwapper, Workload};
 
@@ -41,6 +41,8 @@ pub struct Simulation {
     /// Whether a phone connects only when its first request is due, and not 5 s before the workload starts.
     /// It always does on whole trips.
     pub cold: bool,
+    /// What phones do with a second network, if the link has one.
+    pub second_link: SecondLinkUse,
     id_swapper: Option<IdSwapper>,
 }
 
@@ -53,6 +55,7 @@ impl Simulation {
             client: Config::client(),
             server: Config::server(),
             cold: false,
+            second_link: SecondLinkUse::default(),
             id_swapper: None,
         }
     }

@@ -1,6 +1,6 @@
 //! A client and a server joined by a link, in virtual time.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,10 +15,13 @@ use crate::link::{Access, Direction, Link, LinkSpec};
 use crate::workload::{SERVER_NAME, Start};
 
 /// Only ever a label: no packet of a simulation leaves the process.
-const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
+const EDGE_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
 
 /// RFC 8999 section 5.1.
 const LONG_HEADER: u8 = 0x80;
+/// RFC 9000 section 17.2.
+const TYPE_BITS: u8 = 0x30;
+const HANDSHAKE: u8 = 0x20;
 
 const BATCH: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
@@ -62,16 +65,20 @@ pub struct Pair<C = Connection, S = Connection> {
     client: End<C>,
     server: End<S>,
     phone: u32,
-    /// The network that the client's socket is on.
+    /// The network that the client's socket is on, or that it dialled on if it has both.
     access: Access,
+    has_both_networks: bool,
     client_tls: ClientTls,
     resumption: Option<Arc<Resumption>>,
+    rivals_resumption: Option<Arc<Resumption>>,
 }
 
 struct End<N> {
     site: Site,
     config: Arc<Config>,
     node: Option<(ConnectionHandle, N)>,
+    /// A handshake on the other network, until either has finished.
+    rival: Option<(ConnectionHandle, N)>,
     /// Whether the node may have something new to send.
     touched: bool,
 }
@@ -92,12 +99,20 @@ impl<C: Node, S: Node> Pair<C, S> {
             up: Link::new(link.clone(), Direction::Up, phone.into(), epoch),
             down: Link::new(link.clone(), Direction::Down, phone.into(), epoch),
             saboteur: None,
-            client: End { site: phone_site, config: client.into(), node: None, touched: false },
-            server: End { site: site.clone(), config: server.into(), node: None, touched: false },
+            client: End { site: phone_site, config: client.into(), node: None, rival: None, touched: false },
+            server: End {
+                site: site.clone(),
+                config: server.into(),
+                node: None,
+                rival: None,
+                touched: false,
+            },
             phone,
             access: Access::First,
+            has_both_networks: false,
             client_tls: ClientTls::from_rustls(Arc::unwrap_or_clone(TLS.client.clone())),
             resumption: None,
+            rivals_resumption: None,
         }
     }
 
@@ -120,22 +135,82 @@ impl<C: Node, S: Node> Pair<C, S> {
         }
     }
 
+    /// Gives the client's later connections both of the link's networks.
+    pub fn use_both_networks(&mut self) {
+        self.has_both_networks = true;
+    }
+
+    /// The client's address on a network.
+    pub fn client_ip(&self, access: Access) -> IpAddr {
+        address(self.phone, access).ip()
+    }
+
     /// Starts a connection, in place of any earlier one.
     pub fn dial(&mut self) {
-        let End { site, config, node, touched } = &mut self.client;
-        if let (Some(resumption), Some((_, last))) = (&self.resumption, &node) {
+        if let (Some(resumption), Some((_, last))) = (&self.resumption, &self.client.node) {
             last.remember(resumption);
         }
-        let (tls, resumption) = self.client_tls.dial(SERVER_NAME, EDGE_ADDRESS, config.quic.early_data);
+        if self.has_both_networks {
+            self.access = Access::First;
+            self.end_race();
+            // A hello that a fade has held up would take the place of this one.
+            self.up.retain(|datagram| !is_handshake(datagram));
+        }
+        let (node, resumption) = self.connect(self.access, self.client.config.quic.early_data);
+        self.client.node = Some(node);
+        self.resumption = resumption;
+    }
+
+    /// Starts a second handshake, on the second network.
+    pub(super) fn dial_rival(&mut self) -> &mut C {
+        let (rival, resumption) = self.connect(Access::Second, false);
+        self.rivals_resumption = resumption;
+        &mut self.client.rival.insert(rival).1
+    }
+
+    /// Keeps the handshake that has finished first, if one has. Returns whether that is the rival.
+    pub(super) fn judge_race(&mut self) -> bool {
+        let has_finished = |dial: &mut Option<(_, C)>| {
+            dial.as_mut()
+                .map(|(_, node)| node.transport())
+                .is_some_and(|it| !it.is_handshaking() && !it.is_closed())
+        };
+        let rival_wins = has_finished(&mut self.client.rival);
+        if rival_wins {
+            self.client.node = self.client.rival.take();
+            self.server.node = self.server.rival.take();
+            self.resumption = self.rivals_resumption.take();
+            self.access = Access::Second;
+        } else if has_finished(&mut self.client.node) {
+            self.end_race();
+        }
+        rival_wins
+    }
+
+    fn end_race(&mut self) {
+        self.client.rival = None;
+        self.server.rival = None;
+    }
+
+    fn connect(
+        &mut self,
+        access: Access,
+        wants_early: bool,
+    ) -> ((ConnectionHandle, C), Option<Arc<Resumption>>) {
+        let End { site, config, .. } = &self.client;
+        let (tls, resumption) = self.client_tls.dial(SERVER_NAME, EDGE_ADDRESS, wants_early);
         let dialled = site.0.borrow_mut().connect(self.now, &config.quic, tls, EDGE_ADDRESS, SERVER_NAME);
-        let (handle, quic) = dialled.expect("the name and address are constant");
-        let mut client = C::start(quic, config, self.now);
+        let (handle, mut quic) = dialled.expect("the name and address are constant");
+        if self.has_both_networks {
+            quic.dial_from(self.client_ip(access));
+            quic.set_local_addresses(self.now, &[Access::First, Access::Second].map(|it| self.client_ip(it)));
+        }
+        self.client.touched = true;
+        let mut client = C::start(quic, &self.client.config, self.now);
         if let Some(server) = resumption.as_ref().and_then(|resumption| resumption.early.as_ref()) {
             client.go_early(self.now, server.settings);
         }
-        *node = Some((handle, client));
-        *touched = true;
-        self.resumption = resumption;
+        ((handle, client), resumption)
     }
 
     /// The client, once it has dialled.
@@ -158,8 +233,14 @@ impl<C: Node, S: Node> Pair<C, S> {
     /// If nothing happens by `until`, the clock stops there and this returns false.
     pub fn step(&mut self, until: Instant) -> bool {
         let second_address = address(self.phone, Access::Second);
-        let access_to = |to| if to == second_address { Access::Second } else { Access::First };
-        self.client.flush(self.now, Direction::Up, &mut self.up, |_| self.access, &mut self.saboteur);
+        let access_to =
+            |it: &Transmit| if it.destination == second_address { Access::Second } else { Access::First };
+        let access_from = |it: &Transmit| match it.src_ip {
+            Some(ip) if ip == second_address.ip() => Access::Second,
+            Some(_) => Access::First,
+            None => self.access,
+        };
+        self.client.flush(self.now, Direction::Up, &mut self.up, access_from, &mut self.saboteur);
         self.server.flush(self.now, Direction::Down, &mut self.down, access_to, &mut self.saboteur);
 
         let times = [self.up.next_at(), self.down.next_at(), self.server.timeout(), self.client.timeout()];
@@ -167,13 +248,20 @@ impl<C: Node, S: Node> Pair<C, S> {
         self.now = self.now.max(next.unwrap_or(until));
         if let Some((access, datagram)) = self.up.pop_with_access(self.now) {
             // A hello that the client's last network held up would take the place of its live connection.
-            let is_handshake = datagram.as_ref().is_some_and(|datagram| datagram[0] & LONG_HEADER != 0);
-            if access == self.access || !is_handshake {
-                self.server.receive(self.now, address(self.phone, access), datagram, &mut self.down, access);
+            let from = address(self.phone, access);
+            if access == self.access || !is_handshake(&datagram) {
+                self.server.receive(self.now, from, datagram, &mut self.down, access);
+            } else if self.client.rival.is_some() {
+                self.server
+                    .as_rival(|server| server.receive(self.now, from, datagram, &mut self.down, access));
+            } else if self.has_both_networks
+                && datagram.as_ref().is_some_and(|it| it[0] & TYPE_BITS == HANDSHAKE)
+            {
+                self.server.receive(self.now, from, datagram, &mut self.down, access);
             }
         } else if let Some((access, datagram)) = self.down.pop_with_access(self.now) {
-            // The socket on the other network is closed.
-            if access == self.access {
+            // Otherwise the socket on the other network is closed.
+            if access == self.access || self.has_both_networks {
                 self.client.receive(self.now, EDGE_ADDRESS, datagram, &mut self.up, access);
             }
         } else {
@@ -182,6 +270,10 @@ impl<C: Node, S: Node> Pair<C, S> {
         }
         next.is_some()
     }
+}
+
+fn is_handshake(datagram: &Option<BytesMut>) -> bool {
+    datagram.as_ref().is_some_and(|datagram| datagram[0] & LONG_HEADER != 0)
 }
 
 /// Where the server sees a phone.
@@ -200,14 +292,21 @@ impl<N: Node> End<N> {
     }
 
     fn timeout(&self) -> Option<Instant> {
-        self.node.as_ref()?.1.timeout()
+        self.node.iter().chain(&self.rival).filter_map(|(_, node)| node.timeout()).min()
+    }
+
+    fn as_rival(&mut self, work: impl FnOnce(&mut Self)) {
+        std::mem::swap(&mut self.node, &mut self.rival);
+        work(self);
+        std::mem::swap(&mut self.node, &mut self.rival);
     }
 
     fn run_timers(&mut self, now: Instant) {
-        if self.timeout().is_some_and(|due| due <= now)
-            && let Some(node) = self.node()
-        {
-            node.on_timeout(now);
+        for (_, node) in self.node.iter_mut().chain(&mut self.rival) {
+            if node.timeout().is_some_and(|due| due <= now) {
+                self.touched = true;
+                node.on_timeout(now);
+            }
         }
     }
 
@@ -216,32 +315,34 @@ impl<N: Node> End<N> {
         now: Instant,
         direction: Direction,
         link: &mut Link<Option<BytesMut>>,
-        access_to: impl Fn(SocketAddr) -> Access,
+        access_of: impl Fn(&Transmit) -> Access,
         saboteur: &mut Option<Saboteur>,
     ) {
-        let Some((handle, node)) = self.node.as_mut().filter(|_| std::mem::take(&mut self.touched)) else {
+        if !std::mem::take(&mut self.touched) {
             return;
-        };
-        self.site.0.borrow_mut().update(now, *handle, node.transport());
-        let mut buf = Vec::new();
-        // A socket takes a batch of segments at once, but a saboteur must see them one by one.
-        let batch = if saboteur.is_some() { NonZeroUsize::MIN } else { BATCH };
-        while let Some(transmit) = node.transmit(now, batch, &mut buf) {
-            let lose = saboteur.as_mut().is_some_and(|lose| lose(direction, node.transport()));
-            for datagram in buf[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
-                link.push_over(
-                    access_to(transmit.destination),
-                    now,
-                    datagram.len(),
-                    (!lose).then(|| datagram.into()),
-                );
-            }
-            buf.clear();
         }
-        if node.transport().is_drained() {
-            self.site.0.borrow_mut().remove(*handle);
-            // The handle may now go to another connection.
-            handle.0 = usize::MAX;
+        for (handle, node) in self.node.iter_mut().chain(&mut self.rival) {
+            self.site.0.borrow_mut().update(now, *handle, node.transport());
+            let mut buf = Vec::new();
+            // A socket takes a batch of segments at once, but a saboteur must see them one by one.
+            let batch = if saboteur.is_some() { NonZeroUsize::MIN } else { BATCH };
+            while let Some(transmit) = node.transmit(now, batch, &mut buf) {
+                let lose = saboteur.as_mut().is_some_and(|lose| lose(direction, node.transport()));
+                for datagram in buf[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
+                    link.push_over(
+                        access_of(&transmit),
+                        now,
+                        datagram.len(),
+                        (!lose).then(|| datagram.into()),
+                    );
+                }
+                buf.clear();
+            }
+            if node.transport().is_drained() {
+                self.site.0.borrow_mut().remove(*handle);
+                // The handle may now go to another connection.
+                handle.0 = usize::MAX;
+            }
         }
     }
 
@@ -260,7 +361,9 @@ impl<N: Node> End<N> {
         let from = FourTuple::from_remote(from);
         let response = match endpoint.handle(now, from, None, &datagram, &mut buf) {
             Some(DatagramEvent::Connection(to)) => {
-                if let Some((_, node)) = self.node.as_mut().filter(|(handle, _)| *handle == to) {
+                if let Some((_, node)) =
+                    self.node.iter_mut().chain(&mut self.rival).find(|(handle, _)| *handle == to)
+                {
                     node.on_datagram(now, from, &mut datagram);
                 }
                 None

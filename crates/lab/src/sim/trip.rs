@@ -5,14 +5,14 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
-use larkwire_h3::quic::EarlyData;
+use larkwire_h3::quic::{EarlyData, SecondPath};
 use larkwire_h3::{Connection, Event, Failure, Field, HeaderBytes, Recv, SendError, StreamId, Timeouts};
 use larkwire_qpack::Minter;
 use rustc_hash::FxHashMap;
 
 use super::edge::{Arrived, Edge};
 use super::{Pair, Simulation, Site, Totals};
-use crate::link::{Access, handovers};
+use crate::link::{Access, Wakefulness, handovers};
 use crate::report::{Ending, LinkBytes, Recorder};
 use crate::workload::{BodyCheck, Request, Requests, Start, WARM_UP};
 
@@ -34,12 +34,27 @@ pub struct Trip {
     line: Line,
     /// When the app cancels each request that it may. One that has ended keeps its entry.
     cancellations: BinaryHeap<Reverse<Duration>>,
-    /// The moves between networks that are still to come. It is `None` for a phone with one.
-    handovers: Option<VecDeque<(Instant, Access)>>,
+    second_network: Option<SecondNetwork>,
     /// Decides the random choices of the app's next process.
     process_seed: u64,
     news: Vec<News>,
     totals: Totals,
+}
+
+struct SecondNetwork {
+    /// The moves between networks that are still to come, for a phone with one path.
+    handovers: VecDeque<(Instant, Access)>,
+    /// For a phone with two: how long after a dial a second handshake starts here, and when that next is.
+    head_start: Option<Duration>,
+    race_at: Option<Instant>,
+    radio: Wakefulness,
+    bytes: u64,
+}
+
+impl SecondNetwork {
+    fn next_action(&self) -> Option<Instant> {
+        self.race_at.or(self.handovers.front().map(|(at, _)| *at))
+    }
 }
 
 enum News {
@@ -87,7 +102,10 @@ struct Open {
 impl Trip {
     /// Prepares phone number `phone` of a simulation's workload.
     pub fn new(simulation: &Simulation, phone: u32) -> Self {
-        let Simulation { workload, link, client, server, cold, id_swapper } = simulation.clone();
+        let Simulation { workload, link, mut client, server, cold, second_link, id_swapper } =
+            simulation.clone();
+        let second_path = link.second.as_ref().and(second_link.second_path());
+        client.quic.second_path = second_path.unwrap_or_default();
         let start = Instant::now();
         let seed = link.seed << 32 | u64::from(phone);
         let has_stays = workload.has_stays();
@@ -97,10 +115,20 @@ impl Trip {
         if has_stays {
             pair.start_process(seed, Start::Launch);
         }
-        let handovers = link
-            .second
-            .is_some()
-            .then(|| handovers(&link, phone.into(), start + WARM_UP, workload.duration()).into());
+        if second_path.is_some() {
+            pair.use_both_networks();
+        }
+        let epoch = start + WARM_UP;
+        let second_network = link.second.is_some().then(|| SecondNetwork {
+            handovers: match second_path {
+                Some(_) => VecDeque::new(),
+                None => handovers(&link, phone.into(), epoch, workload.duration()).into(),
+            },
+            head_start: second_path.map(SecondPath::head_start),
+            race_at: None,
+            radio: Wakefulness::during(epoch..epoch + workload.duration()),
+            bytes: 0,
+        });
         let mut requests = workload.requests(phone);
         let minter = id_swapper
             .is_some()
@@ -119,7 +147,7 @@ impl Trip {
             open: FxHashMap::default(),
             line: Line::Down,
             cancellations: BinaryHeap::new(),
-            handovers,
+            second_network,
             process_seed: seed,
             news: Vec::new(),
             totals: Totals::default(),
@@ -153,12 +181,14 @@ impl Trip {
             let next_cancellation = self.cancellations.peek().map(|at| at.0);
             let next_action =
                 next_request.into_iter().chain(next_cancellation).min().map(|at| self.epoch + at);
-            let next_handover = self.handovers.iter().flatten().map(|(at, _)| *at).next();
+            let next_handover = self.second_network.as_ref().and_then(SecondNetwork::next_action);
             let next_action = next_action.into_iter().chain(next_handover).min();
             if !self.pair.step(next_action.unwrap_or(give_up)) && next_action.is_none() {
                 break;
             }
             self.hand_over();
+            self.race();
+            self.watch_second_radio();
             self.serve();
             self.listen();
             self.cancel();
@@ -175,8 +205,11 @@ impl Trip {
 
         self.count_connection();
         let (up, down) = (self.pair.up.stats(), self.pair.down.stats());
-        let second = self.handovers.is_some().then_some(up.second_bytes + down.second_bytes);
+        let second = self.second_network.is_some().then_some(up.second_bytes + down.second_bytes);
         self.totals.link_bytes = LinkBytes { up: up.bytes, down: down.bytes, second };
+        if let Some(second) = &self.second_network {
+            self.totals.count("second_radio_awake_ms", second.radio.millis());
+        }
         self.totals.count("packets_up", up.packets);
         self.totals.count("packets_down", down.packets);
         self.totals.count("packets_dropped_by_queues", up.dropped + down.dropped);
@@ -194,6 +227,9 @@ impl Trip {
             && !self.queued.is_empty()
         {
             client.quic_mut().hurry_handshake();
+        }
+        if let Some(second) = &mut self.second_network {
+            second.race_at = second.head_start.map(|wait| self.pair.now + wait);
         }
         self.line = Line::Dialling;
         self.totals.count("connections", 1);
@@ -262,8 +298,10 @@ impl Trip {
 
     fn hand_over(&mut self) {
         let now = self.pair.now;
-        while let Some((_, access)) =
-            self.handovers.as_mut().and_then(|moves| moves.pop_front_if(|(at, _)| *at <= now))
+        while let Some((_, access)) = self
+            .second_network
+            .as_mut()
+            .and_then(|second| second.handovers.pop_front_if(|(at, _)| *at <= now))
         {
             self.pair.move_to(access);
             self.totals.count("handovers", 1);
@@ -271,6 +309,37 @@ impl Trip {
             if self.line == Line::Dialling {
                 self.dial();
             }
+        }
+    }
+
+    /// Dials on the second network too if the handshake is slow, and goes on with the first to finish.
+    fn race(&mut self) {
+        let now = self.pair.now;
+        let Some(second) = &mut self.second_network else { return };
+        if second.race_at.take_if(|at| *at <= now).is_some()
+            && self.pair.client().is_some_and(|client| client.quic().is_handshaking())
+        {
+            let rival = self.pair.dial_rival();
+            rival.quic_mut().hurry_handshake();
+            if let Some(minter) = self.minter.clone() {
+                rival.set_minter(minter);
+            }
+        }
+        if self.pair.judge_race() {
+            self.totals.count("handshakes_won_on_second", 1);
+            let mut went_early = Vec::from_iter(self.open.drain());
+            went_early.sort_by_key(|(id, _)| Reverse(u64::from(*id)));
+            for (_, open) in went_early {
+                self.queued.push_front(open.request);
+            }
+        }
+    }
+
+    fn watch_second_radio(&mut self) {
+        let Some(second) = &mut self.second_network else { return };
+        let bytes = self.pair.up.stats().second_bytes + self.pair.down.stats().second_bytes;
+        if std::mem::replace(&mut second.bytes, bytes) != bytes {
+            second.radio.on_packet(self.pair.now);
         }
     }
 
@@ -379,17 +448,23 @@ impl Trip {
 
     fn count_connection(&mut self) {
         let totals = &mut self.totals;
+        let mut copy_bytes = 0;
         if let Some(client) = self.pair.client().as_deref().map(Connection::stats) {
             totals.count("refused_inserts", client.encoder.refused_inserts);
             totals.count("literal_fallbacks", client.encoder.literal_fallbacks);
             totals.count("early_data_accepted", (client.quic.early_data == EarlyData::Accepted).into());
             totals.count("repair_bytes_up", client.quic.repair_bytes);
+            copy_bytes += client.quic.second_path_copy_bytes;
         }
         if let Some(server) = self.pair.server().as_deref().map(Connection::stats) {
             totals.count("response_header_bytes", server.header_bytes.encoded);
             totals.count("repair_bytes_down", server.quic.repair_bytes);
+            copy_bytes += server.quic.second_path_copy_bytes;
             totals.blocked_streams_peak = totals.blocked_streams_peak.max(server.blocked_streams_peak as u64);
             totals.decoder_bytes_peak = totals.decoder_bytes_peak.max(server.decoder_bytes_peak as u64);
+        }
+        if self.second_network.is_some() {
+            totals.count("second_path_copy_bytes", copy_bytes);
         }
     }
 

@@ -21,6 +21,7 @@ mod steering;
 mod suspension;
 mod suspicion;
 mod tcp_edge;
+mod two_networks;
 mod world;
 mod writes;
 

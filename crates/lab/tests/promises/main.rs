@@ -13,5 +13,6 @@ mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;
 mod shutdown;
+mod two_networks;
 mod urgency;
 mod whole_trips;

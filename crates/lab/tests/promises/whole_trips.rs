@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkwire_lab::link::{LinkSpec, Outage, RateChange, Rates, Tunnels};
+use larkwire_lab::link::{LinkSpec, Outage, RateChange, Rates, SecondLinkUse, Tunnels};
 use larkwire_lab::report::Report;
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Apps, Generator, Kind, Workload};
@@ -22,7 +22,9 @@ fn run(link: LinkSpec, requests: &[(u32, u32, &str)]) -> Report {
         )
     };
     let file = Vec::from_iter(requests.iter().map(line)).join("\n");
-    Simulation::new(Workload::parse("trip", file.as_bytes()).unwrap(), link).run()
+    let mut simulation = Simulation::new(Workload::parse("trip", file.as_bytes()).unwrap(), link);
+    simulation.second_link = SecondLinkUse::Handover;
+    simulation.run()
 }
 
 const LAUNCH: &str = r#""class": "ride", "start": "launch""#;

@@ -1,6 +1,6 @@
 //! One end of a connection: Larkwire's QUIC, or noq as it comes.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::{Arc, LazyLock};
 use std::time::Instant;
@@ -24,6 +24,8 @@ pub(crate) enum Stack {
     Stock,
     /// A noq client with so wide a window that its requests leave all at once, as they do under quinn's BBR.
     Unpaced,
+    /// noq with multipath turned on.
+    Multipath,
 }
 
 pub(crate) enum End {
@@ -52,7 +54,7 @@ impl End {
                 let options = EndpointOptions { seed: Some(seed), ..EndpointOptions::default() };
                 Self::Larkwire(config, Endpoint::new(options, Some(TLS.server.clone())).unwrap().into(), None)
             }
-            Stack::Stock | Stack::Unpaced => {
+            Stack::Stock | Stack::Unpaced | Stack::Multipath => {
                 let mut transport = noq::TransportConfig::default();
                 if matches!(stack, Stack::Unpaced) {
                     let mut cubic = noq::congestion::CubicConfig::default();
@@ -62,9 +64,13 @@ impl End {
                 let mut config = noq::EndpointConfig::default();
                 config.rng_seed(Some([seed as u8; 32]));
                 let crypto = Arc::new(QuicServerConfig::try_from(TLS.server.clone()).unwrap());
-                let server = Arc::new(noq::ServerConfig::with_crypto(crypto));
+                let mut server = noq::ServerConfig::with_crypto(crypto);
+                if matches!(stack, Stack::Multipath) {
+                    transport.max_concurrent_multipath_paths(16);
+                    server.transport_config(transport.clone().into());
+                }
                 Self::Stock(
-                    noq::Endpoint::new(config.into(), Some(server), true).into(),
+                    noq::Endpoint::new(config.into(), Some(server.into()), true).into(),
                     transport.into(),
                     None,
                 )
@@ -93,12 +99,22 @@ impl End {
         if let Self::Larkwire(_, _, Some((_, quic))) = self { Some(quic) } else { None }
     }
 
-    fn noq(&mut self) -> Option<&mut noq::Connection> {
+    pub(crate) fn noq(&mut self) -> Option<&mut noq::Connection> {
         if let Self::Stock(_, _, Some((_, connection))) = self { Some(connection) } else { None }
     }
 
-    pub(crate) fn receive(&mut self, now: Instant, from: SocketAddr, mut datagram: BytesMut) {
-        let (path, buf) = (FourTuple::from_remote(from), &mut Vec::new());
+    pub(crate) fn receive(&mut self, now: Instant, from: SocketAddr, datagram: BytesMut) {
+        self.receive_at(now, from, None, datagram);
+    }
+
+    pub(crate) fn receive_at(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        local_ip: Option<IpAddr>,
+        mut datagram: BytesMut,
+    ) {
+        let (path, buf) = (FourTuple::new(from, local_ip), &mut Vec::new());
         match self {
             Self::Larkwire(config, endpoint, live) => {
                 match (endpoint.handle(now, path, None, &datagram, buf), live) {
@@ -116,7 +132,7 @@ impl End {
                 }
             }
             Self::Stock(endpoint, _, live) => {
-                match (endpoint.handle(now, noq::FourTuple::from_remote(from), None, datagram, buf), live) {
+                match (endpoint.handle(now, noq::FourTuple::new(from, local_ip), None, datagram, buf), live) {
                     (Some(noq::DatagramEvent::ConnectionEvent(_, event)), Some((_, connection))) => {
                         connection.handle_event(event)
                     }
@@ -134,6 +150,13 @@ impl End {
 
     /// The next few datagrams, in a batch as a socket with segmentation offload would take them.
     pub(crate) fn transmit(&mut self, now: Instant) -> Option<(SocketAddr, Vec<BytesMut>)> {
+        self.transmit_from(now).map(|(_, to, datagrams)| (to, datagrams))
+    }
+
+    pub(crate) fn transmit_from(
+        &mut self,
+        now: Instant,
+    ) -> Option<(Option<IpAddr>, SocketAddr, Vec<BytesMut>)> {
         match self {
             Self::Larkwire(_, endpoint, Some((handle, quic))) => endpoint.update(now, *handle, quic),
             Self::Stock(endpoint, _, Some((handle, connection))) => {
@@ -147,10 +170,10 @@ impl End {
             _ => {}
         }
         let (mut buf, batch) = (Vec::new(), NonZeroUsize::new(16).unwrap());
-        let (to, size, segment_size) = either!(self, end => {
-            end.poll_transmit(now, batch, &mut buf).map(|it| (it.destination, it.size, it.segment_size))
+        let (from, to, size, segment_size) = either!(self, end => {
+            end.poll_transmit(now, batch, &mut buf).map(|it| (it.src_ip, it.destination, it.size, it.segment_size))
         })??;
-        Some((to, buf[..size].chunks(segment_size.unwrap_or(size)).map(BytesMut::from).collect()))
+        Some((from, to, buf[..size].chunks(segment_size.unwrap_or(size)).map(BytesMut::from).collect()))
     }
 
     pub(crate) fn timeout(&mut self) -> Option<Instant> {

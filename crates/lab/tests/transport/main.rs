@@ -6,6 +6,7 @@ mod comeback;
 mod copies;
 mod end;
 mod frugal;
+mod multipath;
 mod net;
 mod one_loss;
 mod radio;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use larkwire_h3::Config;
 use larkwire_h3::qpack::Minter;
+use larkwire_h3::quic::SecondPath;
 use rustls::pki_types::ServerName;
 
 use super::authority;
@@ -31,6 +32,7 @@ pub struct Builder {
     network: Option<Arc<dyn Network>>,
     protocol: Option<Arc<Config>>,
     standard: bool,
+    second_path: Option<SecondPath>,
     tcp_fallback: Option<bool>,
     timeouts: Option<Timeouts>,
     silence_limit: Option<Duration>,
@@ -104,6 +106,13 @@ impl Builder {
         self
     }
 
+    /// Sets when small urgent requests, and their answers, take the second of
+    /// [the app's networks](crate::Client::set_networks) too. By default that is when the first is late.
+    pub fn second_path(mut self, second_path: SecondPath) -> Self {
+        self.second_path = Some(second_path);
+        self
+    }
+
     /// Sets the limits of HTTP/3 and QUIC.
     pub fn config(mut self, config: impl Into<Arc<Config>>) -> Self {
         self.protocol = Some(config.into());
@@ -172,6 +181,9 @@ impl Builder {
         quic.handshake_timeout = quic.protocol.handshake_limit;
         if let Some(limit) = self.silence_limit {
             Arc::make_mut(&mut quic.protocol).silence_limit = limit;
+        }
+        if let Some(second_path) = self.second_path {
+            Arc::make_mut(&mut quic.protocol).quic.second_path = second_path;
         }
         if self.standard {
             quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());

@@ -111,7 +111,10 @@ impl Link {
                 if is_urgent {
                     Arc::make_mut(&mut options.protocol).quic.urgent_handshake = true;
                 }
-                let connection = early_dial.connect(&target, name, &options).await?;
+                let first = early_dial.connect(&target, name, &options);
+                let address = target.address;
+                let second = async move |options| Connection::connect(address, name, &options).await;
+                let connection = crate::connection::race(&options, first, second).await?;
                 let announcement = Announcement::from_settings(|id| connection.peer_setting(id));
                 (Wire::Quic(connection), announcement)
             }

@@ -57,6 +57,7 @@ use std::task::{Context, Poll};
 use futures_util::future::BoxFuture;
 use http::{Request, Response};
 pub use larkwire_h3::qpack::Minter;
+pub use larkwire_h3::quic::SecondPath;
 use tokio::time::Instant;
 
 pub use self::authority::{EdgeHost, ForeignHost};
@@ -74,6 +75,8 @@ use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::success::Streaming;
 pub use self::upload::REPLAY_LIMIT;
+use crate::networks::Change;
+pub use crate::networks::{DeviceNetwork, Metering};
 use crate::payment::{self, Handle};
 pub use crate::untimed::UntimedBody;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
@@ -196,6 +199,44 @@ impl Client {
     /// but only after noticing the silence.
     pub fn network_changed(&self) {
         self.routes.network_changed();
+    }
+
+    /// Hands the client the device's networks, the preferred one first. Call it again whenever they change.
+    ///
+    /// Each HTTP/3 connection then keeps a path on the first two, and uses the second while the first is late or
+    /// failing. With an empty list, as at first, the system chooses one network.
+    ///
+    /// ```
+    /// use larkwire::client::{DeviceNetwork, Metering};
+    /// # fn run(client: &larkwire::Client) {
+    /// client.set_networks([
+    ///     DeviceNetwork::interface("wlan0", Metering::Unmetered),
+    ///     DeviceNetwork::interface("wwan0", Metering::Metered),
+    /// ]);
+    /// # }
+    /// ```
+    pub fn set_networks(&self, networks: impl IntoIterator<Item = DeviceNetwork>) {
+        self.on_networks(self.routes.context().quic.networks.set(networks));
+    }
+
+    /// The UDP payload that this client has sent and received on metered networks.
+    pub fn metered_bytes(&self) -> u64 {
+        self.routes.context().quic.networks.metered_bytes()
+    }
+
+    /// Leaves metered networks once [`metered_bytes`](Self::metered_bytes) reaches `bytes`. There is no cap at first.
+    ///
+    /// While all of the networks are metered, the preferred one stays in use.
+    pub fn set_metered_cap(&self, bytes: Option<u64>) {
+        self.on_networks(self.routes.context().quic.networks.set_metered_cap(bytes));
+    }
+
+    /// Connections follow the list by themselves. Dials that wait, or that are under way on a lost network, do not.
+    fn on_networks(&self, change: Change) {
+        let is_searching = self.is_offline() || self.routes.links().is_empty();
+        if change == Change::Complete || change == Change::Partial && is_searching {
+            self.network_changed();
+        }
     }
 
     /// Whether requests are waiting, and nothing at all has answered for about two seconds.

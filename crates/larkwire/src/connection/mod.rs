@@ -1,7 +1,9 @@
 //! A client's connection to one server.
 
+mod binding;
 mod early;
 mod options;
+mod race;
 mod request;
 mod task;
 mod waiting;
@@ -17,6 +19,7 @@ use larkwire_h3::{Stats, Timeouts};
 
 pub(crate) use self::early::{EarlyConnection, EarlyRequest};
 pub use self::options::ConnectOptions;
+pub(crate) use self::race::race;
 use self::task::Shared;
 use crate::deadline::Deadline;
 use crate::driver::{self, Phase, State};
@@ -246,6 +249,11 @@ impl Connection {
     /// [`closed`](Self::closed) returns.
     pub fn close(&self) {
         self.0.session.update(|state, now| state.h3.close(now));
+    }
+
+    /// How many paths are open: two once the client has two networks, and the server has multipath.
+    pub fn open_paths(&self) -> usize {
+        self.0.session.lock().h3.quic().open_paths()
     }
 
     /// The server's address.

@@ -7,6 +7,7 @@ use larkwire_h3::Config;
 use larkwire_h3::qpack::Minter;
 
 use crate::net::{Network, Udp};
+use crate::networks::Networks;
 use crate::tls::ClientTls;
 
 /// How to make a [`Connection`](crate::Connection).
@@ -23,6 +24,16 @@ pub struct ConnectOptions {
     pub handshake_timeout: Duration,
     /// The source of the IDs in this connection's requests, so that compact blocks need carry only a counter.
     pub minter: Option<Minter>,
+    /// Those that the app has handed its client, which take the place of `network`.
+    pub(crate) networks: Arc<Networks>,
+    pub(crate) dial_on: DialOn,
+}
+
+/// Which of the app's networks a handshake crosses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DialOn {
+    Preferred = 0,
+    Second = 1,
 }
 
 impl ConnectOptions {
@@ -35,6 +46,8 @@ impl ConnectOptions {
             protocol,
             network: Arc::new(Udp),
             minter: None,
+            networks: Arc::default(),
+            dial_on: DialOn::Preferred,
         }
     }
 }

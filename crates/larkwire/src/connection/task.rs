@@ -13,6 +13,7 @@ use larkwire_h3::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalI
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::binding::Binding;
 use super::options::ConnectOptions;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
@@ -54,7 +55,7 @@ impl Shared {
         wants_early: bool,
     ) -> Result<Self, Error> {
         let (tls, resumption) = options.tls.dial(server_name, remote, wants_early);
-        let (driver, session) = dial(remote, server_name, tls, options).map_err(|cause| {
+        let (driver, session, binding) = dial(remote, server_name, tls, options).map_err(|cause| {
             let cause = format!("cannot connect to {server_name} at {remote}: {cause}");
             Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause)
         })?;
@@ -66,6 +67,7 @@ impl Shared {
         let announcer = Announcer { session: session.clone(), control: control.clone() };
         runtime.spawn(Task {
             driver,
+            binding,
             announcer,
             answered_at: driver::now(),
             phase: discriminant(&Phase::Handshaking),
@@ -94,25 +96,27 @@ fn dial(
     name: &str,
     tls: Arc<rustls::ClientConfig>,
     options: &ConnectOptions,
-) -> Result<(Driver, Arc<Session>), BoxError> {
-    let socket = options.network.open(remote)?;
+) -> Result<(Driver, Arc<Session>, Binding), BoxError> {
+    let (binding, socket, departure) = Binding::open(remote, options)?;
     let cid_generator = socket.tag().map(|tag| Box::new(TaggedIds(tag)) as _);
     let token_cache = Some(options.tls.tokens.clone());
     let endpoint = EndpointOptions { cid_generator, token_cache, ..EndpointOptions::default() };
     let mut endpoint = Endpoint::new(endpoint, None)?;
     let now = driver::now();
-    let (handle, quic) = endpoint.connect(now, &options.protocol.quic, tls, remote, name)?;
+    let (handle, mut quic) = endpoint.connect(now, &options.protocol.quic, tls, remote, name)?;
+    departure.tell(now, &mut quic);
     let mut h3 = larkwire_h3::Connection::new(quic, options.protocol.clone(), now);
     if let Some(minter) = &options.minter {
         h3.set_minter(minter.clone());
     }
     let mut driver = Driver::new(endpoint, socket);
     let session = driver.insert(handle, h3);
-    Ok((driver, session))
+    Ok((driver, session, binding))
 }
 
 struct Task {
     driver: Driver,
+    binding: Binding,
     /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
     announcer: Announcer,
     answered_at: Instant,
@@ -129,13 +133,13 @@ impl Future for Task {
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         larkwire_h3::prefetch(&*self);
-        let Self { driver, announcer, answered_at, phase } = self.get_mut();
+        let Self { driver, binding, announcer, answered_at, phase } = self.get_mut();
         let Announcer { session, control } = &*announcer;
+        binding.follow(cx, driver, session);
         // RFC 9000 section 9: the server follows no move until the handshake is confirmed.
         let next_socket = control.next_socket.lock().take_if(|_| session.lock().h3.quic().is_confirmed());
         if let Some(socket) = next_socket {
-            driver.replace_socket(socket);
-            session.update(|state, now| state.h3.network_changed(now));
+            binding.rebind(socket, driver, session);
         }
         let now = driver::now();
         driver.begin(cx, now);

@@ -159,6 +159,11 @@ impl Controller {
         *self = Self { sent_bytes: self.sent_bytes, ..Self::new(now, self.initial_window) };
     }
 
+    /// A controller for another path of the same connection.
+    pub(crate) fn sibling(&self, now: Time) -> Self {
+        Self::new(now, self.initial_window)
+    }
+
     /// Takes the handshake's round trip, for want of a better one.
     pub(crate) fn seed_rtt(&mut self, now: Time, rtt: Span) {
         if !self.delay.has_sample() {
@@ -267,6 +272,11 @@ impl Controller {
     /// The best guess at the bottleneck's rate, in bytes a second.
     pub(crate) fn rate(&self) -> f64 {
         self.rate.unwrap_or(self.initial_window as f64 / self.delay.base_rtt()).min(self.pace)
+    }
+
+    /// The bottleneck's rate, once a load has shown that it passes no more.
+    pub(crate) fn limited_rate(&self) -> Option<f64> {
+        if self.has_met_limit { self.rate } else { None }
     }
 
     pub(crate) fn rtt(&self) -> Span {

@@ -39,10 +39,13 @@ impl Quic {
                     Content::Stream(range) => self.streams.on_acked(now, range),
                     Content::StreamControl(control) => self.streams.on_control_acked(control),
                     Content::Crypto { offset, len } => self.crypto.on_acked(offset, len),
-                    Content::Control(Control::RetireConnectionId(sequence)) => {
+                    Content::Control(Control::RetireConnectionId(id, sequence)) if id == self.path.id => {
                         self.path.peer_ids.on_retirement_acked(sequence)
                     }
                     Content::Control(Control::NewToken) => self.token = None,
+                    Content::Control(control) if let Some(multipath) = &mut self.multipath => {
+                        multipath.on_acked(control)
+                    }
                     Content::Control(_) | Content::Ping => {}
                 }
             }

@@ -127,7 +127,7 @@ impl Quic {
         let until = match self.state {
             State::Open => {
                 self.error = Some(Box::new(error));
-                self.now + 3 * self.path.probe_timeout()
+                self.now + 3 * Self::longest_probe_timeout(&self.path, self.multipath.as_deref())
             }
             State::Closing(ref closing) => closing.until,
             State::Draining(_) | State::Drained => return,
@@ -196,7 +196,7 @@ impl Quic {
     fn start_closing(&mut self, is_application: bool, code: u64, reason: Bytes) -> bool {
         let was_open = self.state.is_open();
         if was_open {
-            let mut until = self.now + 3 * self.path.probe_timeout();
+            let mut until = self.now + 3 * Self::longest_probe_timeout(&self.path, self.multipath.as_deref());
             let is_unheard = self
                 .path
                 .contact

@@ -10,7 +10,7 @@ use super::Quic;
 use super::early_data::ZeroRtt;
 use crate::ack::MIN_ACK_DELAY;
 use crate::cid::{ACTIVE_IDS, ConnectionId, LocalId, ResetToken};
-use crate::config::Config;
+use crate::config::{Config, SecondPath};
 use crate::ecn::EcnCodepoint;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::Control;
@@ -18,6 +18,7 @@ use crate::keys::{OneRttKeys, initial_keys};
 use crate::mtu::MtuDiscovery;
 use crate::packet::SpaceId;
 use crate::path::{BackOff, FourTuple};
+use crate::path_id::PathId;
 use crate::space::{CryptoStream, Space};
 use crate::stream::TooFragmented;
 use crate::stream_id::Side;
@@ -30,6 +31,10 @@ pub(super) struct Peer {
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
     pub(super) allows_migration: bool,
+    /// The highest path ID that it allows, if both ends have offered multipath.
+    pub(super) max_path_id: Option<PathId>,
+    /// What the two ends have settled on.
+    pub(super) second_path: SecondPath,
 }
 
 /// How far ahead of what TLS has read a CRYPTO frame may reach (RFC 9000 section 7.5).
@@ -91,6 +96,7 @@ pub(super) struct Handshake {
     pub(super) probe_gaps: &'static [u16],
     /// The most that the handshake's packets may have in flight (RFC 9002 section 7.2).
     pub(super) window: u64,
+    offers_multipath: bool,
 }
 
 pub(super) struct Level {
@@ -122,6 +128,8 @@ impl Setup {
             active_connection_id_limit: ACTIVE_IDS,
             timestamps: config.repair.into(),
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
+            initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
+            always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
             initial_source_id: Some(self.local_id.into()),
             original_destination_id: is_server.then_some(self.original_destination),
             retry_source_id: self.retry_source,
@@ -156,7 +164,7 @@ impl Handshake {
 
 impl Quic {
     pub(super) fn start_handshake(&mut self, config: &Config, setup: Setup) {
-        self.local_ids.issue(setup.local_id, setup.reset_token);
+        self.local_ids.issue(PathId::FIRST, setup.local_id, setup.reset_token);
         self.path.peer_ids.current = setup.original_destination;
         let (gaps, probe_gaps): (&[u16], &[u16]) = match (config.repair, config.urgent_handshake) {
             (false, _) => (&[], &[]),
@@ -178,6 +186,7 @@ impl Quic {
             is_repairing: false,
             probe_gaps,
             window: config.initial_window.into(),
+            offers_multipath: config.multipath,
         }));
         self.write_tls().expect("no keys come before the peer is heard");
         if self.side.is_client() && config.early_data {
@@ -337,11 +346,22 @@ impl Quic {
             "the connection IDs differ from those in the packets",
         )?;
 
+        // RFC 10069 section 2.1.
+        let offers_multipath = self.handshake.as_ref().is_some_and(|handshake| handshake.offers_multipath);
+        let max_path_id = if offers_multipath { peer.initial_max_path_id } else { None };
+        let can_tell_paths = max_path_id.is_none() || peer.initial_source_id.is_some_and(|id| !id.is_empty());
+        ensure(can_tell_paths, Code::PROTOCOL_VIOLATION, "a peer with an empty ID offered multipath")?;
+
         self.path.peer_ack_delay = Span::from_millis(peer.max_ack_delay);
         self.peer = Peer {
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
             allows_migration: !peer.disable_active_migration,
+            max_path_id: max_path_id.map(|id| PathId(id as u32)),
+            second_path: match (self.side, peer.always_copies) {
+                (Side::Server, 1) => SecondPath::Always,
+                _ => self.peer.second_path,
+            },
         };
         // Only Larkwire asks for timestamps.
         self.path.back_off = if peer.timestamps == 1 { BackOff::Bounded } else { BackOff::Doubling };

@@ -1,60 +1,20 @@
 //! Follows a client to a new address, and validates paths (RFC 9000 sections 8.2 and 9).
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
 use super::Quic;
 use super::receive::Datagram;
 use super::transmit::ShortDraft;
-use crate::cid::{ConnectionId, LocalId};
+use crate::cid::LocalId;
 use crate::error::ConnectionError;
-use crate::frame::{self, Control};
+use crate::frame::{self, AbandonReason, Control};
 use crate::mtu::BASE_MTU;
-use crate::path::{AMPLIFICATION_FACTOR, BackOff, FourTuple, Route, Transmit};
+use crate::path::{AMPLIFICATION_FACTOR, BackOff, PathFrame, Route, Stage, Transmit, Validation};
 use crate::recovery::RttEstimator;
 use crate::time::Time;
 
-/// How many frames may wait for other paths' turn. The oldest makes way, and its sender asks again.
-const MAX_QUEUED: usize = 4;
 /// How many probe timeouts a validation lasts (RFC 9000 section 8.2.4).
 const CHALLENGES: u64 = 6;
-
-/// Exists only while there is something to do.
-#[derive(Debug, Default)]
-pub(super) struct Migration {
-    validation: Option<Validation>,
-    queued: VecDeque<PathFrame>,
-    /// The address that has had the peer's next ID, in an answer to its probe.
-    probed: Option<FourTuple>,
-}
-
-/// Of the current path.
-#[derive(Debug)]
-struct Validation {
-    /// The data of each challenge so far, and whether its datagram was long enough to prove the MTU.
-    challenges: Vec<([u8; 8], bool)>,
-    next_at: Time,
-    deadline: Time,
-    /// The last path that was validated.
-    fallback: FourTuple,
-}
-
-/// A PATH_RESPONSE, or the PATH_CHALLENGE for a path that was left.
-#[derive(Debug)]
-struct PathFrame {
-    kind: u64,
-    data: [u8; 8],
-    to: FourTuple,
-    /// What to use if `to` is not the current path by then: the peer's ID, and the most that may be sent.
-    off_path: Option<(ConnectionId, usize)>,
-}
-
-impl Migration {
-    fn push(&mut self, frame: PathFrame) {
-        self.queued.drain(..self.queued.len().saturating_sub(MAX_QUEUED - 1));
-        self.queued.push_back(frame);
-    }
-}
 
 impl Quic {
     /// Tells a client that its own address has changed (RFC 9000 section 9.2). If it may not move, the connection
@@ -64,9 +24,22 @@ impl Quic {
         if !self.is_confirmed() || self.is_closed() {
             return;
         }
-        if !self.can_move() {
-            return self.abort(ConnectionError::CannotMove);
-        }
+        self.move_main_path();
+        self.on_other_paths(
+            |path| path.standing.is_live(),
+            |quic| match quic.can_move() {
+                true => quic.start_afresh(),
+                false => quic.path.standing.end(AbandonReason::NoConnectionId),
+            },
+        );
+    }
+
+    pub(super) fn move_main_path(&mut self) {
+        if self.can_move() { self.start_afresh() } else { self.abort(ConnectionError::CannotMove) }
+    }
+
+    /// The path at hand leaves from a new address.
+    pub(super) fn start_afresh(&mut self) {
         self.rotate_peer_id();
         self.path.mtu.on_new_path();
         self.path.forget_link(self.now);
@@ -96,10 +69,10 @@ impl Quic {
             (std::mem::replace(&mut self.path.route, Route::new(from, false)), self.new_deadline());
         self.path.route.on_received(len);
         self.has_endpoint_news = true;
-        let migration = self.migration.get_or_insert_default();
+        let migration = self.path.migration.get_or_insert_default();
         let unfinished = migration.validation.take().filter(|_| !old.is_validated());
-        let fallback = unfinished.map_or(old.addresses, |validation| validation.fallback);
-        if from.has_same_remote(&fallback) {
+        let fallback = unfinished.map_or(Some(old.addresses), |validation| validation.fallback);
+        if fallback.is_some_and(|fallback| from.has_same_remote(&fallback)) {
             self.path.route.validate();
         } else {
             migration.validation =
@@ -123,15 +96,33 @@ impl Quic {
         }
     }
 
+    /// Starts to use the path at hand (RFC 10069 section 3.1).
+    pub(super) fn validate_new_path(&mut self) {
+        self.path.standing.stage = Stage::Validating;
+        self.challenge_path();
+    }
+
+    pub(super) fn challenge_path(&mut self) {
+        let validation = Validation {
+            challenges: Vec::new(),
+            next_at: self.now,
+            deadline: self.new_deadline(),
+            fallback: None,
+        };
+        self.path.migration.get_or_insert_default().validation = Some(validation);
+    }
+
     /// RFC 9000 section 8.2.2.
     pub(super) fn on_path_challenge(&mut self, datagram: Datagram, addressed_as: LocalId, data: [u8; 8]) {
-        let (to, mut id) = (datagram.from, Some(self.path.peer_ids.current));
+        let to = if self.side.is_client() { self.path.route.addresses } else { datagram.from };
+        let mut id = (!self.path.peer_ids.is_awaited()).then_some(self.path.peer_ids.current);
         if !to.has_same_remote(&self.path.route.addresses)
             && addressed_as != self.path.addressed_as
             && !self.path.peer_ids.current.is_empty()
         {
             // RFC 9000 section 9.5: no ID goes to two addresses.
             if self
+                .path
                 .migration
                 .get_or_insert_default()
                 .probed
@@ -143,7 +134,7 @@ impl Quic {
             }
             id = self.path.peer_ids.next();
         }
-        let migration = self.migration.get_or_insert_default();
+        let migration = self.path.migration.get_or_insert_default();
         // The answers to one datagram share its part of the amplification limit.
         let limit = AMPLIFICATION_FACTOR as usize * datagram.len;
         let is_first = !migration.queued.iter().any(|queued| queued.to.has_same_remote(&to));
@@ -154,7 +145,7 @@ impl Quic {
     /// RFC 9000 section 8.2.3.
     pub(super) fn on_path_response(&mut self, data: [u8; 8]) {
         let deadline = self.new_deadline();
-        let Some(migration) = &mut self.migration else { return };
+        let Some(migration) = &mut self.path.migration else { return };
         let Some(validation) = &mut migration.validation else { return };
         let Some(&(_, was_padded)) = validation.challenges.iter().find(|(sent, _)| *sent == data) else {
             return;
@@ -167,72 +158,107 @@ impl Quic {
             (validation.next_at, validation.deadline) = (self.now, deadline);
         }
         self.path.route.validate();
+        self.path.standing.proven_at = Some(self.now);
+        if self.path.standing.stage == Stage::Validating {
+            if let Some(multipath) = &mut self.multipath {
+                multipath.on_path_opened();
+            }
+            self.path.standing.stage = Stage::Open;
+            // The answer gives the path its first round trip.
+            self.path.contact.pings = true;
+        }
         // RFC 9000 section 9.4: a new port alone is most likely the same link.
-        if is_news && fallback.remote.ip() != self.path.route.addresses.remote.ip() {
+        if is_news && fallback.is_some_and(|old| old.remote.ip() != self.path.route.addresses.remote.ip()) {
             self.path.forget_link(self.now);
         }
-    }
-
-    pub(super) fn challenge_due(&self) -> Option<Time> {
-        Some(self.migration.as_ref()?.validation.as_ref()?.next_at)
-    }
-
-    pub(super) fn validation_deadline(&self) -> Option<Time> {
-        Some(self.migration.as_ref()?.validation.as_ref()?.deadline)
     }
 
     /// Goes back to the last good path (RFC 9000 section 9.3.2). If the client really has moved, its next packet
     /// starts the validation again.
     pub(super) fn on_validation_failed(&mut self) {
-        let validation = self.migration.as_mut().and_then(|migration| migration.validation.take());
-        if let Some(validation) = validation.filter(|_| !self.path.route.is_validated()) {
-            self.path.route = Route::new(validation.fallback, true);
+        let validation = self.path.migration.as_mut().and_then(|migration| migration.validation.take());
+        if self.path.standing.stage == Stage::Validating {
+            // Only a client gives a new path up, and not its main one, or the two ends could each give up the
+            // other's last. Any other is challenged again when its next packet comes.
+            if self.side.is_client() && !self.is_main_at_hand() {
+                self.path.standing.end(AbandonReason::Unreachable);
+            }
+        } else if !self.path.route.is_validated()
+            && let Some(fallback) = validation.and_then(|validation| validation.fallback)
+        {
+            self.path.route = Route::new(fallback, true);
             self.rotate_peer_id();
         }
     }
 
     /// Writes a datagram with a PATH_RESPONSE or a PATH_CHALLENGE, if one is due. No window holds these back.
     pub(super) fn transmit_path_frame(&mut self, out: &mut Vec<u8>) -> Option<Transmit> {
-        while let Some(queued) = self.migration.as_mut()?.queued.pop_front() {
-            if let Some(transmit) = self.send_path_frame(&queued, out) {
+        let is_challenge_due = self.path.challenge_due().is_some_and(|due| due <= self.now);
+        let queued = &mut self.path.migration.as_mut()?.queued;
+        // On a new path the two share a datagram, which leaves the amplification limit room for two more.
+        let response = queued.pop_back_if(|frame| {
+            is_challenge_due
+                && self.path.standing.stage == Stage::Validating
+                && frame.kind == frame::PATH_RESPONSE
+                && frame.to.has_same_remote(&self.path.route.addresses)
+        });
+        while response.is_none()
+            && let Some(queued) = self.path.migration.as_mut()?.queued.pop_front()
+        {
+            if let Some(transmit) = self.send_path_frame(&queued, None, out) {
                 return Some(transmit);
             }
         }
-        if self.challenge_due().is_none_or(|due| due > self.now) {
-            self.migration.take_if(|migration| migration.validation.is_none() && migration.probed.is_none());
+        if !is_challenge_due {
+            self.path
+                .migration
+                .take_if(|migration| migration.validation.is_none() && migration.probed.is_none());
             return None;
         }
         let data = self.random.draw().to_be_bytes();
         let challenge =
             PathFrame { kind: frame::PATH_CHALLENGE, data, to: self.path.route.addresses, off_path: None };
-        let transmit = self.send_path_frame(&challenge, out)?;
-        let validation = self.migration.as_mut()?.validation.as_mut()?;
+        let transmit = self.send_path_frame(&challenge, response.as_ref(), out)?;
+        let probe_timeout = self.path.probe_timeout();
+        let validation = self.path.migration.as_mut()?.validation.as_mut()?;
         validation.challenges.drain(..validation.challenges.len().saturating_sub(2 * CHALLENGES as usize));
         validation.challenges.push((data, transmit.size >= usize::from(BASE_MTU)));
         let doublings = match self.path.back_off {
             BackOff::Doubling => validation.challenges.len() - 1,
             BackOff::Bounded => 0,
         };
-        validation.next_at = self.now + self.path.probe_timeout() * (1 << doublings);
+        validation.next_at = self.now + probe_timeout * (1 << doublings);
         Some(transmit)
     }
 
     /// Queues the retirements that are due, and has the endpoint look for the new reset token.
     pub(super) fn on_peer_ids_changed(&mut self) {
+        // No frame may name a path that is over the peer's limit, even if the peer has issued IDs for it.
+        if self.peer.max_path_id.is_some_and(|max| self.path.id > max) {
+            return;
+        }
         for &sequence in self.path.peer_ids.take_retirements() {
-            self.control.push(Control::RetireConnectionId(sequence));
+            self.control.push(Control::RetireConnectionId(self.path.id, sequence));
         }
         self.has_endpoint_news = true;
     }
 
-    fn send_path_frame(&mut self, frame: &PathFrame, out: &mut Vec<u8>) -> Option<Transmit> {
+    fn send_path_frame(
+        &mut self,
+        frame: &PathFrame,
+        beside: Option<&PathFrame>,
+        out: &mut Vec<u8>,
+    ) -> Option<Transmit> {
         let (id, limit) = match frame.to.has_same_remote(&self.path.route.addresses) {
             true => (self.path.peer_ids.current, self.path.route.allow(BASE_MTU.into())),
             false => frame.off_path?,
         };
         // With an ACK frame, a full window cannot hold the peer's response back.
-        let mut frames = Vec::from([frame.kind as u8]);
-        frames.extend(frame.data);
+        let mut frames = Vec::new();
+        for PathFrame { kind, data, .. } in beside.into_iter().chain([frame]) {
+            frames.push(*kind as u8);
+            frames.extend(data);
+        }
         let acknowledges = frame.off_path.is_none();
         let has_ack =
             acknowledges && self.path.received.write(self.now, limit.saturating_sub(64), &mut frames);

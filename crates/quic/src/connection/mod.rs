@@ -8,13 +8,14 @@ mod early_data;
 mod handshake;
 mod handshake_packets;
 mod migration;
+mod multipath;
 mod receive;
 mod stats;
 mod streams;
 mod timers;
 mod transmit;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use self::close::State;
 pub use self::early_data::EarlyData;
 pub(crate) use self::handshake::Setup;
 use self::handshake::{Handshake, Peer};
-use self::migration::Migration;
+use self::multipath::Multipath;
 pub use self::stats::{FrameCounts, Memory, Stats};
 use self::timers::IdleTimer;
 use crate::cid::{LocalId, LocalIds, ResetToken};
@@ -32,9 +33,10 @@ use crate::error::ConnectionError;
 use crate::frame::{Control, Pending, StreamRange};
 use crate::keys::OneRttKeys;
 use crate::path::{Path, Route};
+use crate::path_id::PathId;
 use crate::qlog::Qlog;
 use crate::random::Random;
-use crate::repair::{Decoder, Repair};
+use crate::repair::Repair;
 use crate::space::CryptoStream;
 use crate::stream::{StreamEvent, Streams};
 use crate::stream_id::Side;
@@ -68,11 +70,12 @@ pub struct Quic {
     idle: IdleTimer,
     /// When there is next something to send, short of news from the peer or the application.
     wake_at: Option<Time>,
+    /// The path at hand, which between calls is the main one.
     path: Path,
-    migration: Option<Box<Migration>>,
+    multipath: Option<Box<Multipath>>,
+    /// What a client may send from, the preferred address first. Empty if it leaves that to the system.
+    local_addresses: Box<[IpAddr]>,
     repair: Repair,
-    /// Present on a client that has offered to use parity.
-    decoder: Option<Box<Decoder>>,
     prompter: Prompter,
     uplink: Uplink,
     stats: Stats,
@@ -120,13 +123,19 @@ impl Quic {
             crypto: CryptoStream::default(),
             streams: Streams::new(side, config),
             control: Pending::default(),
-            peer: Peer { ack_delay_exponent: 3, takes_ack_frequency: false, allows_migration: true },
+            peer: Peer {
+                ack_delay_exponent: 3,
+                takes_ack_frequency: false,
+                allows_migration: true,
+                max_path_id: None,
+                second_path: config.second_path,
+            },
             idle: IdleTimer::new(config.idle_timeout.into()),
             wake_at: None,
             path: Path::new(route, setup.local_id, config.initial_window.into(), &mut random),
-            migration: None,
+            multipath: None,
+            local_addresses: Box::default(),
             repair: Repair::new(config.repair),
-            decoder: (config.repair && side.is_client()).then(Box::default),
             prompter: Prompter::default(),
             uplink: Uplink::default(),
             stats: Stats::default(),
@@ -139,6 +148,7 @@ impl Quic {
             qlog: Qlog::new(config, side, &setup.original_destination),
             handshake: None,
         };
+        quic.path.decoder = (config.repair && side.is_client()).then(Box::default);
         quic.start_handshake(config, setup);
         quic
     }
@@ -204,7 +214,7 @@ impl Quic {
 
     /// Whether this end can use PARITY frames, which it must then tell its peer.
     pub fn takes_parity(&self) -> bool {
-        self.decoder.is_some()
+        self.path.decoder.is_some()
     }
 
     /// Lets repair send PARITY frames, as the peer has said that it takes them.
@@ -232,9 +242,15 @@ impl Quic {
         self.sent_log.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
+    /// A path for which the endpoint is to make an ID. Further paths get theirs a round trip sooner than the first,
+    /// since nothing can open them until then.
+    pub(crate) fn path_that_lacks_ids(&self) -> Option<PathId> {
+        self.local_ids.lacking().find(|path| self.is_confirmed() || *path != PathId::FIRST)
+    }
+
     /// Announces an ID that the endpoint has made for this connection.
-    pub(crate) fn issue_id(&mut self, id: LocalId, reset_token: ResetToken) {
-        self.control.push(Control::NewConnectionId(self.local_ids.issue(id, reset_token)));
+    pub(crate) fn issue_id(&mut self, path: PathId, id: LocalId, reset_token: ResetToken) {
+        self.control.push(Control::NewConnectionId(path, self.local_ids.issue(path, id, reset_token)));
     }
 
     /// Gives the client a token for its next connection (RFC 9000 section 8.1.3).

@@ -9,15 +9,13 @@ use crate::ack::Arrival;
 use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
 use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
-use crate::frame::{Control, Frame, Frames};
+use crate::frame::{Frame, Frames};
 use crate::keys::Opened;
 use crate::mtu::BASE_MTU;
 use crate::packet::{Header, Kind, MAX_TOKEN_BYTES, MIN_RESET_BYTES, SpaceId};
 use crate::path::FourTuple;
+use crate::path_id::PathId;
 use crate::time::{Span, Time};
-
-/// How many of a packet's ACK frames are read. Each can cost a pass over all sent packets, and hundreds would fit.
-const MAX_ACK_FRAMES: u8 = 2;
 
 /// What the packets of one datagram share.
 #[derive(Clone, Copy)]
@@ -30,15 +28,15 @@ pub(super) struct Datagram {
 
 /// What a 1-RTT packet's frames come to.
 #[derive(Default)]
-struct Contents {
+pub(super) struct Contents {
     eliciting: bool,
     /// It does more than probe a path.
     non_probing: bool,
     /// Some of its data could not be kept, so it must not be acknowledged (RFC 9000 section 13.1).
     is_refused: bool,
     /// For the ACK frame that follows it.
-    timestamp: Option<Span>,
-    acks: u8,
+    pub(super) timestamp: Option<Span>,
+    pub(super) acks: u8,
 }
 
 impl Quic {
@@ -52,12 +50,30 @@ impl Quic {
         bytes: &mut [u8],
     ) -> bool {
         let datagram = Datagram { from, ecn, arrived: self.advance(now), len: bytes.len() };
-        if from.has_same_remote(&self.path.route.addresses) {
-            self.path.route.on_received(bytes.len());
-        } else if self.side.is_client() || !self.is_confirmed() {
-            // RFC 9000 section 9: only a client moves, and not during the handshake.
-            return false;
+        if self.multipath.is_none() && self.local_addresses.is_empty() {
+            return self.on_datagram(datagram, bytes);
         }
+        let is_genuine = self.on_datagram_of_any_path(datagram, bytes);
+        self.settle_paths();
+        is_genuine
+    }
+
+    /// The same, once its path is at hand.
+    pub(super) fn on_datagram(&mut self, datagram: Datagram, bytes: &mut [u8]) -> bool {
+        if datagram.from.has_same_remote(&self.path.route.addresses) {
+            self.path.route.on_received(bytes.len());
+        } else if self.side.is_client() {
+            // RFC 9000 section 9: only a client moves.
+            return false;
+        } else if !self.is_confirmed() {
+            return self.on_datagram_of_escape(datagram, bytes);
+        }
+        self.read_datagram(datagram, bytes)
+    }
+
+    /// The same, once its source is known to be allowed.
+    #[inline]
+    pub(super) fn read_datagram(&mut self, datagram: Datagram, bytes: &mut [u8]) -> bool {
         self.stats.received_bytes += bytes.len() as u64;
         let tail = bytes.last_chunk().copied().filter(|_| bytes.len() >= MIN_RESET_BYTES).map(ResetToken);
         let result = if self.is_closed() {
@@ -157,10 +173,14 @@ impl Quic {
         let (Some(keys), Some(&addressed_as)) = (&mut self.keys, packet[1..].first_chunk()) else {
             return Ok(false);
         };
-        let (size, numbers) = (packet.len(), (self.path.received.expected(), self.path.sent.next_number()));
+        let size = packet.len();
+        let Some(opened) = keys.open(self.now, packet, number_at, self.path.numbering())? else {
+            return Ok(false);
+        };
         // RFC 9001 section 6.5.
-        let keep = || 3 * self.path.probe_timeout();
-        let Some(opened) = keys.open(self.now, packet, number_at, numbers, keep)? else { return Ok(false) };
+        keys.drop_previous_at(&self.path.key_marks, || {
+            self.now + 3 * Self::longest_probe_timeout(&self.path, self.multipath.as_deref())
+        });
         self.on_opened(datagram, addressed_as, opened, size)
     }
 
@@ -188,7 +208,7 @@ impl Quic {
             }
         }
         if let Some(sources) =
-            self.decoder.as_mut().and_then(|decoder| decoder.on_packet(self.now, opened.number))
+            self.path.decoder.as_mut().and_then(|decoder| decoder.on_packet(self.now, opened.number))
         {
             self.on_rebuilt(&sources)?;
         }
@@ -226,18 +246,18 @@ impl Quic {
         match frame {
             Frame::Stream(range, data) => {
                 contents.is_refused |= self.streams.on_stream(now, range, data)?.is_err();
-                if let Some(decoder) = self.decoder.as_mut().filter(|_| self.path.radio.has_lost()) {
+                if let Some(multipath) = &mut self.multipath {
+                    multipath.on_stream_frame(now, self.side, self.path.id);
+                }
+                if let Some(decoder) = self.path.decoder.as_mut().filter(|_| self.path.radio.has_lost()) {
                     decoder.on_stream(range, data);
                 }
             }
-            Frame::Ack(ack) if contents.acks < MAX_ACK_FRAMES => {
-                contents.acks += 1;
-                self.on_ack(datagram.arrived, &ack, contents.timestamp.take())?
-            }
-            Frame::Ack(_) => {}
+            Frame::Ack(ack) => self.on_path_ack(datagram.arrived, PathId::FIRST, &ack, contents)?,
+            Frame::Multipath(id, frame) => self.on_multipath_frame(datagram.arrived, id, frame, contents)?,
             Frame::Timestamp(at) if self.repair.is_enabled() => contents.timestamp = Some(at),
-            Frame::Ping => self.decoder.iter_mut().for_each(|decoder| decoder.on_ping()),
-            Frame::Parity(body) if let Some(decoder) = &mut self.decoder => decoder.on_parity(body),
+            Frame::Ping => self.path.decoder.iter_mut().for_each(|decoder| decoder.on_ping()),
+            Frame::Parity(body) if let Some(decoder) = &mut self.path.decoder => decoder.on_parity(body),
             Frame::Timestamp(_) | Frame::Parity(_) => {
                 return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
             }
@@ -267,20 +287,21 @@ impl Quic {
                 self.confirm();
             }
             Frame::NewConnectionId { issued, retire_prior_to } => {
-                self.path.peer_ids.add(issued, retire_prior_to)?;
-                self.on_peer_ids_changed();
+                self.on_new_id(PathId::FIRST, issued, retire_prior_to)?
             }
-            Frame::RetireConnectionId(sequence) => {
-                self.local_ids.retire(sequence)?;
-                // A peer can retire IDs that it has yet to be sent, as fast as we make new ones.
-                self.control.remove(&Control::NewConnectionId(sequence));
-                self.has_endpoint_news = true;
-            }
+            Frame::RetireConnectionId(sequence) => self.on_retired_id(PathId::FIRST, sequence)?,
             Frame::PathChallenge(data) => self.on_path_challenge(datagram, addressed_as, data),
             Frame::PathResponse(data) => self.on_path_response(data),
             Frame::ConnectionClose { .. } | Frame::ApplicationClose { .. } => _ = self.on_peer_close(frame),
-            Frame::ImmediateAck => self.path.received.acknowledge_at_once(now),
-            Frame::AckFrequency(frequency) => self.path.received.on_ack_frequency(frequency)?,
+            Frame::ImmediateAck => {
+                self.path.received.acknowledge_at_once(now);
+                if let Some(multipath) = &mut self.multipath {
+                    multipath.on_immediate_ack(self.path.id);
+                }
+            }
+            Frame::AckFrequency(frequency) => {
+                self.paths_mut().try_for_each(|path| path.received.on_ack_frequency(frequency))?
+            }
         }
         Ok(())
     }

@@ -30,6 +30,8 @@ pub struct Stats {
     pub missed_packets: u64,
     /// The part of `sent_bytes` that repair added.
     pub repair_bytes: u64,
+    /// The part of `repair_bytes` that took a second path.
+    pub second_path_copy_bytes: u64,
     /// Frames sent.
     pub sent_frames: FrameCounts,
     /// What has come of its 0-RTT data.
@@ -61,7 +63,7 @@ pub struct Memory {
     pub credit: usize,
     /// Open streams, each of up to [`STREAM_STATE_BYTES`](crate::STREAM_STATE_BYTES).
     pub streams: usize,
-    /// What the record of packets in flight takes.
+    /// What the record of packets in flight takes, with the state of any further paths.
     pub sent_packets: usize,
 }
 
@@ -83,7 +85,8 @@ impl Quic {
             unread: self.streams.window().unread() as usize,
             credit: self.streams.window().credit() as usize,
             streams: self.streams.len(),
-            sent_packets: self.path.sent.burst_bytes(),
+            sent_packets: self.paths().map(|path| path.sent.burst_bytes()).sum::<usize>()
+                + self.multipath.as_deref().map_or(0, size_of_val),
         }
     }
 }

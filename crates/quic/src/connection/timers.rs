@@ -53,7 +53,7 @@ impl Quic {
             let ours = earliest(self.wake_at, self.idle_deadline());
             earliest(
                 earliest(ours, self.loss_timeout()),
-                earliest(self.handshake_timeout(), self.validation_deadline()),
+                earliest(self.handshake_timeout(), self.path.validation_deadline()),
             )
         };
         due.map(|due| self.clock.instant(due))
@@ -69,7 +69,7 @@ impl Quic {
         if is_due(self.idle_deadline()) {
             return self.abort(ConnectionError::TimedOut);
         }
-        if is_due(self.validation_deadline()) {
+        if is_due(self.path.validation_deadline()) {
             self.on_validation_failed();
         }
         if is_due(self.handshake_timeout()) {
@@ -82,6 +82,7 @@ impl Quic {
                 Probe::Ping => {}
                 Probe::Data { packets } => self.resend_oldest(packets.into()),
             }
+            self.repeat_abandonments();
         }
     }
 
@@ -96,28 +97,35 @@ impl Quic {
 
     /// When the first packet that asks for an answer was sent, since the peer's last ACK frame.
     pub fn unanswered_since(&self) -> Option<Instant> {
-        self.path.contact.unanswered_since.map(|since| self.clock.instant(since))
+        // An answer by any path shows that the peer is there.
+        let since = self.path.contact.unanswered_since?;
+        Some(self.clock.instant(since.max(self.greatest(|path| path.contact.answered_at))))
     }
 
     /// The same, but counting the packets that the last ACK frame came too early for. While such frames keep
     /// coming, it stays within a third of a round trip of now, however long the queue.
+    ///
+    /// The silence of one path of two says nothing of the peer. So it is no earlier than when the other is asked,
+    /// which may be yet to come.
     pub fn awaiting_since(&self) -> Option<Instant> {
-        let largest = self.path.sent.largest_acked();
-        let mut later =
-            self.path.sent.in_flight().filter(|packet| Some(packet.number) > largest && !packet.is_mtu_probe);
         let floor = self.answered_at().checked_sub(self.rtt() / 3);
-        let since = later.next().map(|packet| self.clock.instant(packet.sent.at));
-        since.map(|since| since.max(floor.unwrap_or(since))).into_iter().chain(self.unanswered_since()).min()
+        let since = self.path.awaited_since().map(|since| self.clock.instant(since));
+        let since = since
+            .map(|since| since.max(floor.unwrap_or(since)))
+            .into_iter()
+            .chain(self.unanswered_since())
+            .min()?;
+        Some(self.second_path_asked_at().map_or(since, |asked| since.max(self.clock.instant(asked))))
     }
 
     /// When the newest packet that the peer has acknowledged left.
     pub fn acked_sent_at(&self) -> Instant {
-        self.clock.instant(self.path.contact.acked_sent_at)
+        self.clock.instant(self.greatest(|path| path.contact.acked_sent_at))
     }
 
     /// When the peer last showed that it hears us.
     pub fn answered_at(&self) -> Instant {
-        self.clock.instant(self.path.contact.answered_at)
+        self.clock.instant(self.greatest(|path| path.contact.answered_at))
     }
 
     /// Whether the path has of late kept packets for a round trip or more, and then delivered them.
@@ -127,7 +135,7 @@ impl Quic {
 
     /// When a genuine packet last came.
     pub fn heard_at(&self) -> Instant {
-        self.clock.instant(self.path.contact.heard_at)
+        self.clock.instant(self.greatest(|path| path.contact.heard_at))
     }
 
     /// How long the connection may be silent: the lower of the two ends' limits (RFC 9000 section 10.1).

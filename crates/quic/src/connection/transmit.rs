@@ -6,13 +6,15 @@ use std::time::Instant;
 use super::Quic;
 use crate::cid::LocalIds;
 use crate::coding::put_varints;
+use crate::config::SecondPath;
 use crate::congestion::Room;
 use crate::ecn::EcnCodepoint;
-use crate::frame::{self, Content, Control, Role};
+use crate::frame::{self, Content, Control, PathControl, Role};
 use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::packet_builder::{Draft, HeaderFields, PacketBuilder};
 use crate::path::{FourTuple, Purpose, Transmit};
+use crate::path_id::PathId;
 use crate::scheduler::Care;
 use crate::time::{Span, earliest};
 
@@ -24,8 +26,8 @@ const CLIENT_MTU_SEARCH_AFTER: u64 = 128 * 1024;
 /// packet, and one for a gap as soon as it counts as a loss.
 const ACK_THRESHOLD: u64 = 7;
 const REORDERING_THRESHOLD: u64 = 3;
-/// A NEW_CONNECTION_ID frame or our NEW_TOKEN, at the longest.
-const MAX_CONTROL_BYTES: usize = 80;
+/// The most copies on its own path for a frame that takes a second one at once.
+const COPIES_BESIDE_A_SECOND_PATH: u8 = 3;
 
 /// A 1-RTT packet that is written, and not yet protected.
 #[derive(Clone, Copy)]
@@ -52,23 +54,36 @@ impl Quic {
         out: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.advance(now);
-        let transmit = self.next_transmit(max_datagrams.get(), out);
-        match transmit {
-            Some(Transmit { size, destination, .. }) => {
-                self.stats.sent_bytes += size as u64;
-                if FourTuple::from_remote(destination).has_same_remote(&self.path.route.addresses) {
-                    self.path.route.on_sent(size);
-                }
-            }
-            None if self.is_closed() => {}
-            None => self.on_drained(),
+        let transmit = if self.multipath.is_some() {
+            self.transmit_on_any_path(max_datagrams.get(), out)
+        } else {
+            let transmit = self.next_transmit(max_datagrams.get(), out);
+            self.count_sent(transmit)
+        };
+        if transmit.is_none() && !self.is_closed() {
+            self.on_drained();
         }
         transmit
     }
 
-    fn next_transmit(&mut self, max_datagrams: usize, out: &mut Vec<u8>) -> Option<Transmit> {
+    /// Charges what was just written to the path at hand.
+    #[inline]
+    pub(super) fn count_sent(&mut self, transmit: Option<Transmit>) -> Option<Transmit> {
+        let Transmit { size, destination, .. } = transmit?;
+        self.stats.sent_bytes += size as u64;
+        if FourTuple::from_remote(destination).has_same_remote(&self.path.route.addresses) {
+            self.path.route.on_sent(size);
+        }
+        transmit
+    }
+
+    pub(super) fn next_transmit(&mut self, max_datagrams: usize, out: &mut Vec<u8>) -> Option<Transmit> {
         if let Some(keys) = self.keys.as_mut().filter(|_| self.handshake.is_none() && self.state.is_open())
-            && let Err(error) = keys.prepare(self.path.sent.next_number(), self.path.sent.largest_acked())
+            && let Err(error) = keys.prepare(
+                &mut self.path.key_marks,
+                self.path.sent.next_number(),
+                self.path.sent.largest_acked(),
+            )
         {
             self.fail(error);
         }
@@ -81,7 +96,8 @@ impl Quic {
                 return transmit;
             }
         }
-        if let Some(transmit) = self.migration.is_some().then(|| self.transmit_path_frame(out)).flatten() {
+        if let Some(transmit) = self.path.migration.is_some().then(|| self.transmit_path_frame(out)).flatten()
+        {
             return Some(transmit);
         }
         let mut room = self.room();
@@ -204,7 +220,7 @@ impl Quic {
         }
         if urgent && has_control {
             while !self.control.is_empty()
-                && packet.fits(MAX_CONTROL_BYTES)
+                && packet.fits(Control::MAX_BYTES)
                 && let Some(control) = self.control.pop()
             {
                 put_control(
@@ -274,15 +290,15 @@ impl Quic {
     pub(super) fn send_short(&mut self, packet: ShortDraft, ecn: Option<EcnCodepoint>, out: &mut [u8]) {
         let draft = packet.draft;
         let now = self.now;
-        let keys = match (&self.keys, &self.handshake) {
-            (Some(keys), _) => keys.local(),
+        let keys = match (&mut self.keys, &self.handshake) {
+            (Some(keys), _) => keys.use_local(),
             (None, Some(handshake)) if let Some(keys) = handshake.zero_rtt.sending_keys() => {
                 (&*keys.header, &*keys.packet)
             }
             (None, _) => return,
         };
         self.qlog.packet_sent(now, SpaceId::Data, draft.number, draft.size, draft.payload(out));
-        draft.seal(keys, out);
+        draft.seal_on(self.path.id, keys, out);
         self.stats.sent_packets += 1;
         if packet.has_ack {
             self.path.received.on_sent(now, draft.number, !draft.eliciting);
@@ -318,6 +334,22 @@ impl Quic {
         // Nobody has just asked for what a server pushes, and each copy would keep the client's radio awake.
         if self.side.is_server() && !link.radio.has_lost() && self.path.contact.is_peer_at_rest(self.now) {
             link.max_copies = 0;
+        }
+        if let Some(multipath) = &mut self.multipath
+            && self.repair.is_enabled()
+            && !self.repair.paused
+        {
+            if self.peer.second_path == SecondPath::Always && multipath.has_sound_spare(self.now) {
+                link.max_copies = link.max_copies.min(COPIES_BESIDE_A_SECOND_PATH);
+            }
+            let late_at = self.now + self.path.late_after();
+            for frame in frames.clone() {
+                multipath.detours.on_sent(self.now, frame, late_at, self.peer.second_path);
+            }
+        }
+        // The rest of repair leaves on the main path, where parity over another's packets would rebuild wrong bytes.
+        if self.multipath.as_ref().is_some_and(|multipath| !multipath.is_main(self.path.id)) {
+            return;
         }
         self.repair.on_sent(frames, link);
         self.repair.raise_shield(&self.path.sent, link);
@@ -373,7 +405,8 @@ impl Quic {
             self.streams.linger_until(),
             self.quick_probe_at(),
             self.prompter.ping_at(),
-            self.challenge_due(),
+            self.path.challenge_due(),
+            if self.multipath.is_some() { self.other_paths_wake_at() } else { None },
         ];
         self.wake_at = times.into_iter().map(|at| at.filter(|at| *at > now)).fold(None, earliest);
     }
@@ -399,7 +432,7 @@ impl Quic {
     }
 }
 
-/// Writes a frame of at most [`MAX_CONTROL_BYTES`], unless it has nothing to say any more.
+/// Writes a frame of at most [`Control::MAX_BYTES`], unless it has nothing to say any more.
 fn put_control(
     control: Control,
     ids: &LocalIds,
@@ -410,7 +443,12 @@ fn put_control(
     let out = &mut *packet.out;
     match control {
         Control::HandshakeDone => put_varints(&[frame::HANDSHAKE_DONE], out),
-        Control::RetireConnectionId(sequence) => put_varints(&[frame::RETIRE_CONNECTION_ID, sequence], out),
+        Control::RetireConnectionId(PathId::FIRST, sequence) => {
+            put_varints(&[frame::RETIRE_CONNECTION_ID, sequence], out)
+        }
+        Control::RetireConnectionId(path, sequence) => {
+            put_varints(&[frame::PATH_RETIRE_CONNECTION_ID, path.into(), sequence], out)
+        }
         Control::AckFrequency => {
             put_varints(
                 &[frame::ACK_FREQUENCY, 0, ACK_THRESHOLD, ack_delay.as_micros(), REORDERING_THRESHOLD],
@@ -422,14 +460,32 @@ fn put_control(
             put_varints(&[frame::NEW_TOKEN, token.len() as u64], out);
             out.extend_from_slice(token);
         }
-        Control::NewConnectionId(sequence) => {
-            let Some(issued) = ids.get(sequence) else { return };
-            put_varints(&[frame::NEW_CONNECTION_ID, sequence, 0, issued.id.len() as u64], out);
-            out.extend_from_slice(&issued.id);
-            out.extend_from_slice(&issued.reset_token.0);
+        Control::NewConnectionId(path, sequence) => {
+            if !put_new_id(ids, path, sequence, out) {
+                return;
+            }
         }
+        Control::Path(control) => control.put(out),
     }
-    // A client recovers no 1-RTT packet by a timeout until it has HANDSHAKE_DONE (RFC 9002 section 6.2.1).
-    let care = if control == Control::HandshakeDone { Care::Urgent } else { Care::Bulk };
+    let care = match control {
+        // A client recovers no 1-RTT packet by a timeout until it has HANDSHAKE_DONE (RFC 9002 section 6.2.1).
+        Control::HandshakeDone => Care::Urgent,
+        // Until these arrive, the peer sends into a path that has failed.
+        Control::Path(PathControl::Status { .. } | PathControl::Abandon(..)) => Care::Urgent,
+        _ => Care::Bulk,
+    };
     packet.record(Content::Control(control), Role::First(care));
+}
+
+/// Announces one of our IDs. Returns false if it has been retired.
+pub(super) fn put_new_id(ids: &LocalIds, path: PathId, sequence: u64, out: &mut Vec<u8>) -> bool {
+    let Some(issued) = ids.get(path, sequence) else { return false };
+    match path {
+        PathId::FIRST => put_varints(&[frame::NEW_CONNECTION_ID], out),
+        _ => put_varints(&[frame::PATH_NEW_CONNECTION_ID, path.into()], out),
+    }
+    put_varints(&[sequence, 0, issued.id.len() as u64], out);
+    out.extend_from_slice(&issued.id);
+    out.extend_from_slice(&issued.reset_token.0);
+    true
 }

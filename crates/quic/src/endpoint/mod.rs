@@ -281,10 +281,10 @@ impl Endpoint {
         for id in quic.local_ids.take_retired() {
             self.routes.retire_id(now, handle, &id);
         }
-        while quic.is_confirmed() && quic.local_ids.lacks() {
+        while let Some(path) = quic.path_that_lacks_ids() {
             let id = self.new_id();
             self.routes.add_id(handle, id);
-            quic.issue_id(id, self.reset_token(&id));
+            quic.issue_id(path, id, self.reset_token(&id));
         }
         let entry = &mut self.routes.entries[handle.0];
         if let Some(name) = &entry.server_name {

@@ -1,10 +1,15 @@
 //! Reads frames (RFC 9000 section 19).
 
 mod ack;
+mod multipath;
 mod sent;
 mod stream;
 
 pub(crate) use self::ack::Ack;
+pub(crate) use self::multipath::{
+    AbandonReason, MultipathFrame, PATH_ACK, PATH_ACK_ECN, PATH_NEW_CONNECTION_ID, PATH_RETIRE_CONNECTION_ID,
+    PathControl, PathStatus,
+};
 pub(crate) use self::sent::{Content, Control, Pending, Role, SentFrame, StreamControl};
 pub use self::stream::StreamRange;
 use crate::cid::{ConnectionId, IssuedId, ResetToken};
@@ -95,6 +100,8 @@ pub(crate) enum Frame<'a> {
     Parity(&'a [u8]),
     /// When the largest packet of the next ACK frame arrived, by the peer's clock.
     Timestamp(Span),
+    /// With the path ID that it names.
+    Multipath(u64, MultipathFrame<'a>),
 }
 
 /// How seldom the peer may acknowledge.
@@ -153,10 +160,7 @@ impl<'a> Frames<'a> {
                 Frame::StreamsBlocked(dir, rest.varint().filter(|count| *count <= MAX_STREAM_COUNT)?)
             }
             NEW_CONNECTION_ID => {
-                let sequence = rest.varint()?;
-                let retire_prior_to = rest.varint().filter(|prior| *prior <= sequence)?;
-                let id = ConnectionId::new(rest.short_counted().filter(|id| !id.is_empty())?)?;
-                let issued = IssuedId { sequence, id, reset_token: ResetToken(rest.array()?) };
+                let (issued, retire_prior_to) = read_issued_id(rest)?;
                 Frame::NewConnectionId { issued, retire_prior_to }
             }
             RETIRE_CONNECTION_ID => Frame::RetireConnectionId(rest.varint()?),
@@ -179,9 +183,17 @@ impl<'a> Frames<'a> {
             }),
             PARITY => Frame::Parity(rest.counted()?),
             TIMESTAMP => Frame::Timestamp(Span::from_micros(TIMESTAMP_MICROS) * rest.varint()?),
-            _ => return None,
+            _ => Frame::Multipath(rest.varint()?, MultipathFrame::read(kind, rest)?),
         })
     }
+}
+
+/// The fields of a NEW_CONNECTION_ID frame: the ID, and Retire Prior To.
+fn read_issued_id(rest: &mut Reader<'_>) -> Option<(IssuedId, u64)> {
+    let sequence = rest.varint()?;
+    let retire_prior_to = rest.varint().filter(|prior| *prior <= sequence)?;
+    let id = ConnectionId::new(rest.short_counted().filter(|id| !id.is_empty())?)?;
+    Some((IssuedId { sequence, id, reset_token: ResetToken(rest.array()?) }, retire_prior_to))
 }
 
 impl<'a> Iterator for Frames<'a> {
@@ -207,6 +219,7 @@ impl Frame<'_> {
             self,
             Self::Padding
                 | Self::Ack(_)
+                | Self::Multipath(_, MultipathFrame::Ack(_))
                 | Self::Timestamp(_)
                 | Self::ConnectionClose { .. }
                 | Self::ApplicationClose { .. }
@@ -217,7 +230,11 @@ impl Frame<'_> {
     pub(crate) fn is_probing(&self) -> bool {
         matches!(
             self,
-            Self::Padding | Self::PathChallenge(_) | Self::PathResponse(_) | Self::NewConnectionId { .. }
+            Self::Padding
+                | Self::PathChallenge(_)
+                | Self::PathResponse(_)
+                | Self::NewConnectionId { .. }
+                | Self::Multipath(_, MultipathFrame::NewConnectionId { .. })
         )
     }
 }

@@ -4,7 +4,8 @@
 
 use std::collections::VecDeque;
 
-use super::StreamRange;
+use super::{PathControl, StreamRange};
+use crate::path_id::PathId;
 use crate::scheduler::Care;
 use crate::stream_id::{Dir, StreamId};
 
@@ -54,8 +55,14 @@ pub(crate) enum Control {
     HandshakeDone,
     NewToken,
     AckFrequency,
-    NewConnectionId(u64),
-    RetireConnectionId(u64),
+    NewConnectionId(PathId, u64),
+    RetireConnectionId(PathId, u64),
+    Path(PathControl),
+}
+
+impl Control {
+    /// A PATH_NEW_CONNECTION_ID frame or our NEW_TOKEN, at the longest.
+    pub(crate) const MAX_BYTES: usize = 80;
 }
 
 /// Frames that wait to be sent. Each waits once at the most, so the state that they speak of bounds their number.
@@ -77,6 +84,10 @@ impl<T: PartialEq> Pending<T> {
 
     pub(crate) fn remove(&mut self, frame: &T) {
         self.0.retain(|waiting| waiting != frame);
+    }
+
+    pub(crate) fn retain(&mut self, is_wanted: impl FnMut(&T) -> bool) {
+        self.0.retain(is_wanted);
     }
 
     pub(crate) fn pop(&mut self) -> Option<T> {

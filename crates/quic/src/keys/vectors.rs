@@ -54,7 +54,7 @@ fn check_initial(sender: Side, number: u64, header: &str, payload: &[u8], expect
     let mut packet = [&bytes(header), payload, &[0; TAG_BYTES]].concat();
     let (number_at, keys) =
         (Header::parse(&packet).unwrap().number_at, initial_keys(suite, &bytes(ID), sender).local);
-    seal((&*keys.header, &*keys.packet), number, number_at, &mut packet);
+    seal((&*keys.header, &*keys.packet), (PathId::FIRST, number), number_at, &mut packet);
     assert_eq!(packet, bytes(expected));
 
     let keys = initial_keys(suite, &bytes(ID), sender.peer()).remote;
@@ -95,7 +95,7 @@ fn the_sample_chacha20_packet_is_sealed_and_opened() {
     let header_key = algorithm
         .header_protection_key(key("25a282b9e82f06f21f488917a4fc8f1b73573685608597d0efcb076b0ab7a7a4"));
     let mut packet = [&bytes("4200bff401")[..], &[0; TAG_BYTES]].concat();
-    seal((&*header_key, &*packet_key), 654_360_564, 1, &mut packet);
+    seal((&*header_key, &*packet_key), (PathId::FIRST, 654_360_564), 1, &mut packet);
     assert_eq!(packet, bytes("4cfe4189655e5cd55c41f69080575d7999c25a5bfb"));
     assert!(Sealed::new(&*header_key, &mut packet[..20], 1, 0).is_none());
     let opened = Sealed::new(&*header_key, &mut packet, 1, 654_360_000).unwrap().open(&*packet_key).unwrap();

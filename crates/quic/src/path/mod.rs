@@ -4,20 +4,30 @@
 
 mod address;
 mod contact;
+mod standing;
+mod validation;
+
+use std::net::IpAddr;
 
 pub(crate) use self::address::{AMPLIFICATION_FACTOR, Route};
 pub use self::address::{FourTuple, Transmit};
 use self::contact::Contact;
 pub(crate) use self::contact::{BackOff, Probe};
+pub(crate) use self::standing::Stage;
+use self::standing::Standing;
+use self::validation::Migration;
+pub(crate) use self::validation::{PathFrame, Validation};
 use crate::ack::{MAX_ACK_DELAY, ReceivedPackets};
 use crate::cid::{LocalId, PeerIds};
 use crate::congestion::{Controller, Sent};
 use crate::ecn::{EcnCodepoint, EcnSender};
+use crate::keys::{KeyMarks, Numbering};
 use crate::mtu::{BASE_MTU, MtuDiscovery};
 use crate::packet_builder::Draft;
+use crate::path_id::PathId;
 use crate::random::Random;
 use crate::recovery::{RttEstimator, SentPacket, SentPackets, Status};
-use crate::repair::{Conditions, Radio};
+use crate::repair::{Conditions, Decoder, Radio};
 use crate::stream::Streams;
 use crate::stream_id::Side;
 use crate::time::{Span, Time};
@@ -27,13 +37,19 @@ const LIKELY_RUN: u32 = 10;
 
 /// It outlives a change of address, which starts its measurements afresh but keeps its packet numbers.
 pub(crate) struct Path {
+    pub(crate) id: PathId,
+    pub(crate) standing: Standing,
     pub(crate) route: Route,
+    pub(crate) migration: Option<Box<Migration>>,
     pub(crate) peer_ids: PeerIds,
     /// The ID by which the peer last addressed us.
     pub(crate) addressed_as: LocalId,
     /// The two halves of its space of 1-RTT packets.
     pub(crate) sent: SentPackets,
     pub(crate) received: ReceivedPackets,
+    pub(crate) key_marks: KeyMarks,
+    /// Present on a client that has offered to use parity.
+    pub(crate) decoder: Option<Box<Decoder>>,
     /// The packet number that will be left out next.
     skip_at: u64,
     /// Packets below this number took an earlier route, and say nothing of this one (RFC 9000 section 9.4).
@@ -67,11 +83,16 @@ pub(crate) enum Purpose {
 impl Path {
     pub(crate) fn new(route: Route, local_id: LocalId, initial_window: u64, random: &mut Random) -> Self {
         Self {
+            id: PathId::FIRST,
+            standing: Standing::new(Stage::Open),
             route,
+            migration: None,
             peer_ids: PeerIds::default(),
             addressed_as: local_id,
             sent: SentPackets::default(),
             received: ReceivedPackets::new(MAX_ACK_DELAY),
+            key_marks: KeyMarks::default(),
+            decoder: None,
             skip_at: 16 + random.draw() % 48,
             first_on_route: 0,
             contact: Contact::new(),
@@ -84,6 +105,41 @@ impl Path {
             radio: Radio::default(),
             mtu: MtuDiscovery::new(BASE_MTU),
             ecn: EcnSender::default(),
+        }
+    }
+
+    /// An unused path to the same peer. It shares what the peer has asked for, and nothing that was measured.
+    pub(crate) fn sibling(&self, now: Time, id: PathId, random: &mut Random) -> Self {
+        Self {
+            id,
+            standing: Standing::new(Stage::Unused),
+            peer_ids: PeerIds::awaited(),
+            received: self.received.sibling(id),
+            decoder: self.decoder.is_some().then(Box::default),
+            back_off: self.back_off,
+            peer_ack_delay: self.peer_ack_delay,
+            controller: self.controller.sibling(now),
+            mtu: self.mtu.afresh(),
+            ..Self::new(Route::new(self.route.addresses, false), LocalId::default(), 0, random)
+        }
+    }
+
+    pub(crate) fn can_send(&self) -> bool {
+        self.standing.is_live() && !self.peer_ids.is_awaited()
+    }
+
+    /// Which of `addresses` it leaves from.
+    pub(crate) fn place_among(&self, addresses: &[IpAddr]) -> Option<usize> {
+        addresses.iter().position(|address| Some(*address) == self.route.addresses.local_ip)
+    }
+
+    #[inline]
+    pub(crate) fn numbering(&mut self) -> Numbering<'_> {
+        Numbering {
+            path: self.id,
+            marks: &mut self.key_marks,
+            expected: self.received.expected(),
+            next_sent: self.sent.next_number(),
         }
     }
 

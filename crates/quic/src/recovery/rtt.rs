@@ -66,6 +66,10 @@ impl RttEstimator {
         (self.latest, self.min) = (sample, Some(min));
     }
 
+    pub(crate) fn latest(&self) -> Span {
+        self.latest
+    }
+
     pub(crate) fn smoothed(&self) -> Span {
         self.smoothed
     }

@@ -6,6 +6,7 @@ use crate::congestion::Sent;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{Ack, Content, Role, SentFrame};
 use crate::packet_builder::Draft;
+use crate::path_id::MAX_PATHS;
 use crate::prefetch::prefetch_ends;
 use crate::time::{Span, Time};
 
@@ -23,10 +24,11 @@ const IDLE_ENTRIES: usize = 8;
 const FEW_PACKETS: usize = 1024;
 const BYTES_PER_PACKET: usize = 256;
 
-/// What a hostile peer can make the record of sent packets take while so many bytes are unacknowledged.
+/// What a hostile peer can make the records of all paths take while so many bytes are unacknowledged.
 pub const fn record_bytes(unacked: usize) -> usize {
     // Each ring doubles as it grows.
-    2 * (FEW_PACKETS + unacked / BYTES_PER_PACKET)
+    2 * MAX_PATHS
+        * (FEW_PACKETS + unacked / BYTES_PER_PACKET)
         * (size_of::<SentPacket>() + FRAMES_PER_PACKET * size_of::<SentFrame>())
 }
 

@@ -4,7 +4,7 @@
 //! has (RFC 9000 section 2.2), and credit never shrinks, so the peer needs to know nothing of this.
 
 use super::plan::Volley;
-use crate::frame::{self, Content, Control, Role, StreamControl};
+use crate::frame::{self, Content, Control, PathControl, Role, StreamControl};
 use crate::packet_builder::PacketBuilder;
 use crate::scheduler::Care;
 use crate::stream::Streams;
@@ -155,6 +155,8 @@ pub(super) fn frame_len(content: Content) -> usize {
     match content {
         Content::Stream(range) => range.frame_len(),
         Content::StreamControl(_) => StreamControl::MAX_BYTES,
+        Content::Control(Control::Path(_)) => PathControl::MAX_BYTES,
+        Content::Control(Control::NewConnectionId(..)) => Control::MAX_BYTES,
         _ => 1,
     }
 }
@@ -165,6 +167,7 @@ fn put_frame(content: Content, streams: &mut Streams, out: &mut Vec<u8>) -> bool
         Content::Stream(range) => return streams.put_again(range, out),
         Content::StreamControl(control) => return streams.put_control(control, out),
         Content::Control(Control::HandshakeDone) => out.push(frame::HANDSHAKE_DONE as u8),
+        Content::Control(Control::Path(control)) => control.put(out),
         Content::Ping => out.push(frame::PING as u8),
         Content::Control(_) | Content::Crypto { .. } => return false,
     }

@@ -2,9 +2,11 @@
 //!
 //! [`plan`] says how many [`copies`] a frame gets, and [`parity`] protects the end of a burst of bulk data, and is
 //! the [`shield`] of a long urgent message.
+//! [`detours`] are the copies that take a second path.
 
 mod budget;
 mod copies;
+mod detours;
 mod fades;
 mod losses;
 mod parity;
@@ -15,6 +17,7 @@ use std::collections::vec_deque;
 
 use self::budget::CopyBudget;
 use self::copies::{Copies, Plan};
+pub(crate) use self::detours::Detours;
 use self::losses::Losses;
 pub(crate) use self::losses::Radio;
 pub(crate) use self::parity::Decoder;
@@ -147,6 +150,11 @@ impl Repair {
     pub(crate) fn on_idle(&mut self) {
         (self.burst_since, self.uncovered, self.parity) = (None, 0, Vec::new());
         self.shield = Shield::default();
+    }
+
+    /// Parity names packets by their numbers, which mean others on another path.
+    pub(crate) fn on_new_main_path(&mut self) {
+        self.on_idle();
     }
 
     /// Takes in the frames of a packet that has just left, and plans their copies.

@@ -11,6 +11,7 @@ mod departures;
 mod handshake;
 mod index;
 mod keys;
+mod multipath;
 mod packets;
 mod paths;
 mod recovery;

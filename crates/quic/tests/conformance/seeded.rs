@@ -36,6 +36,14 @@ fn a_client_survives_seeded_peers() {
 }
 
 #[test]
+fn either_end_survives_seeded_peers_with_several_paths() {
+    for side in [Side::Server, Side::Client] {
+        let steps: usize = run(750, |script| script::connection_with_paths(side, script)).iter().sum();
+        assert!(steps > 750 * 30, "connections lived for only {steps} steps");
+    }
+}
+
+#[test]
 fn an_endpoint_survives_seeded_datagrams() {
     run(1000, script::endpoint);
 }

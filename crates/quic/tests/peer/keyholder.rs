@@ -1,6 +1,6 @@
 //! The peer's keys and packets. It runs a true TLS handshake, and keeps no other rule unless it is told to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -17,6 +17,7 @@ use super::wire::{Cursor, Frame, Parameters, SPACES, Space, long_header, varints
 pub(crate) struct Draft {
     pub(crate) space: Space,
     pub(crate) number: u64,
+    pub(crate) path: u64,
     pub(crate) number_len: usize,
     /// Flipped in the first byte, before protection.
     pub(crate) bits: u8,
@@ -35,6 +36,7 @@ pub(crate) struct Draft {
 pub(crate) struct Packet {
     pub(crate) space: Space,
     pub(crate) number: u64,
+    pub(crate) path: u64,
     pub(crate) first: u8,
     pub(crate) generation: usize,
     pub(crate) destination: Vec<u8>,
@@ -77,6 +79,8 @@ pub(crate) struct Peer {
     /// Bytes to put after them.
     pub(crate) more_parameters: Vec<u8>,
     pub(crate) levels: [Level; 3],
+    /// The numbers of each path but the first.
+    pub(crate) further_paths: BTreeMap<u64, Level>,
     pub(crate) generation: usize,
     /// The newest keys that the engine has used.
     pub(crate) engine_generation: usize,
@@ -89,6 +93,8 @@ pub(crate) struct Peer {
 }
 
 pub(crate) const RESET_TOKEN: [u8; 16] = *b"the first token.";
+/// What the peer's IDs for further paths begin with. The path's number follows, in two bytes.
+pub(crate) const PATH_MARK: [u8; 4] = *b"path";
 
 impl Peer {
     pub(crate) fn new(side: Side, address: SocketAddr, configs: Tls) -> Self {
@@ -112,6 +118,7 @@ impl Peer {
             parameters,
             more_parameters: Vec::new(),
             levels: Default::default(),
+            further_paths: BTreeMap::new(),
             generation: 0,
             engine_generation: 0,
             configs,
@@ -174,6 +181,7 @@ impl Peer {
         Draft {
             space,
             number: self.levels[space as usize].next_number - 1,
+            path: 0,
             number_len: 4,
             bits: 0,
             generation: self.generation,
@@ -236,7 +244,10 @@ impl Peer {
         self.derive(generation);
         let keys = &self.levels[space as usize].keys.as_ref().expect("the peer has keys").local;
         let key = generation.checked_sub(1).map_or(&keys.packet, |at| &self.updates[at].local);
-        let tag = key.encrypt_in_place(number, &packet, &mut payload).unwrap();
+        let tag = match draft.path {
+            0 => key.encrypt_in_place(number, &packet, &mut payload).unwrap(),
+            path => key.encrypt_in_place_for_path(path as u32, number, &packet, &mut payload).unwrap(),
+        };
         packet.extend(payload.iter().chain(tag.as_ref()));
         let (header, rest) = packet.split_at_mut(number_at + 4);
         let (first, number_bytes) = header.split_at_mut(number_at);
@@ -278,7 +289,16 @@ impl Peer {
         let (header, payload) = packet.split_at(number_at + usize::from(first & 3) + 1);
         // The peer is shown every packet in order, so the number is the next that ends in these bytes.
         let low = header[number_at..].iter().fold(0, |low, byte| low << 8 | u64::from(*byte));
-        let next = level.received.last().map_or(0, |last| last + 1);
+        let path = match destination.strip_prefix(&PATH_MARK) {
+            Some([high, low, ..]) => u16::from_be_bytes([*high, *low]).into(),
+            _ => 0,
+        };
+        let received = if path == 0 {
+            &mut level.received
+        } else {
+            &mut self.further_paths.entry(path).or_default().received
+        };
+        let next = received.last().map_or(0, |last| last + 1);
         let number = next + low.wrapping_sub(next) % (1 << (8 * (header.len() - number_at)));
         let mut generations = if is_long { 0..=0 } else { self.engine_generation..=newest };
         let (generation, frames) = generations.find_map(|generation| {
@@ -286,17 +306,19 @@ impl Peer {
                 0 => &keys.packet,
                 _ => &self.updates[generation - 1].remote,
             };
-            Some((
-                generation,
-                Frame::decode_all(key.decrypt_in_place(number, header, &mut payload.to_vec()).ok()?),
-            ))
+            let mut payload = payload.to_vec();
+            let plain = match path {
+                0 => key.decrypt_in_place(number, header, &mut payload),
+                _ => key.decrypt_in_place_for_path(path as u32, number, header, &mut payload),
+            };
+            Some((generation, Frame::decode_all(plain.ok()?)))
         })?;
 
-        if is_long && level.received.is_empty() && space == Space::Initial {
+        if is_long && received.is_empty() && space == Space::Initial {
             self.engine_id = source.clone();
         }
         self.engine_generation = self.engine_generation.max(generation);
-        level.received.insert(number);
+        received.insert(number);
         for frame in &frames {
             if let Frame::Crypto(offset, data) = frame
                 && let Some(known) = level.heard.len().checked_sub(*offset as usize)
@@ -308,7 +330,7 @@ impl Peer {
                 level.heard.extend(data.iter().skip(known));
             }
         }
-        Some(Packet { space, number, first, generation, destination, source, token, frames, sent, at })
+        Some(Packet { space, number, path, first, generation, destination, source, token, frames, sent, at })
     }
 
     fn derive(&mut self, generation: usize) {

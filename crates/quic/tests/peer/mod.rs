@@ -6,6 +6,7 @@
 
 pub(crate) mod keyholder;
 pub(crate) mod monitor;
+pub(crate) mod paths;
 pub(crate) mod script;
 pub(crate) mod tls;
 pub(crate) mod wire;

@@ -48,6 +48,11 @@ pub(crate) struct Monitor {
     pub(crate) from_engine: Credit,
     /// The engine's connection IDs after its first, and the reset token of each.
     pub(crate) ids: BTreeMap<u64, (Vec<u8>, [u8; 16])>,
+    /// The same for further paths, by path and sequence number, and the peer's packets there.
+    pub(crate) path_ids: BTreeMap<(u64, u64), Vec<u8>>,
+    path_numbers: BTreeSet<(u64, u64)>,
+    /// The highest path ID that the peer has allowed in a frame.
+    max_path: u64,
     /// By space: the peer's packet numbers.
     numbers: [BTreeSet<u64>; 3],
     /// By space: the highest number that the peer has acknowledged.
@@ -71,13 +76,17 @@ impl Credit {
 impl Monitor {
     /// The peer has sealed a packet. The engine may believe it from now on, though it need not.
     pub(crate) fn on_sealed(&mut self, draft: &Draft, frames: &[Frame]) {
-        self.numbers[draft.space as usize].insert(draft.number);
+        match draft.path {
+            0 => self.numbers[draft.space as usize].insert(draft.number),
+            path => self.path_numbers.insert((path, draft.number)),
+        };
         if draft.space == Space::Handshake {
             self.proven.extend(self.first_address);
         }
         for frame in frames {
             self.from_peer.on_frame(frame);
-            match frame {
+            match if let Frame::OnPath(0, plain) = frame { plain } else { frame } {
+                Frame::MaxPathId(path) => self.max_path = self.max_path.max(*path),
                 Frame::PathResponse(data) => self.proven.extend(self.challenges.get(data)),
                 Frame::Ack { ranges, .. } => {
                     let acked = &mut self.acked[draft.space as usize];
@@ -128,7 +137,10 @@ impl Monitor {
         assert!(!packet.frames.is_empty(), "a packet has no frames");
         let unacked =
             self.acked[space as usize].map_or(packet.number + 1, |it| packet.number.saturating_sub(it));
-        assert!(2 * unacked < 1 << (8 * ((first & 3) + 1)), "a packet number is too short");
+        assert!(
+            packet.path > 0 || 2 * unacked < 1 << (8 * ((first & 3) + 1)),
+            "a packet number is too short"
+        );
         if space == Space::Initial {
             let engine_is_client = peer.side.is_server();
             assert!(
@@ -183,6 +195,28 @@ impl Monitor {
                 let to = SocketAddr::new(packet.sent.destination.ip(), packet.sent.destination.port());
                 assert!(self.challenges.insert(*data, to).is_none(), "a challenge is repeated");
             }
+            Frame::OnPath(path, plain) => {
+                self.check_path(peer, *path);
+                match &**plain {
+                    Ack { ranges, .. } => {
+                        assert!(
+                            ranges
+                                .iter()
+                                .cloned()
+                                .flatten()
+                                .all(|it| self.path_numbers.contains(&(*path, it)))
+                        )
+                    }
+                    Frame::NewConnectionId { sequence, id, .. } => {
+                        assert_eq!(self.path_ids.entry((*path, *sequence)).or_insert(id.clone()), id)
+                    }
+                    _ => {}
+                }
+            }
+            Frame::PathAbandon(path, _) | Frame::PathBackup(path, _) | Frame::PathAvailable(path, _) => {
+                self.check_path(peer, *path)
+            }
+            Frame::MaxPathId(_) => self.check_path(peer, 0),
             Frame::NewToken(token) => assert!(peer.side.is_client() && !token.is_empty()),
             Frame::HandshakeDone => assert!(peer.side.is_client() && peer.levels[1].sent > 0),
             Frame::ImmediateAck | Frame::AckFrequency(_) => {
@@ -191,6 +225,12 @@ impl Monitor {
             Frame::Timestamp(_) => assert_eq!(peer.parameters.get(0x4c57_0010), Some(1)),
             _ => {}
         }
+    }
+
+    /// RFC 10069 sections 2 and 4.
+    fn check_path(&self, peer: &Peer, path: u64) {
+        let first = peer.parameters.get(0x3e).expect("a multipath frame went to a peer that takes none");
+        assert!(path <= first.max(self.max_path), "path {path} is over the peer's limit");
     }
 
     /// The engine has used a stream up to `end` (RFC 9000 section 4).

@@ -11,6 +11,7 @@ use std::time::Duration;
 use larkwire_quic::{Class, ConnectionError, Dir, EcnCodepoint, Event, STREAM_STATE_BYTES, Side};
 
 use super::monitor::content;
+use super::paths::{local_ip, new_path_id};
 use super::wire::{self, Frame, MAX_VARINT, SPACES, Space, varints};
 use super::{Policy, Rig, address, ms, new_id, stream, stream_id, tls};
 
@@ -80,6 +81,7 @@ struct Run {
     frames: Vec<Frame>,
     history: Vec<Vec<u8>>,
     from: SocketAddr,
+    path: u64,
     issued: u64,
     /// The engine's limits at first, by parameter.
     limits: wire::Parameters,
@@ -90,12 +92,25 @@ struct Run {
 
 /// A whole connection, with the engine on `side`. Returns how many steps it was open for.
 pub(crate) fn connection(side: Side, script: &[u8]) -> usize {
+    converse(side, None, script)
+}
+
+/// The same, with a peer that takes multipath.
+pub(crate) fn connection_with_paths(side: Side, script: &[u8]) -> usize {
+    converse(side, Some([0, 1, 2, 1000, 1000, 1000][script.len() / 2 % 6]), script)
+}
+
+fn converse(side: Side, max_path: Option<u64>, script: &[u8]) -> usize {
     let input = &mut Input(script);
     let mut rig = Rig::new(side, if input.one_in(8) { &tls::LONG } else { &tls::USUAL });
     configure(&mut rig, input);
+    if let Some(max_path) = max_path {
+        rig.peer.parameters.set(0x3e, max_path);
+    }
     let (from, is_whole) = (rig.peer.address, !input.one_in(4));
     let (streams, frames, history, limits) = Default::default();
-    let mut run = Run { rig, streams, frames, history, from, issued: 0, limits, is_garbled: false, steps: 0 };
+    let mut run =
+        Run { rig, streams, frames, history, from, path: 0, issued: 0, limits, is_garbled: false, steps: 0 };
     if is_whole {
         run.rig.handshake();
     } else if side.is_client() {
@@ -106,7 +121,7 @@ pub(crate) fn connection(side: Side, script: &[u8]) -> usize {
         run.step(input);
         open_for += usize::from(run.rig.is_open());
     }
-    if script.len() % 2 == 1 {
+    if script.len() % 2 == 1 && max_path.is_none() {
         run.finish_honestly();
     }
     run.check_memory();
@@ -204,6 +219,11 @@ impl Run {
         if self.limits.0.is_empty() {
             self.limits = self.rig.peer.engine_parameters().unwrap_or_default();
         }
+        let has_paths = self.rig.peer.parameters.get(0x3e).is_some() && self.rig.peer.has_keys(Space::Data);
+        if has_paths && self.rig.is_open() && input.0.first().is_some_and(|byte| *byte >= 176) {
+            input.byte();
+            return self.use_paths(input);
+        }
         match input.below(32) {
             0..8 => {
                 let frame = self.frame(input);
@@ -249,12 +269,22 @@ impl Run {
         let mut decoded =
             Frame::decode_all(&frames.iter().flat_map(Frame::encode).chain([0; 40]).collect::<Vec<_>>())
                 .into_iter();
-        let is_odd = decoded
-            .any(|it| matches!(it, Frame::NewConnectionId { id, .. } if id.len() != 8 && (1..=20).contains(&id.len())));
+        let is_odd = decoded.any(|it| match &it {
+            Frame::NewConnectionId { id, .. } => id.len() != 8 && (1..=20).contains(&id.len()),
+            // Nor could it tell which path they are on.
+            Frame::OnPath(path, plain)
+                if let Frame::NewConnectionId { sequence, retire_prior_to, .. } = **plain =>
+            {
+                it != new_path_id(*path, sequence, retire_prior_to)
+            }
+            _ => false,
+        });
         if !rig.peer.has_keys(space) || frames.is_empty() || is_odd {
             return;
         }
-        let (mut draft, mut flushes) = (rig.peer.draft(space, frames), true);
+        let on_path = if space == Space::Data { rig.draft_on(self.path, frames.clone()) } else { None };
+        let mut draft = on_path.unwrap_or_else(|| rig.peer.draft(space, frames));
+        let mut flushes = true;
         match input.byte() {
             ..192 => {}
             192..208 => flushes = false,
@@ -457,6 +487,48 @@ impl Run {
                 rig.deliver(self.from, &datagram);
             }
         }
+    }
+
+    /// What either end does with its paths.
+    fn use_paths(&mut self, input: &mut Input<'_>) {
+        let rig = &mut self.rig;
+        let newest = rig.monitor.path_ids.keys().last().map_or(2, |(path, _)| *path).max(2);
+        let path = newest.saturating_sub(input.pick(&[0, 0, 1, 1, 1, 2, 3]));
+        let frame = match input.below(32) {
+            0..5 => {
+                let sequence = input.pick(&[0, 0, 1, 2, 3]) + u64::from(path == 0);
+                new_path_id(path, sequence, input.below(sequence + 1))
+            }
+            5..9 => {
+                self.path = path;
+                if rig.peer.side.is_client() {
+                    self.from = address(1 + path as u8 % 4, 1000);
+                }
+                Frame::Padding(input.pick(&[1, 400, 1200]))
+            }
+            9..16 => return rig.answer_on_every_path(),
+            16 | 17 => Frame::PathAbandon(if input.one_in(4) { path } else { path.max(1) }, input.number(62)),
+            18 | 19 => Frame::PathBackup(path, input.number(6)),
+            20 | 21 => Frame::PathAvailable(path, input.number(6)),
+            22 => {
+                let bits = input.pick(&[3, 10, 33]);
+                Frame::MaxPathId(input.number(bits))
+            }
+            23 => Frame::PathsBlocked(path + u64::from(input.one_in(16))),
+            24 => Frame::PathIdsBlocked(path, if input.one_in(8) { input.number(4) } else { 0 }),
+            25..28 => match rig.ack_of_path(path) {
+                Some(ack) => ack,
+                None => return,
+            },
+            _ => {
+                let hosts = input.pick(&[&[1, 2][..], &[1, 2], &[2, 1], &[1], &[2], &[2, 3], &[3, 1, 2]]);
+                let now = rig.now;
+                rig.quic().set_local_addresses(now, &Vec::from_iter(hosts.iter().copied().map(local_ip)));
+                return rig.flush();
+            }
+        };
+        self.frames.push(frame);
+        self.send(Space::Data, input);
     }
 
     /// A step of the handshake, in or out of its order.

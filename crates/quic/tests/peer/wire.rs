@@ -11,6 +11,8 @@ pub(crate) enum Space {
 
 pub(crate) const SPACES: [Space; 3] = [Space::Initial, Space::Handshake, Space::Data];
 pub(crate) const MAX_VARINT: u64 = (1 << 62) - 1;
+/// The type of each frame that names a path, and of the one that it extends.
+const PATH_FORMS: [(u64, u8); 4] = [(0x3e, 2), (0x3f, 3), (0x3e78, 0x18), (0x3e79, 0x19)];
 
 /// The fields are in the order of RFC 9000 section 19. A direction is 0 for both ways, and 1 for one.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -55,6 +57,14 @@ pub(crate) enum Frame {
     AckFrequency([u64; 4]),
     Parity(Vec<u8>),
     Timestamp(u64),
+    /// The form of ACK, NEW_CONNECTION_ID or RETIRE_CONNECTION_ID that names a path (RFC 10069 section 4).
+    OnPath(u64, Box<Frame>),
+    PathAbandon(u64, u64),
+    PathBackup(u64, u64),
+    PathAvailable(u64, u64),
+    MaxPathId(u64),
+    PathsBlocked(u64),
+    PathIdsBlocked(u64, u64),
     /// Any bytes. In what is read, the rest of the packet from a frame that made no sense.
     Raw(Vec<u8>),
 }
@@ -85,7 +95,14 @@ impl Frame {
         Self::ack(ranges.into_iter().take(100))
     }
 
+    pub(crate) fn on_path(self, path: u64) -> Self {
+        Self::OnPath(path, self.into())
+    }
+
     pub(crate) fn is_eliciting(&self) -> bool {
+        if let Self::OnPath(_, frame) = self {
+            return frame.is_eliciting();
+        }
         use Frame::{Ack, ApplicationClose, Close, Padding, Timestamp};
         !matches!(self, Padding(_) | Ack { .. } | Close(..) | ApplicationClose(..) | Timestamp(_))
     }
@@ -131,6 +148,17 @@ impl Frame {
             Self::AckFrequency(fields) => with(&[0xaf], &varints(fields)),
             Self::Parity(body) => counted(&[0x2c57], body),
             Self::Timestamp(at) => varints(&[0x2c58, *at]),
+            Self::OnPath(path, frame) => {
+                let plain = frame.encode();
+                let (kind, _) = PATH_FORMS.iter().find(|(_, kind)| *kind == plain[0]).unwrap();
+                with(&[*kind, *path], &plain[1..])
+            }
+            Self::PathAbandon(path, code) => varints(&[0x3e75, *path, *code]),
+            Self::PathBackup(path, sequence) => varints(&[0x3e76, *path, *sequence]),
+            Self::PathAvailable(path, sequence) => varints(&[0x3e77, *path, *sequence]),
+            Self::MaxPathId(path) => varints(&[0x3e7a, *path]),
+            Self::PathsBlocked(path) => varints(&[0x3e7b, *path]),
+            Self::PathIdsBlocked(path, sequence) => varints(&[0x3e7c, *path, *sequence]),
             Self::Raw(bytes) => bytes.clone(),
         }
     }
@@ -147,7 +175,11 @@ impl Frame {
     }
 
     fn decode(it: &mut Cursor<'_>) -> Option<Self> {
-        Some(match it.int()? {
+        Self::decode_fields(it.int()?, it)
+    }
+
+    fn decode_fields(kind: u64, it: &mut Cursor<'_>) -> Option<Self> {
+        Some(match kind {
             0 => Self::Padding(1 + it.take(it.0.iter().take_while(|byte| **byte == 0).count())?.len()),
             1 => Self::Ping,
             kind @ (2 | 3) => {
@@ -192,7 +224,16 @@ impl Frame {
             0xaf => Self::AckFrequency([it.int()?, it.int()?, it.int()?, it.int()?]),
             0x2c57 => Self::Parity(it.counted()?),
             0x2c58 => Self::Timestamp(it.int()?),
-            _ => return None,
+            0x3e75 => Self::PathAbandon(it.int()?, it.int()?),
+            0x3e76 => Self::PathBackup(it.int()?, it.int()?),
+            0x3e77 => Self::PathAvailable(it.int()?, it.int()?),
+            0x3e7a => Self::MaxPathId(it.int()?),
+            0x3e7b => Self::PathsBlocked(it.int()?),
+            0x3e7c => Self::PathIdsBlocked(it.int()?, it.int()?),
+            _ => {
+                let (_, plain) = PATH_FORMS.iter().find(|(form, _)| *form == kind)?;
+                Self::OnPath(it.int()?, Self::decode_fields((*plain).into(), it)?.into())
+            }
         })
     }
 }

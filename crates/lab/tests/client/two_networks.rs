@@ -1,0 +1,168 @@
+//! A client whose app has handed it Wi-Fi and cellular.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Request, Response};
+use larkwire::client::{DeviceNetwork, Metering};
+use larkwire::{Body, Outcome};
+use tokio::time::Instant;
+
+use crate::network::Radio;
+use crate::world::{Phone, Visit, World, get, pass, slowly, unkeyed_post};
+
+struct Rider {
+    phone: Phone,
+    cellular: Radio,
+}
+
+impl Rider {
+    fn new(world: &World) -> Self {
+        let rider = Self { phone: world.phone(), cellular: Radio::new(&world.internet, &world.link, 1000) };
+        rider.phone.client.set_networks([rider.wi_fi(), rider.cellular()]);
+        rider
+    }
+
+    async fn connected(world: &World) -> Self {
+        let rider = Self::new(world);
+        rider.phone.client.connect().await.unwrap();
+        pass(2000).await;
+        assert_eq!(rider.open_paths(), 2);
+        rider
+    }
+
+    fn wi_fi(&self) -> DeviceNetwork {
+        DeviceNetwork::new("wi-fi", Metering::Unmetered, Arc::new(self.phone.radio.clone()))
+    }
+
+    fn cellular(&self) -> DeviceNetwork {
+        DeviceNetwork::new("cellular", Metering::Metered, Arc::new(self.cellular.clone()))
+    }
+
+    fn open_paths(&self) -> usize {
+        self.phone.client.connection().unwrap().open_paths()
+    }
+
+    async fn time(&self, request: Request<Body>) -> Duration {
+        let start = Instant::now();
+        self.phone.fetch(request).await.unwrap().unwrap();
+        start.elapsed()
+    }
+}
+
+async fn tile(_: Visit, _: Request<Body>) -> Response<Body> {
+    Response::new(vec![7; 20_000].into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_path_is_no_dead_edge() {
+    let world = World::new(3, slowly);
+    let rider = Rider::connected(&world).await;
+    let before = rider.phone.client.stats();
+    let write = rider.phone.fetch(unkeyed_post());
+    pass(500).await;
+    rider.phone.radio.set_in_tunnel(true);
+    assert_eq!(write.await.unwrap().unwrap(), "ok");
+    for pause in [0, 100, 3000, 30_000] {
+        pass(pause).await;
+        assert!(rider.time(unkeyed_post()).await < Duration::from_millis(1800));
+        assert!(!rider.phone.client.is_offline());
+    }
+    let after = rider.phone.client.stats();
+    assert_eq!((after.dials, after.moves, after.retries), (before.dials, 0, 0));
+    assert_eq!(world.seen().len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_handshake_takes_whichever_network_works_and_tiles_then_find_the_preferred_one() {
+    let world = World::new(1, tile);
+    let rider = Rider::new(&world);
+    rider.phone.radio.set_in_tunnel(true);
+    assert!(rider.time(get()).await < Duration::from_millis(700));
+    rider.phone.radio.set_in_tunnel(false);
+    for _ in 0..20 {
+        rider.time(get()).await;
+    }
+    let metered = rider.phone.client.metered_bytes();
+    rider.time(get()).await;
+    assert!(metered > 20_000 && rider.phone.client.metered_bytes() == metered);
+    assert_eq!(rider.phone.client.stats().connections, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_client_sends_nothing_on_either_network_even_if_one_is_dead() {
+    for is_dead in [false, true] {
+        let world = World::new(1, tile);
+        let rider = Rider::connected(&world).await;
+        rider.phone.radio.set_in_tunnel(is_dead);
+        rider.time(get()).await;
+        pass(10_000).await;
+        let sent = || (rider.phone.radio.packets_sent(), rider.phone.client.metered_bytes());
+        let before = sent();
+        pass(200_000).await;
+        assert_eq!(sent(), before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cap_ends_the_use_of_a_metered_network_until_it_is_raised() {
+    let world = World::new(1, async |_, _| Response::new(vec![7; 2_000_000].into()));
+    let rider = Rider::connected(&world).await;
+    let client = &rider.phone.client;
+    client.set_metered_cap(Some(300_000));
+    rider.phone.radio.set_in_tunnel(true);
+    let download = rider.phone.fetch(get());
+    pass(3000).await;
+    let crossed = || rider.cellular.packets();
+    let before = crossed();
+    pass(4000).await;
+    assert!((300_000..330_000).contains(&client.metered_bytes()), "{}", client.metered_bytes());
+    assert!(crossed() == before && !download.is_finished());
+    client.set_metered_cap(None);
+    assert_eq!(download.await.unwrap().unwrap().len(), 2_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cap_never_takes_the_only_network() {
+    let world = World::new(1, tile);
+    let rider = Rider::new(&world);
+    rider.phone.client.set_metered_cap(Some(0));
+    rider.time(get()).await;
+    assert_eq!((rider.phone.client.metered_bytes(), rider.cellular.packets_sent()), (0, 0));
+    rider.phone.radio.set_in_tunnel(true);
+    rider.phone.client.set_networks([rider.cellular()]);
+    assert!(rider.time(get()).await < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_write_outlives_every_change_of_the_list() {
+    let world = World::new(1, slowly);
+    let rider = Rider::new(&world);
+    let client = &rider.phone.client;
+    client.set_networks([]);
+    client.connect().await.unwrap();
+    let [wi_fi, cellular] = [rider.wi_fi(), rider.cellular()];
+    let lists = [vec![], vec![&wi_fi], vec![&cellular], vec![&wi_fi, &cellular], vec![&cellular, &wi_fi]];
+    let changes = lists.iter().flat_map(|from| lists.iter().flat_map(move |to| [from, to]));
+    for list in changes {
+        let write = rider.phone.fetch(unkeyed_post());
+        pass(500).await;
+        client.set_networks(list.iter().copied().cloned());
+        assert_eq!(write.await.unwrap().unwrap(), "ok");
+        pass(500).await;
+        assert_eq!(rider.open_paths(), list.len().max(1), "{list:?}");
+    }
+    assert_eq!((client.stats().connections, world.seen().len()), (1, 50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_that_gives_no_socket_is_passed_over_or_named() {
+    let world = World::new(1, tile);
+    let rider = Rider::new(&world);
+    let missing = DeviceNetwork::interface("no-such-if0", Metering::Unmetered);
+    rider.phone.client.set_networks([missing.clone()]);
+    let error = rider.phone.fetch(unkeyed_post()).await.unwrap().unwrap_err();
+    assert!(error.outcome() == Outcome::NotProcessed && error.to_string().contains("no-such-if0"), "{error}");
+    rider.phone.client.set_networks([missing, rider.cellular()]);
+    assert!(rider.time(get()).await < Duration::from_millis(500));
+}

@@ -1,0 +1,190 @@
+//! Chooses the main path: the preferred one, unless it is failing and another has just shown that it works.
+//!
+//! Each end judges by its own packets. A client also tells the server its choice, which the server prefers.
+
+use super::Multipath;
+use crate::config::SecondPath;
+use crate::connection::Quic;
+use crate::frame::{AbandonReason, Control, PathControl};
+use crate::path::{BackOff, Path, Stage};
+use crate::path_id::PathId;
+use crate::repair::Detours;
+use crate::stream_id::Side;
+use crate::time::{Span, Time};
+
+/// The pings that a late main path gets, and their spacing, so that a few losses do not pass for a failure.
+const LATE_PINGS: u8 = 6;
+const LATE_PING_GAP: Span = Span::from_millis(5);
+/// For so long after a client has gone round the main path, the server does so at once.
+const ECHO: Span = Span::from_millis(500);
+/// The least time between the pings that try a path which stands by.
+const PROBE_GAP: Span = Span::from_millis(100);
+/// A path that passes fewer bytes a second is failing too, once its backlog would take this many seconds,
+/// if another may be so many times as fast.
+const CRAWL_RATE: f64 = 100_000.0;
+const CRAWL_BACKLOG: f64 = 1.0;
+const FASTER: f64 = 3.0;
+
+/// What speaks against the main path.
+#[derive(Debug, Default)]
+pub(super) struct Doubt {
+    /// Since when it has seemed to be failing.
+    since: Option<Time>,
+    /// How often it has been pinged since it became late.
+    pings: u8,
+    /// When a server last got data by another path.
+    bypassed_at: Option<Time>,
+}
+
+impl Multipath {
+    /// A client that goes round the main path has found it late, and the response need not find that out again.
+    pub(in crate::connection) fn on_stream_frame(&mut self, now: Time, side: Side, path: PathId) {
+        if side.is_server() && path != self.main {
+            self.doubt.bypassed_at = Some(now);
+        }
+    }
+
+    pub(in crate::connection) fn has_sound_spare(&self, now: Time) -> bool {
+        let is_sound = |path: &Path| !path.standing.is_on_trial() && !path.is_failing(now);
+        self.others.iter().any(|path| path.standing.stage == Stage::Open && is_sound(path))
+    }
+
+    pub(in crate::connection) fn on_immediate_ack(&mut self, path: PathId) {
+        if path != self.main {
+            self.asked_on = Some(path);
+        }
+    }
+}
+
+impl Quic {
+    /// The path that gets the copies, and that would take over.
+    pub(super) fn second_path(&self) -> Option<&Path> {
+        let usable = self.other_paths().iter().filter(|path| path.can_send() && path.route.is_validated());
+        usable.min_by_key(|path| (path.is_failing(self.now), self.rank(path)))
+    }
+
+    /// Since when the second path has owed an answer, or else when it will be asked for one.
+    pub(in crate::connection) fn second_path_asked_at(&self) -> Option<Time> {
+        let second = self.second_path().filter(|path| path.standing.stage == Stage::Open)?;
+        second.awaited_since().or(self.path.failing_at())
+    }
+
+    pub(super) fn choose_main_path(&mut self) {
+        let now = self.now;
+        let Some(second) = self.second_path() else { return };
+        let is_failing = self.path.is_failing(now) || self.crawls_beside(second);
+        let is_preferred = self.rank(second) < self.rank(&self.path);
+        let id = second.id;
+        self.act_on_lateness();
+
+        let Some(multipath) = &mut self.multipath else { return };
+        let doubted_since = is_failing.then(|| multipath.doubt.since.unwrap_or(now));
+        multipath.doubt.since = doubted_since;
+        let Some(second) = multipath.other_mut(id) else { return };
+        second.review_trial(now);
+        let is_fit = second.standing.stage == Stage::Open && !second.is_late(now);
+        let has_just_answered = doubted_since.is_some_and(|since| second.contact.acked_sent_at >= since)
+            && second.rtt.latest() < second.failing_after();
+        // Another stack may send every path's acknowledgements on one, dead or not, until that is abandoned. Only
+        // a challenge is sure to be answered where it was made.
+        let needs_a_challenge = second.standing.stage == Stage::Open
+            && second.back_off == BackOff::Doubling
+            && self.path.failing_at().is_some_and(|at| now > at + self.path.failing_after());
+        if needs_a_challenge && second.standing.proven_at > doubted_since {
+            self.path.standing.end(AbandonReason::Unreachable);
+            self.make_main(id);
+            self.settle_paths();
+        } else if needs_a_challenge && second.challenge_due().is_none() {
+            self.on_path(id, Self::challenge_path);
+        } else if is_fit && has_just_answered {
+            self.path.standing.on_failed(now);
+            self.resend_oldest(usize::MAX);
+            self.make_main(id);
+        } else if is_fit && is_preferred && !second.standing.is_on_trial() {
+            self.make_main(id);
+        } else if doubted_since == Some(now) && second.sent.timed_from != Some(now) {
+            second.contact.pings = true;
+        } else if is_failing || second.is_late(now) || is_preferred {
+            // Only beside other traffic, so that an idle connection stays silent.
+            let silence = second.awaited_since().map_or(Span::ZERO, |since| now - since);
+            let gap = PROBE_GAP.max(if is_failing { silence.min(Span::from_secs(2)) } else { silence } / 4);
+            second.contact.pings |=
+                second.sent.timed_from.map(|last| last + gap) <= self.path.sent.timed_from;
+        }
+    }
+
+    /// When the choice may next change, short of news.
+    pub(super) fn choice_times(&self) -> [Option<Time>; 3] {
+        let (Some(multipath), Some(_)) = (&self.multipath, self.second_path()) else { return [None; 3] };
+        [self.late_ping_at(), self.path.failing_at(), multipath.detours.due()]
+    }
+
+    pub(super) fn make_main(&mut self, id: PathId) {
+        self.path.standing.has_originals = true;
+        self.path.data_at = None;
+        self.take_in_hand(id).expect("the new main path is one of the connection's");
+        self.path.standing.trust(self.now);
+        self.repair.on_new_main_path();
+        self.has_endpoint_news = true;
+        if let Some(multipath) = &mut self.multipath {
+            multipath.main = id;
+            multipath.doubt = Doubt::default();
+            multipath.detours = Detours::default();
+        }
+        self.announce_statuses();
+    }
+
+    /// Has a client ask the server to use the main path, and to keep the others in reserve (RFC 10069 section 3.3).
+    pub(super) fn announce_statuses(&mut self) {
+        let (Some(multipath), Side::Client) = (&mut self.multipath, self.side) else { return };
+        multipath.status_sequence = multipath.status_sequence.saturating_add(1);
+        for path in
+            std::iter::once(&self.path).chain(&multipath.others).filter(|path| path.standing.is_live())
+        {
+            self.control.push(Control::Path(PathControl::Status {
+                path: path.id,
+                sequence: multipath.status_sequence,
+                is_backup: path.id != multipath.main,
+            }));
+        }
+    }
+
+    /// Lower is preferred.
+    fn rank(&self, path: &Path) -> (bool, Option<usize>) {
+        (path.standing.is_backup(), path.place_among(&self.local_addresses))
+    }
+
+    fn crawls_beside(&self, second: &Path) -> bool {
+        let Some(rate) = self.path.controller.limited_rate() else { return false };
+        rate < CRAWL_RATE
+            && self.streams.has_waiting()
+            && self.streams.held() as f64 > CRAWL_BACKLOG * rate
+            && !second.standing.is_on_trial()
+            && second.controller.limited_rate().is_none_or(|other| other > FASTER * rate)
+    }
+
+    fn late_ping_at(&self) -> Option<Time> {
+        let pings = self.multipath.as_ref()?.doubt.pings;
+        if pings >= LATE_PINGS {
+            return None;
+        }
+        Some(self.path.late_at()? + LATE_PING_GAP * pings.into())
+    }
+
+    fn act_on_lateness(&mut self) {
+        let now = self.now;
+        let is_late = self.path.is_late(now);
+        let is_ping_due = self.late_ping_at().is_some_and(|at| at <= now);
+        let is_sparing = self.peer.second_path == SecondPath::WhenLate;
+        let Some(Multipath { doubt, detours, .. }) = self.multipath.as_deref_mut() else { return };
+        if is_ping_due {
+            doubt.pings += 1;
+            self.path.contact.pings = true;
+        } else if !is_late {
+            doubt.pings = 0;
+        }
+        if is_sparing && doubt.bypassed_at.is_some_and(|at| now < at + ECHO) {
+            detours.hurry(now);
+        }
+    }
+}
