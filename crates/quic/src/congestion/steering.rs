@@ -32,7 +32,7 @@ const MIN_WINDOW_PACKETS: u64 = 4;
 const AMPLE_AFTER: f64 = 0.8;
 /// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
-const BURST: f64 = 0.0075;
+const BURST: f64 = 0.015;
 const SHALLOW_BURST: f64 = 0.005;
 const MAX_BURST_PACKETS: u64 = 64;
 const MAX_ARREARS_PACKETS: u64 = 96;
