@@ -20,7 +20,7 @@ pub struct Config {
     pub connection_window: u32,
     /// The most that unread bytes and that credit come to together, if more than `connection_window`.
     pub receive_limit: u32,
-    /// The most written bytes that are kept until the peer acknowledges them. Only a fast path takes over 1 MiB.
+    /// The most written bytes that are kept until the peer acknowledges them. Only a fast path takes over 4 MiB.
     /// Urgent messages may pass it by a 32nd.
     pub send_buffer: u32,
     /// How many bytes may be in flight before the link has been measured.

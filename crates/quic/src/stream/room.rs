@@ -7,7 +7,8 @@ use crate::scheduler::{Deficit, Lane, Place, Rank};
 use crate::stream_id::StreamId;
 
 /// The send buffer of a path that is not fast. It holds a burst of responses whole, so that they can be sorted.
-const USUAL_BUFFER_BYTES: u64 = 1024 * 1024;
+/// A map's first screen is about 2 MB.
+const USUAL_BUFFER_BYTES: u64 = 4 * 1024 * 1024;
 /// The most that one stream may have waiting on such a path, so that a download cannot keep others out of the buffer.
 const USUAL_QUEUE_BYTES: u64 = 128 * 1024;
 
