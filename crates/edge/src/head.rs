@@ -4,6 +4,9 @@
 
 use std::io::Write;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use http::request::Parts;
@@ -39,6 +42,7 @@ pub(crate) struct Head {
     pub(crate) allowance: Option<Allowance>,
     /// Present if the request is logged.
     pub(crate) trail: Option<Trail>,
+    pub(crate) reservation: Option<Reservation>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
     fields: Vec<Field>,
     /// The memory that `fields` keep. They share it with those that were removed.
@@ -52,6 +56,20 @@ pub(crate) enum Flow {
     Whole,
     /// It is declared to be one. A response's head is no success, and a close cancels.
     Stream,
+}
+
+/// Says, once it is made, that memory is set aside for all of the response's body. That may then be read in large pieces.
+#[derive(Clone, Default)]
+pub(crate) struct Reservation(Arc<AtomicBool>);
+
+impl Reservation {
+    pub(crate) fn make(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_made(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 impl Head {
@@ -122,6 +140,7 @@ impl Head {
             interim: None,
             allowance: None,
             trail: None,
+            reservation: None,
             fields: Vec::new(),
             held_bytes: 0,
         }

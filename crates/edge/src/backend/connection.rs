@@ -12,7 +12,6 @@ use futures_util::future::BoxFuture;
 use http::Response;
 use http::uri::Scheme;
 use http_body::Frame;
-use larkwire::server::Allowance;
 use larkwire::{Body, BoxError};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -24,7 +23,7 @@ use super::endpoint::Endpoint;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
-use super::transport::{Ending, Io, SendError, Uploaded, piece_bytes};
+use super::transport::{Ending, Io, SendError, Uploaded};
 use crate::config::{Address, PoolConfig};
 use crate::head::Head;
 use crate::progress::unless_stalled;
@@ -218,12 +217,12 @@ impl Connection {
     pub(super) fn poll_frame(
         &mut self,
         cx: &mut Context<'_>,
-        allowance: Option<&Allowance>,
+        room: impl Fn() -> usize,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
         match self {
-            Self::Http1(connection) => connection.poll_frame(cx, allowance),
+            Self::Http1(connection) => connection.poll_frame(cx, room),
             Self::Http2(_, None) => Poll::Ready(Ok(None)),
-            Self::Http2(_, Some(stream)) => stream.poll_frame(cx, piece_bytes(allowance)),
+            Self::Http2(_, Some(stream)) => stream.poll_frame(cx, room()),
         }
     }
 

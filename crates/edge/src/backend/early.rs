@@ -12,7 +12,7 @@ use http_body::Frame;
 use larkwire::BoxError;
 
 use super::connection::Connection;
-use super::transport::Uploaded;
+use super::transport::{BLIND_READ_BYTES, Uploaded};
 use crate::progress::Progress;
 use crate::refusal::Refusal;
 use crate::spool::{Share, Spooled, Tape};
@@ -65,7 +65,7 @@ async fn exchange(connection: &mut Connection, mut tape: Tape) -> Result<Early, 
             poll_fn(|cx| match if is_declined { Poll::Pending } else { connection.poll_upload(cx) } {
                 Poll::Ready(written) => Poll::Ready(written.map(Event::Written)),
                 Poll::Pending if reading == Reading::On => {
-                    connection.poll_frame(cx, None).map_ok(Event::Read)
+                    connection.poll_frame(cx, || BLIND_READ_BYTES).map_ok(Event::Read)
                 }
                 Poll::Pending => Poll::Pending,
             });

@@ -7,6 +7,7 @@ use larkwire::Body;
 use prost::Message;
 
 use super::connection::Connection;
+use super::transport::BLIND_READ_BYTES;
 
 pub(super) const PATH: &str = "/grpc.health.v1.Health/Check";
 pub(super) const FIELDS: [(&str, &str); 2] = [("content-type", "application/grpc"), ("te", "trailers")];
@@ -40,7 +41,7 @@ pub(super) async fn judge(response: Response<()>, connection: &mut Connection) -
     let mut fields: HeaderMap = response.into_parts().0.headers;
     let mut body = Vec::new();
     while body.len() <= MAX_ANSWER_BYTES
-        && let Ok(Some(frame)) = poll_fn(|cx| connection.poll_frame(cx, None)).await
+        && let Ok(Some(frame)) = poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES)).await
     {
         match frame.into_data() {
             Ok(data) => body.extend_from_slice(&data),

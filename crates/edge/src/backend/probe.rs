@@ -13,6 +13,7 @@ use larkwire::Body;
 
 use super::expect::Expect;
 use super::http1::Http1;
+use super::transport::BLIND_READ_BYTES;
 use crate::head::Head;
 
 /// In front of a request line, this makes one that no server takes.
@@ -111,7 +112,7 @@ async fn send(connection: &mut Http1, probe: &Head, body: Body) -> Option<Status
 async fn read_to_end(connection: &mut Http1) -> bool {
     let mut read = 0;
     while read <= MAX_ANSWER_BYTES {
-        match poll_fn(|cx| connection.poll_frame(cx, None)).await {
+        match poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES)).await {
             Ok(Some(frame)) => read += frame.data_ref().map_or(0, |data| data.len()),
             Ok(None) => return connection.is_intact(),
             Err(_) => return false,

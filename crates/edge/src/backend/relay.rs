@@ -19,12 +19,12 @@ use larkwire::{Body, BoxError, Timeouts, semantics};
 use super::connection::Connection;
 use super::delivery::Delivery;
 use super::late_upload::{LateUpload, Link, stalled};
-use super::transport::Ending;
+use super::transport::{Ending, piece_bytes};
 use super::upload::Content;
 use super::upstream::{Afterwards, Slot};
 use super::{early, tunnel};
 use crate::config::RouteSettings;
-use crate::head::Head;
+use crate::head::{Head, Reservation};
 use crate::headers::{self, Removed};
 use crate::progress::{Progress, unless_stalled};
 use crate::refusal::Refusal;
@@ -65,6 +65,7 @@ struct Relay {
     removed: Removed,
     /// Tells how much the client has room for.
     allowance: Option<Allowance>,
+    reservation: Option<Reservation>,
     _read_ahead: Option<Hold>,
     stall_limit: Duration,
     /// Runs while the backend is the one being waited for.
@@ -181,6 +182,7 @@ impl Answered<'_> {
             removed,
             // A payment's response is read whatever room its client has.
             allowance: if self.delivery == Delivery::Keyed { None } else { self.head.allowance.clone() },
+            reservation: self.head.reservation.clone(),
             _read_ahead: None,
             stall_limit,
             stall: None,
@@ -213,7 +215,8 @@ impl Answered<'_> {
 impl Relay {
     fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
         let Some(link) = &self.source else { return Poll::Ready(None) };
-        let mut frame = ready!(link.with(|connection| connection.poll_frame(cx, self.allowance.as_ref())))?;
+        let room = || piece_bytes(self.allowance.as_ref(), self.reservation.as_ref());
+        let mut frame = ready!(link.with(|connection| connection.poll_frame(cx, room)))?;
         if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
             self.removed.clean_trailers(trailers);
         }

@@ -10,12 +10,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::client::TlsStream;
 
+use crate::head::Reservation;
+
 /// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
 const LEAST_READ_BYTES: usize = 512;
-pub(super) const MOST_READ_BYTES: usize = 16 * 1024;
+pub(super) const MOST_READ_BYTES: usize = 64 * 1024;
 /// Where the client's room is not known.
-const BLIND_READ_BYTES: usize = 8 * 1024;
+pub(super) const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) enum Io {
     Tcp(TcpStream),
@@ -103,7 +105,10 @@ impl<Proof> SendError<Proof> {
 }
 
 /// How much of a response to read now.
-pub(super) fn piece_bytes(allowance: Option<&Allowance>) -> usize {
+pub(super) fn piece_bytes(allowance: Option<&Allowance>, reservation: Option<&Reservation>) -> usize {
+    if reservation.is_some_and(Reservation::is_made) {
+        return MOST_READ_BYTES;
+    }
     allowance.map_or(BLIND_READ_BYTES, Allowance::sendable).clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
 }
 

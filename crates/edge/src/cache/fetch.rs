@@ -16,7 +16,7 @@ use super::policy::{Arrival, Policy, shareable_news};
 use super::store::{Found, Ticket};
 use super::wish::{Extent, narrows};
 use crate::backend::{Delivery, Ending, Relayed, Upload};
-use crate::head::Head;
+use crate::head::{Head, Reservation};
 use crate::headers;
 use crate::refusal::Refusal;
 use crate::routes::Route;
@@ -62,11 +62,12 @@ struct Asker(Option<oneshot::Sender<Result<Fetched, Refusal>>>);
 
 impl Fetch {
     pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>, found: Found) -> Self {
-        let request = match &found {
+        let mut request = match &found {
             Found::Nothing => head.detached(|name| !narrows(name), None),
             Found::Response(stale) => head.detached(|name| !narrows(name), stale.condition()),
             Found::Unshared => head.detached(|_| true, None),
         };
+        request.reservation = Some(Reservation::default());
         Self { ticket, request, share: route.share(head), route, found, extent }
     }
 
@@ -152,6 +153,11 @@ impl Fetch {
             _ => None,
         };
         let Some(kept) = kept else { return asker.tell(Ok(self.pass_unshared(response))) };
+        if length.is_some()
+            && let Some(reservation) = &self.request.reservation
+        {
+            reservation.make();
+        }
         let (parts, source) = response.into_parts();
         let mut fill = Fill::new(source, kept, most_bytes);
         let pass =

@@ -6,8 +6,9 @@ use bytes::Bytes;
 
 use crate::quic::{Quic, StreamId};
 
-/// A tail up to this size is copied, so that it does not keep its whole chunk in memory while it waits.
-const SHORT_TAIL_BYTES: usize = 16 * 1024;
+/// A tail up to this size is copied, so that it does not keep its whole chunk in memory while it waits. The edge reads
+/// no longer chunks.
+const SHORT_TAIL_BYTES: usize = 64 * 1024;
 
 /// The unwritten tail of a stream. It is empty, and takes no memory, unless flow control is holding it up.
 #[derive(Debug, Default)]

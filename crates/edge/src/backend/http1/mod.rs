@@ -7,8 +7,8 @@ mod request;
 mod response;
 mod unread;
 
+use std::cell::RefCell;
 use std::future::poll_fn;
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -16,7 +16,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
 use http_body::Frame;
-use larkwire::server::Allowance;
 use larkwire::{Body, BoxError, semantics};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Sleep, sleep};
@@ -30,6 +29,11 @@ use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
+
+thread_local! {
+    /// Every read of a thread lands here, and is copied to memory of exactly its size.
+    static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; MOST_READ_BYTES]);
+}
 
 pub(super) struct Http1 {
     io: Io,
@@ -173,18 +177,18 @@ impl Http1 {
         self.set_gentle(self.is_large && !self.is_uploading());
     }
 
-    /// The next part of the response's body.
+    /// The next part of the response's body. `room` says how much to read.
     pub(super) fn poll_frame(
         &mut self,
         cx: &mut Context<'_>,
-        allowance: Option<&Allowance>,
+        room: impl Fn() -> usize,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
         loop {
             let frame = self.reader.frame()?;
             if frame.is_some() || self.remaining() == Some(0) {
                 return Poll::Ready(Ok(frame));
             }
-            ready!(self.poll_read(cx, allowance))?;
+            ready!(self.poll_read(cx, &room))?;
         }
     }
 
@@ -250,7 +254,7 @@ impl Http1 {
     fn poll_head(&mut self, cx: &mut Context<'_>, request: &Head) -> Poll<Result<Response<()>, BoxError>> {
         loop {
             self.write_on(cx)?;
-            if self.poll_read(cx, request.allowance.as_ref())?.is_pending() {
+            if self.poll_read(cx, || piece_bytes(request.allowance.as_ref(), None))?.is_pending() {
                 let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
@@ -325,24 +329,15 @@ impl Http1 {
         let _ = socket2::SockRef::from(tcp).set_linger((!is_gentle).then_some(Duration::ZERO));
     }
 
-    fn poll_read(
-        &mut self,
-        cx: &mut Context<'_>,
-        allowance: Option<&Allowance>,
-    ) -> Poll<Result<(), BoxError>> {
+    fn poll_read(&mut self, cx: &mut Context<'_>, room: impl Fn() -> usize) -> Poll<Result<(), BoxError>> {
         if let Io::Tcp(tcp) = &self.io {
             ready!(tcp.poll_read_ready(cx))?;
         }
-        self.read(cx, piece_bytes(allowance))
-    }
-
-    /// Inlined, its buffer would make every poll of a request touch four more pages of the stack.
-    #[inline(never)]
-    fn read(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<Result<(), BoxError>> {
-        let mut bytes = [MaybeUninit::uninit(); MOST_READ_BYTES];
-        let mut bytes = ReadBuf::uninit(&mut bytes[..room]);
-        ready!(Pin::new(&mut self.io).poll_read(cx, &mut bytes))?;
-        Poll::Ready(self.reader.receive(bytes.filled()))
+        LANDING.with_borrow_mut(|landing| {
+            let mut bytes = ReadBuf::new(&mut landing[..room()]);
+            ready!(Pin::new(&mut self.io).poll_read(cx, &mut bytes))?;
+            Poll::Ready(self.reader.receive(bytes.filled()))
+        })
     }
 
     fn write_on(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
