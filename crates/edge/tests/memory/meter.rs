@@ -1,14 +1,16 @@
 //! Counts the heap of the edge's threads. The phones and the backends run on the test's, which is left out.
 
 #![expect(unsafe_code, reason = "an allocator has no safe interface")]
+#![allow(dead_code, reason = "each test program uses a part")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 static LIVE: AtomicIsize = AtomicIsize::new(0);
 static PEAK: AtomicIsize = AtomicIsize::new(0);
+static ALLOCATIONS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static LEFT_OUT: Cell<bool> = const { Cell::new(false) };
@@ -21,6 +23,20 @@ pub(crate) async fn peak_of(work: impl Future<Output = ()>) -> usize {
     PEAK.store(before, Relaxed);
     work.await;
     (PEAK.load(Relaxed) - before) as usize
+}
+
+/// How often other threads allocated, or grew a block, while `work` ran on this one.
+pub(crate) async fn allocations_of(work: impl Future<Output = ()>) -> usize {
+    LEFT_OUT.set(true);
+    let before = ALLOCATIONS.load(Relaxed);
+    work.await;
+    ALLOCATIONS.load(Relaxed) - before
+}
+
+/// What other threads hold now. Only differences mean anything.
+pub(crate) fn live_bytes() -> isize {
+    LEFT_OUT.set(true);
+    LIVE.load(Relaxed)
 }
 
 struct Meter;
@@ -43,6 +59,7 @@ unsafe impl GlobalAlloc for Meter {
 
 fn count(bytes: isize) {
     if !LEFT_OUT.get() {
+        ALLOCATIONS.fetch_add(usize::from(bytes > 0), Relaxed);
         PEAK.fetch_max(LIVE.fetch_add(bytes, Relaxed) + bytes, Relaxed);
     }
 }
