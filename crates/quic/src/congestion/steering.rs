@@ -32,8 +32,12 @@ const MIN_WINDOW_PACKETS: u64 = 4;
 const AMPLE_AFTER: f64 = 0.8;
 /// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
-const BURST: f64 = 0.015;
+const BURST: f64 = 0.0075;
 const SHALLOW_BURST: f64 = 0.005;
+/// Most bytes travel in long runs, and so most of an edge's sends are for those. A short buffer has overflowed by the
+/// time a run is this long. journal/cost-of-whole-trips.md has the other lengths.
+const LONG_BURST: f64 = 0.02;
+const LONG_RUN_BYTES: u64 = 256 * 1024;
 const MAX_BURST_PACKETS: u64 = 64;
 const MAX_ARREARS_PACKETS: u64 = 96;
 
@@ -84,7 +88,14 @@ impl Controller {
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
     /// shallow buffer would drop runs that pass for fades.
     pub(super) fn burst(&self, now: Time) -> u64 {
-        let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
+        let is_undisturbed = self.backed_off_at.is_none() && !self.competitors.are_known();
+        let length = if self.is_congested() {
+            SHALLOW_BURST
+        } else if is_undisturbed && self.run_bytes >= LONG_RUN_BYTES {
+            LONG_BURST
+        } else {
+            BURST
+        };
         let packets = |rate: f64, length: f64| (rate * length) as u64 / self.mtu;
         let own = packets(self.rate.unwrap_or(self.pace).min(self.pace), length).clamp(1, MAX_BURST_PACKETS);
         (own + packets(self.pace, self.pacer.arrears(now)).min(MAX_ARREARS_PACKETS)) * self.mtu
