@@ -180,12 +180,7 @@ impl CompetingFlows {
 
     /// Whether the queue has stayed above its target for a round trip, as when others fill what this flow leaves.
     pub(super) fn are_suspected(&self) -> bool {
-        self.queued_rounds > 0 || self.are_known()
-    }
-
-    /// Whether there is more to go by than a queue, which may be our own.
-    pub(super) fn are_known(&self) -> bool {
-        self.is_warned || self.rival.is_some() || self.yielding_since.is_some()
+        self.queued_rounds > 0 || self.is_warned || self.rival.is_some() || self.yielding_since.is_some()
     }
 
     /// Whether a short queue has outlasted a drain, with no sign of whose it is.
