@@ -190,7 +190,7 @@ class Site:
 
         def edge(cpus: Cpus, workers: int) -> Server:
             flags = ["--workers", workers, "--backend", f"http://{self.backend.address}"]
-            flags += ["--cache", TILE_PREFIX] if has_cache else []
+            flags += ["--cache", TILE_PREFIX, "--cache-budget", f"{rig.cache_mib}MiB"] if has_cache else []
             program = rig.edges.get(kind, rig.larkwire)
             return self.serve(cpus, program, "edge", *pems, *flags, "--ledger", rig.new_file("db"))
 

@@ -70,7 +70,7 @@ def main() -> None:
         "--build", type=build, action="append", default=[], metavar="NAME=PROGRAM", help="one more edge, for --proxies"
     )
     parser.add_argument("--proxies", nargs="+", help=f"edge, nginx, haproxy or a build; all but haproxy take {CACHING}")
-    parser.add_argument("--cache-mib", type=int, default=256, help="the size of nginx's cache")
+    parser.add_argument("--cache-mib", type=int, default=256, help="the size of each proxy's cache")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000), help="of whole trips")
     for flag, choices in {
         "--requests": list(TRAFFIC),
