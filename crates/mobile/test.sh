@@ -35,6 +35,8 @@ run_python() {
     local programs=(tests/test_*.py) program
     $timing && programs=(timing/timing.py)
     for program in "${programs[@]}"; do PYTHONPATH=$work/python against_edge python3 "$program"; done
+    $timing || PYTHONPATH=$work/python timeout 600 unshare --map-root-user --net \
+        python3 -B tests/two_interfaces.py "${LARKWIRE:-$target/debug/larkwire}" "$(mktemp -d -p "$work")"
 }
 
 # The manual's payment sample, as a function for tests/SampleTest.kt.
@@ -160,7 +162,7 @@ run_swift() {
     against_edge "${inside[@]}" env LD_LIBRARY_PATH="$folder" "$folder/main"
 }
 
-install openssl
+install openssl iproute2
 if [[ $1 == install ]]; then install_kotlin; exit; fi
 [[ -n ${LARKWIRE:-} ]] || cargo build -q -p larkwire-cli --profile $profile
 ./generate.sh "$work" $profile

@@ -88,6 +88,17 @@ suspend fun binding() {
         val sizes = coroutineScope { List(200) { async { client.send(Request("$URL/bytes/$it")).body.size } }.awaitAll() }
         assertEquals(List(200) { it }, sizes)
     }
+    test("a client uses the networks that it is handed, and counts the metered one") {
+        val bound = java.util.concurrent.ConcurrentHashMap.newKeySet<String>()
+        val binder = object : SocketBinder {
+            override fun bind(network: String, descriptor: Int) = (network == "cellular").also { bound.add(network) }
+        }
+        val own = Client(config.copy(secondPath = SecondPath.ALWAYS, tcpFallback = false))
+        own.setMeteredCap(20_000_000)
+        own.setNetworks(listOf(DeviceNetwork("wi-fi", metered = false), DeviceNetwork("cellular", metered = true)), binder)
+        assertEquals(50_000, own.send(Request("$URL/bytes/50000")).body.size)
+        assertTrue(own.meteredBytes() > 50_000 && bound.size == 2)
+    }
     test("a coroutine without a dispatcher does not run on the network's thread") { name ->
         withContext(Dispatchers.Unconfined) {
             count(name)

@@ -104,6 +104,10 @@ impl Standing {
         self.trial.is_some()
     }
 
+    pub(crate) fn has_answered_on_trial(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| trial.answers > 0)
+    }
+
     pub(crate) fn on_failed(&mut self, now: Time) {
         let is_relapse = self.trusted_at.is_some_and(|at| now < at + RELAPSE);
         self.relapses = if is_relapse { (self.relapses + 1).min(MOST_RELAPSES) } else { 0 };

@@ -24,6 +24,7 @@ const PROBE_GAP: Span = Span::from_millis(100);
 const CRAWL_RATE: f64 = 100_000.0;
 const CRAWL_BACKLOG: f64 = 1.0;
 const FASTER: f64 = 3.0;
+const PATIENCE_BEFORE_A_SLOW_PATH: Span = Span::from_secs(1);
 
 /// What speaks against the main path.
 #[derive(Debug, Default)]
@@ -85,6 +86,11 @@ impl Quic {
         let is_fit = second.standing.stage == Stage::Open && !second.is_late(now);
         let has_just_answered = doubted_since.is_some_and(|since| second.contact.acked_sent_at >= since)
             && second.rtt.latest() < second.failing_after();
+        // A short stall of a fast path costs less than a move to a slow one.
+        let is_worth_waiting_for = is_far_faster(&self.path, second)
+            && self.path.failing_at().is_some_and(|at| now < at + PATIENCE_BEFORE_A_SLOW_PATH);
+        let is_missed = second.standing.has_answered_on_trial()
+            && (is_far_faster(second, &self.path) || self.path.is_late(now));
         // Another stack may send every path's acknowledgements on one, dead or not, until that is abandoned. Only
         // a challenge is sure to be answered where it was made.
         let needs_a_challenge = second.standing.stage == Stage::Open
@@ -96,11 +102,11 @@ impl Quic {
             self.settle_paths();
         } else if needs_a_challenge && second.challenge_due().is_none() {
             self.on_path(id, Self::challenge_path);
-        } else if is_fit && has_just_answered {
+        } else if is_fit && has_just_answered && !is_worth_waiting_for {
             self.path.standing.on_failed(now);
             self.resend_oldest(usize::MAX);
             self.make_main(id);
-        } else if is_fit && is_preferred && !second.standing.is_on_trial() {
+        } else if is_fit && is_preferred && (!second.standing.is_on_trial() || is_missed) {
             self.make_main(id);
         } else if doubted_since == Some(now) && second.sent.timed_from != Some(now) {
             second.contact.pings = true;
@@ -187,4 +193,8 @@ impl Quic {
             detours.hurry(now);
         }
     }
+}
+
+fn is_far_faster(path: &Path, other: &Path) -> bool {
+    other.controller.limited_rate().is_some_and(|rate| path.controller.rate() > FASTER * rate)
 }
