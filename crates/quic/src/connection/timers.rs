@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Quic;
+use crate::config::SecondPath;
 use crate::error::ConnectionError;
 use crate::path::Probe;
 use crate::time::{Span, Time, earliest};
@@ -93,6 +94,10 @@ impl Quic {
             self.path.contact.on_progress();
         }
         self.path.contact.pings = true;
+        // A write may be waiting for the answer.
+        if self.peer.second_path == SecondPath::Always {
+            self.paths_mut().filter(|path| path.can_send()).for_each(|path| path.contact.pings = true);
+        }
     }
 
     /// When the first packet that asks for an answer was sent, since the peer's last ACK frame.
