@@ -70,8 +70,9 @@ impl Quic {
         self.path.route.on_received(len);
         self.has_endpoint_news = true;
         let migration = self.path.migration.get_or_insert_default();
-        let unfinished = migration.validation.take().filter(|_| !old.is_validated());
-        let fallback = unfinished.map_or(Some(old.addresses), |validation| validation.fallback);
+        let unfinished = migration.validation.take();
+        let fallback =
+            if old.is_validated() { Some(old.addresses) } else { unfinished.and_then(|it| it.fallback) };
         if fallback.is_some_and(|fallback| from.has_same_remote(&fallback)) {
             self.path.route.validate();
         } else {

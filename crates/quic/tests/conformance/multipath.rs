@@ -208,6 +208,18 @@ fn a_finished_from_a_new_address_counts_only_from_larkwire_and_proves_nothing_of
 }
 
 #[test]
+fn going_back_to_an_address_that_never_answered_proves_nothing() {
+    let mut rig = agreed(Server);
+    rig.send_on(1, second_address(), [Ping, Padding(1200)]);
+    rig.wait(ms(10_000));
+    rig.send_on(1, address(3, 3000), [Ping]);
+    rig.send_on(1, second_address(), [PathAbandon(0, 0)]);
+    rig.fill_window();
+    let (received, sent) = rig.monitor.traffic[&second_address()];
+    assert!(sent <= 3 * received);
+}
+
+#[test]
 fn a_thousand_paths_in_turn_take_no_more_memory_than_ten() {
     let [few, many] = [10, 990].map(|paths| {
         let mut rig = agreed(Server);
