@@ -227,3 +227,16 @@ async fn a_launch_takes_two_round_trips_with_a_chain_of_10_kb_or_one_that_compre
         assert!(began.elapsed() < 6 * DELAY, "{:?}", began.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_server_of_an_early_read_is_known_with_no_wait_and_that_of_a_write_is_not() {
+    let fleet = Fleet::new();
+    let _edge = fleet.serve(EDGE, fleet.identity.server());
+    for (request, waits) in [(get("/"), false), (post("x"), true)] {
+        let client = fleet.visitor().await;
+        let began = tokio::time::Instant::now();
+        let peer = client.early_peer(&request).await.unwrap();
+        assert_eq!(began.elapsed() >= DELAY, waits);
+        assert_eq!(client.peer(&request).await.unwrap(), peer);
+    }
+}

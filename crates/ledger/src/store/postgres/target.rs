@@ -194,9 +194,8 @@ impl TlsOptions {
             (Some(certificate), Some(key)) => (certificate, key),
             _ => return Err("sslcert and sslkey go together".into()),
         };
-        let key = sections::<PrivateKeyDer>(path)?.into_iter().next();
-        let key = key.ok_or_else(|| format!("{path} holds no private key in PEM"))?;
-        let identity = CertifiedKey::from_der(sections(certificate)?, key, &crypto_provider());
+        let key = sections::<PrivateKeyDer>(path, "private key")?.swap_remove(0);
+        let identity = CertifiedKey::from_der(sections(certificate, "certificate")?, key, &crypto_provider());
         identity.map(Some).map_err(|error| format!("{path}: {error}"))
     }
 }
@@ -213,12 +212,10 @@ pub(super) fn crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-/// Every section of one kind in a PEM file, which some editors begin with a byte order mark.
-fn sections<T: PemObject>(path: &str) -> Result<Vec<T>, String> {
+/// Every section of one kind in a PEM file, of which there is at least one.
+fn sections<T: PemObject>(path: &str, what: &'static str) -> Result<Vec<T>, String> {
     let text = std::fs::read(path).map_err(|error| format!("{path}: {error}"))?;
-    T::pem_slice_iter(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text))
-        .collect::<Result<_, _>>()
-        .map_err(|error| format!("{path}: {error}"))
+    larkwire_runtime::tls::sections(&text, what).map_err(|error| format!("{path}: {error}"))
 }
 
 #[cfg(test)]
