@@ -54,6 +54,11 @@ Someone with a ticket of their own can send early data from a forged address, an
 handshake unless a token proves its address. The price is that a phone whose IP address has changed gains nothing, and nor does a client that keeps no
 tokens. We have no figure for how often real phones keep theirs.
 
+## A GET that is none
+
+A test from outside found that a GET with `x-http-method-override: DELETE` ran early (F545). Such headers have many spellings, and a wrong guess costs one round trip, so any
+header with `method` in its name now holds a request back, at both ends.
+
 ## Other stacks
 
 ngtcp2's server on GnuTLS turned our early data down at first. rustls counts a ticket's age in whole seconds, and GnuTLS refuses an age above its own count.

@@ -28,6 +28,23 @@ Virtual time, `sim --kind trips --apps starts --phones 1000 --seconds 30`, one s
 
 On the weak radio the hellos queue in the uplink, and p99 is a tenth worse.
 
+## On real sockets
+
+Release builds in turn on an idle 32-core machine, three runs each: 400 phones on `city` for 30 s, and one worker. The last four rows are of 10,000 stays with one request of 100 bytes each.
+
+| | Before | After |
+| --- | --- | --- |
+| A launch, p50 / p99 in ms | 449 / 1,031; 449 / 1,210; 453 / 1,209 | 310 / 602; 311 / 579; 312 / 607 |
+| A restart | 447 / 898; 448 / 930; 451 / 1,217 | 307 / 481; 309 / 490; 311 / 533 |
+| A return | 303 / 755; 304 / 752; 307 / 745 | 155 / 326; 156 / 342; 157 / 355 |
+| Its 40 tiles | 771 / 1,464; 775 / 1,403; 776 / 1,265 | 639 / 1,020; 647 / 980; 645 / 1,006 |
+| The edge's CPU for a launch, in µs | 635; 626; 728 | 675; 776; 764 |
+| For a return | 561; 571; 673 | 676; 714; 649 |
+| kB up and down for a launch | 4.2, 9.5 | 7.3, 14.2 |
+| For a return | 3.9, 5.0 | 7.0, 7.2 |
+
+So a start costs the edge about a fifth more CPU. We have not profiled that.
+
 ## Only when someone waits
 
 Repeating every hello took repair from 0.43 to 0.74% of a clean link's bytes in connections of 40 s, and a dial to a dead edge past its bound of 20 packets. So only a dial that the app
@@ -49,3 +66,13 @@ The app's socket factory judged an edge in a handshake over TCP, after QUIC's: f
 | Show the factory the chain in a handshake in memory | With no private key it fails either way, and the verdict would be a guess from the error. |
 | Shake hands beside the QUIC dial | Three round trips, as without Larkwire. |
 | **Make the factory of the manager** | Chosen: `install` does so for the platform's, and `trust` for the app's. Any other factory still shakes hands. |
+
+`crates/mobile/test.sh time kotlin` times a new client's first call over 120 ms with no loss. With OkHttp 3.13 and a debug build of the library, 21 times each in one JVM, in ms:
+
+| | Median | The JVM's first | The worst other |
+| --- | --- | --- | --- |
+| Plain OkHttp | 370 | 452 | 379 |
+| Larkwire, with the app's socket factory | 499 | 604 | 505 |
+| Larkwire, with its trust manager | 251 | 260 | 253 |
+
+The rows ran in this order, so the last one's first call found the classes loaded.

@@ -79,7 +79,7 @@ impl Connection {
             EarlyData::Offered => {
                 let size: usize = fields.iter().map(Field::size).sum();
                 let fits = self.early.remembered.is_some_and(|it| size <= it.limits.section_bytes);
-                if profile.may_go_early() && end && fits { Ok(()) } else { Err(SendError::Blocked) }
+                if may_run_twice(profile, fields) && end && fits { Ok(()) } else { Err(SendError::Blocked) }
             }
             EarlyData::Rejected => self.use_up_rejected_ids(),
         }
@@ -117,8 +117,8 @@ impl Connection {
 
     /// Hands a message's head to the application, now or at the handshake's end.
     pub(super) fn deliver_head(&mut self, event: Event) {
-        let may_run_twice = matches!(event, Event::Head { profile, end: true, .. } if profile.may_go_early());
-        if self.is_reading_early() && !may_run_twice {
+        let is_harmless = || matches!(&event, Event::Head { profile, fields, end: true, .. } if may_run_twice(*profile, fields));
+        if self.is_reading_early() && !is_harmless() {
             self.early.held.push(event);
         } else {
             self.events.push_back(event);
@@ -157,4 +157,11 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Some frameworks run a GET as the method that a header names, and spell that header in many ways.
+fn may_run_twice(profile: Profile, fields: &[Field]) -> bool {
+    let names_a_method =
+        |field: &Field| field.name != ":method" && field.name.windows(6).any(|part| part == b"method");
+    profile.may_go_early() && !fields.iter().any(names_a_method)
 }

@@ -195,7 +195,8 @@ fn a_client_sends_nothing_early_but_a_get_or_head_with_no_key_and_no_body() {
     let mut scene = Scene::new();
     let mut client = scene.dial();
     let others = ["POST", "PUT", "DELETE", "OPTIONS", "QUERY", "get"].map(|method| request(method, &[]));
-    for head in others.iter().chain([&request("GET", &[("idempotency-key", "1")])]) {
+    let gets = [("idempotency-key", "1"), ("x-http-method-override", "DELETE"), ("x_method_override", "PUT")];
+    for head in others.iter().chain(&gets.map(|field| request("GET", &[field]))) {
         assert_eq!(scene.send(&mut client, head), Err(SendError::Blocked));
     }
     let with_body = client.1.send_request(scene.now, &read(0), Timeouts::default(), false);
@@ -221,10 +222,11 @@ fn another_clients_early_writes_wait_for_the_handshake_and_never_come_without_it
         let kinds = [
             (request("POST", &[]), true),
             (request("GET", &[("idempotency-key", "1")]), true),
+            (request("GET", &[("x-http-method-override", "DELETE")]), true),
             (request("GET", &[]), false),
         ];
         let mut sent = Vec::new();
-        for (head, end) in kinds.iter().cycle().take(3 * count) {
+        for (head, end) in kinds.iter().cycle().take(kinds.len() * count) {
             let id = client.1.start(Dir::Bi, &headers(head));
             if *end {
                 client.1.finish(id).unwrap();
