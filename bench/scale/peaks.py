@@ -3,15 +3,18 @@
 Throughput is right answers a second, as the phones count and check them. A tile, a ride and a payment count one each.
 """
 
+import csv
 import itertools
+import json
 import math
 import statistics
 from argparse import Namespace
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from pathlib import Path
 
 from cpus import Cpus
-from rig import PHONE_RATE, SOCKETS_A_THREAD, WARM_UP_S, Phones, Report, Rig, Site, link_flags
+from rig import CACHING, PHONE_RATE, SOCKETS_A_THREAD, WARM_UP_S, Phones, Report, Rig, Site, link_flags
 from table import row, wait
 
 # Payments are made rare, or this would measure the ledger's disk.
@@ -24,6 +27,10 @@ THREAD_PHONES = 500
 CORES_A_WORKER = 4
 # The load on more workers rises between these shares of one worker's peak for each.
 NEAR = (0.4, 1.05)
+# Of one phone's requests a second, those that are no tiles.
+SMALL_RATE = 1.4
+# About how many small requests a worker answers with no tiles, for each answer at its peak with them.
+SMALL_PEAK = 0.4
 WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 
 
@@ -31,6 +38,7 @@ WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 class Traffic:
     client: str = "larkwire"
     link: str = "none"
+    has_tiles: bool = True
 
 
 @dataclass
@@ -75,40 +83,62 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
 def overload(rig: Rig, args: Namespace) -> None:
     """One worker: its peak, and then the second half of a steady load of twice that, or --times."""
-    seconds = args.seconds or 18
+    seconds = args.seconds or 40
 
-    def peak_around(traffic: Traffic, guess: float) -> Peak:
-        return find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), 12)
+    def own_peak(kind: str, traffic: Traffic, guess: float) -> Peak:
+        for _ in range(3):
+            peak = find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), 12, kind)
+            # A load that never passed the peak, or that began past it, shows too low a one.
+            if peak.passed and peak.answers > 0.6 * guess:
+                break
+            guess = peak.answers
+        return peak
 
-    def own_peak(traffic: Traffic) -> Peak:
-        peak = peak_around(traffic, args.capacity)
-        # Twice a peak that the load never passed would be less than twice the real one.
-        return peak if peak.passed else peak_around(traffic, peak.answers)
-
-    def trial(traffic: Traffic, peak: Peak, times: float) -> list[object]:
-        with rig.site("edge", 1, rig.cpus) as site:
-            groups = offer(site, traffic, times * peak.answers, seconds, 0)
+    def trial(kind: str, traffic: Traffic, peak: Peak, small_peak: Peak | None, times: float) -> list[object]:
+        waits = rig.new_file("csv")
+        with rig.site(kind, 1, rig.cpus) as site:
+            groups = offer(site, traffic, times * peak.answers, seconds, 0, waits)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
         offered = sum(report["requests"] for report in reports) / seconds
         answers = statistics.mean(answers_by_second(reports)[seconds // 2 : seconds])
+        # The stock client records no single waits, so its p99 is of the whole run, and counts failures.
+        taken, p99 = "", max(report["interactive_ms"]["p99"] for report in reports)
+        if waits.exists():
+            answered = later_waits(waits, seconds / 2)
+            rate = len(answered) / (seconds / 2)
+            taken = f"{rate:.0f}" + (f"={rate / small_peak.answers:.0%} of {small_peak}" if small_peak else "")
+            p99 = statistics.quantiles(answered, n=100)[-1]
         return [
-            f"{traffic.client} {traffic.link}",
+            f"{kind} {traffic.client} {traffic.link}",
             peak,
             round(offered),
             f"{answers:.0f}={answers / peak.answers:.0%}",
             "/".join(f"{unanswered_share(reports, kind):.1%}" for kind in ("tile", "interactive")),
-            wait(max(report["interactive_ms"]["p99"] for report in reports)),
+            taken,
+            wait(p99),
             max(sample.resident_kib for sample in samples) // 1024,
             sum((Counter(report["failures"]) for report in reports), Counter[str]()).most_common(3),
         ]
 
-    row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB", "failures")
+    row("client", "peak/s", "offered", "answered", "lost tiles/small", "small taken/s", "their p99", "MiB", "failures")
     # One at a time: a neighbour's phones would slow the worker more in the overload than at the peak.
-    for client, link in itertools.product(args.clients, args.links or ["none"]):
+    kinds = [kind for kind in args.proxies or [] if kind.removesuffix(CACHING) in rig.edges] or ["edge"]
+    for kind, client, link in itertools.product(kinds, args.clients, args.links or ["none"]):
         traffic = Traffic(client, link)
-        peak = Peak(args.peak, busy=1, passed=True) if args.peak else own_peak(traffic)
+        peak = Peak(args.peak, busy=1, passed=True) if args.peak else own_peak(kind, traffic, args.capacity)
+        small_peak = None
+        if client == "larkwire" and max(args.times) > 2:
+            small_peak = own_peak(kind, replace(traffic, has_tiles=False), SMALL_PEAK * peak.answers)
         for times in args.times:
-            row(*trial(traffic, peak, times))
+            row(*trial(kind, traffic, peak, small_peak, times))
+
+
+def later_waits(file: Path, from_s: float) -> list[float]:
+    """The waits in ms of the small requests that were answered, and were due this long after the first or later."""
+    with file.open() as lines:
+        rows = [(float(due), float(ms), answered) for due, ms, _, answered, *_ in csv.reader(lines)]
+    start = min(due for due, _, _ in rows) + 1000 * from_s
+    return [ms for due, ms, answered in rows if due >= start and answered == "true"]
 
 
 def find_peak(
@@ -128,10 +158,13 @@ def find_peak(
     return Peak(answers, cores / workers, passed=answers < 0.9 * high)
 
 
-def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int) -> list[Phones]:
-    count = round(rate / PHONE_RATE)
+def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int, waits: Path | None = None) -> list[Phones]:
+    count = round(rate / (PHONE_RATE if traffic.has_tiles else SMALL_RATE))
     flags = ["--seconds", seconds, "--ramp-seconds", ramp_s, *RARE_PAYMENTS]
+    if not traffic.has_tiles:
+        flags = ["--workload", rides_alone(site.rig, count, seconds, ramp_s)]
     if traffic.client == "larkwire":
+        flags += ["--waits", waits] if waits else []
         threads = min(len(site.rest), math.ceil(count / THREAD_PHONES))
         flags += [
             "--warm-up-seconds",
@@ -145,6 +178,17 @@ def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int) 
     groups = math.ceil(count / THREAD_PHONES)
     flags += ["--phones", count // groups, "--patience-seconds", 5]
     return [site.stock("--seed", next(site.rig.numbers), *flags, link=traffic.link) for _ in range(groups)]
+
+
+def rides_alone(rig: Rig, phones: int, seconds: int, ramp_s: int) -> Path:
+    """A workload with no tiles, whose phones begin one after another over `ramp_s`."""
+    path = rig.new_file("jsonl")
+    with rig.workload(phones, seconds, "ride").open() as lines, path.open("w") as file:
+        for line in lines:
+            request = json.loads(line)
+            if request["at_ms"] >= 1000 * ramp_s * request["phone"] / phones:
+                file.write(line)
+    return path
 
 
 def answers_by_second(reports: list[Report]) -> list[int]:

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
 use http::{HeaderValue, Response};
-use larkwire_h3::Profile;
+use larkwire_h3::{Profile, ShedOrder};
 use larkwire_runtime::driver;
 use larkwire_runtime::shedding::SHEDDING;
 use parking_lot::Mutex;
@@ -102,10 +102,13 @@ impl Resources {
         started.await.is_ok()
     }
 
-    /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
+    /// Tells the client, with a response that it gets anyway, what is likely to be turned away.
     pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
-        if self.queue.lock().is_overwhelmed(driver::now()) {
-            response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
+        let queue = self.queue.lock();
+        if queue.is_overwhelmed(driver::now()) {
+            response
+                .headers_mut()
+                .insert(SHEDDING, queue.ration().map_or(HeaderValue::from_static("?1"), Into::into));
         }
         response
     }
@@ -117,6 +120,8 @@ impl Resources {
     pub(super) fn add_to(&self, stats: &mut Stats) {
         self.tally.add_to(stats);
         stats.lag = stats.lag.max(self.queue.lock().lag());
+        let held_back = self.queue.lock().ration().map_or(0, |percent| 100 - percent);
+        stats.held_back_percent = stats.held_back_percent.max(held_back);
         stats.memory_budget += self.budget.limit() as u64;
         stats.memory_reserved += self.budget.fixed() as u64;
         stats.memory_lent += self.budget.used().saturating_sub(self.budget.fixed()) as u64;
@@ -142,6 +147,7 @@ impl Quota {
         now: Instant,
         bytes: usize,
         profile: Profile,
+        is_rationed: impl FnOnce() -> bool,
     ) -> Option<(Hold, Class)> {
         let interactive = profile.is_interactive();
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
@@ -149,7 +155,13 @@ impl Quota {
             resources.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let class = if interactive { Some(Class::Interactive) } else { self.find_room(resources, now) };
+        let class = match profile.shed_order() {
+            ShedOrder::First => self.find_room(resources, now),
+            ShedOrder::Later => {
+                resources.queue.lock().lets_in_interactive(is_rationed).then_some(Class::Interactive)
+            }
+            ShedOrder::Last => Some(Class::Payment),
+        };
         let admitted = class.and_then(|class| Some((self.account.reserve(bytes, interactive)?, class)));
         if admitted.is_none() {
             resources.count_shed(interactive);

@@ -77,7 +77,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
     pub(super) fn begin_round(&mut self, now: Instant, backlog: usize) -> bool {
         self.tasks.poll_woken();
         let mut queue = self.resources.queue.lock();
-        queue.begin_round(backlog);
+        queue.begin_round(now, backlog);
         (self.now, self.strained) = (now, queue.is_strained(now));
         drop(queue);
         while let Some(turn) = { self.resources.queue.lock().next(now) } {
@@ -106,7 +106,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
     /// Has `worker` woken when there is more to do, and says `false` if there is already.
     pub(super) fn park(&self, worker: &Waker) -> bool {
         self.resources.round_wanted.register(worker);
-        self.tasks.park(worker) && !self.resources.queue.lock().is_busy()
+        let mut queue = self.resources.queue.lock();
+        queue.end_round(driver::now());
+        self.tasks.park(worker) && !queue.is_busy()
     }
 
     /// A request that has been cancelled by now never reaches the service.

@@ -42,6 +42,8 @@ pub struct Stats {
     pub stray_packets: u64,
     /// How long requests now wait for their turn on the most loaded worker.
     pub lag: Duration,
+    /// The percentage of interactive requests that the most loaded worker now has its clients hold back.
+    pub held_back_percent: u16,
 
     /// The memory budget.
     pub memory_budget: u64,

@@ -29,6 +29,11 @@ impl Snapshot {
             "How long work waits for the busiest worker",
             stats.lag.as_secs_f64(),
         );
+        self.gauge(
+            "larkwire_held_back_ratio",
+            "The share of interactive requests that the most loaded worker has phones hold back",
+            f64::from(stats.held_back_percent) / 100.0,
+        );
 
         let received = stats.received_header_bytes;
         let counters = [

@@ -148,6 +148,8 @@ impl Link {
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
+        let marked = self.overload.ration(head, profile)?;
+        let head = marked.as_deref().unwrap_or(head);
         if !profile.can_wait() {
             return self.send_now(head, body, timeouts).await;
         }
@@ -192,8 +194,11 @@ impl Link {
         let _counted = self.on_request(head);
         let response = match &self.wire {
             Wire::Quic(connection) => {
-                connection.pause_repair(self.overload.is_busy());
-                connection.exchange(head, body, timeouts).await
+                connection.pause_repair(self.overload.pauses_repair());
+                connection
+                    .exchange(head, body, timeouts)
+                    .await
+                    .inspect_err(|error| self.overload.hear_of(error))
             }
             Wire::Tcp(tcp) => {
                 let response = Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await?;

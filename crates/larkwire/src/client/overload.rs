@@ -3,16 +3,21 @@
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
 //! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
 //! *probe* ahead. If the probe is answered the rest follow. If it is shed they fail as it did, unsent.
+//!
+//! An edge that cannot even serve the interactive requests names a *ration*. No bulk request is then sent, and only that
+//! share of the interactive ones. Payments always are.
 
 use std::time::Duration;
 
-use http::{HeaderMap, Response};
+use http::request::Parts;
+use http::{HeaderMap, HeaderValue, Response};
+use larkwire_h3::{Profile, ShedOrder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::payment::Verdict;
-use crate::shedding::SHEDDING;
-use crate::{Body, Error, ErrorKind, Outcome};
+use crate::payment::{QUERY, Verdict};
+use crate::shedding::{RATIONED, SHEDDING};
+use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -41,6 +46,24 @@ struct News {
     /// When a probe was last answered.
     cleared_at: Option<Instant>,
     warned_at: Option<Instant>,
+    ration: Option<Ration>,
+}
+
+#[derive(Clone, Copy)]
+struct Ration {
+    /// When the edge last named it, or turned a request away.
+    confirmed_at: Instant,
+    percent: u64,
+    /// Each request adds `percent`, and sending one takes 100. That spaces them more evenly than dice would.
+    credit: u64,
+}
+
+impl Ration {
+    fn takes_one(&mut self) -> bool {
+        let credit = self.credit + self.percent;
+        self.credit = credit % 100;
+        credit >= 100
+    }
 }
 
 impl Overload {
@@ -50,11 +73,62 @@ impl Overload {
         is_recent(self.news.lock().warned_at, BUSY_FOR)
     }
 
+    /// Whether copies of packets would do harm. An edge that rations has left the time for them.
+    pub(super) fn pauses_repair(&self) -> bool {
+        self.is_busy()
+            && larkwire_runtime::knob!("K_PHONE_PAUSE", 1.0)
+                > if self.news.lock().ration.is_none() { 0.0 } else { 1.0 }
+    }
+
     /// Takes note of a response's headers.
     pub(super) fn hear(&self, headers: &HeaderMap) {
-        if headers.contains_key(SHEDDING) {
-            self.news.lock().warned_at = Some(Instant::now());
+        let mut news = self.news.lock();
+        let earlier = news.ration.take();
+        if !headers.contains_key(SHEDDING) {
+            return;
         }
+        let now = Instant::now();
+        news.warned_at = Some(now);
+        if let Some(percent @ 1..=100) = headers.get(SHEDDING).and_then(semantics::number)
+            && larkwire_runtime::knob!("K_HOLD", 1.0) > 0.0
+        {
+            // Phones that hear of it together must not send together.
+            let credit = earlier.map_or_else(|| rand::random_range(0..100), |ration| ration.credit);
+            news.ration = Some(Ration { confirmed_at: now, percent, credit });
+        }
+    }
+
+    /// Takes note of a failed attempt. A rejection has no headers, so it stands for the last ones.
+    pub(super) fn hear_of(&self, error: &Error) {
+        if error.kind() == ErrorKind::Rejected
+            && let Some(ration) = &mut self.news.lock().ration
+            && ration.confirmed_at.elapsed() < WARY_FOR
+        {
+            ration.confirmed_at = Instant::now();
+        }
+    }
+
+    /// Fails a request that is over the edge's ration. For one that is within it, returns a head that says so.
+    pub(super) fn ration(&self, head: &Parts, profile: Profile) -> Result<Option<Box<Parts>>, Error> {
+        let mut news = self.news.lock();
+        let ration = match &mut news.ration {
+            Some(ration) if ration.confirmed_at.elapsed() < BUSY_FOR => ration,
+            _ => return Ok(None),
+        };
+        let is_sent = match profile.shed_order() {
+            ShedOrder::Last => return Ok(None),
+            // A payment waits for its answer.
+            _ if head.headers.contains_key(QUERY) => true,
+            ShedOrder::Later => ration.takes_one(),
+            ShedOrder::First => false,
+        };
+        if !is_sent {
+            let cause = "the edge is overloaded, and has asked for fewer requests, so this one was not sent";
+            return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
+        }
+        let mut marked = Box::new(head.clone());
+        marked.headers.insert(RATIONED, HeaderValue::from_static("?1"));
+        Ok(Some(marked))
     }
 
     /// Runs `send` for a bulk request, with what is left of `limit`, unless its probe is shed.
@@ -106,11 +180,9 @@ mod tests {
 
     use futures_util::future::join_all;
     use http::Request;
-    use http::request::Parts;
     use tokio::time::sleep;
 
     use super::*;
-    use crate::semantics;
 
     const SECOND: Duration = Duration::from_secs(1);
     const ROUND_TRIP: Duration = Duration::from_millis(100);

@@ -5,18 +5,23 @@
 //! no capacity to estimate, and what has started is never slowed by what has not. Only the worker's own time
 //! counts here: a request that waits for a backend or for a slow link has started, and is never shed.
 //!
-//! Packets go first, then interactive requests, then bulk ones. A packet that is left in the socket looks lost
+//! Packets go first, then payments, then interactive requests, then bulk ones. A packet that is left in the socket looks lost
 //! to both ends, and their repair then multiplies the load. A request in this queue has been acknowledged, and
 //! costs nothing more.
 
+mod ration;
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use self::ration::{Ration, Round};
 
 /// Rounds are kept short, since an interactive request takes about three.
 const BULK_STARTS: usize = 128;
 /// So few that an app whose bulk requests all come singly still makes a queue, and is shed.
 const PROBE_STARTS: usize = 8;
 const INTERACTIVE_STARTS: usize = 512;
+const PAYMENT_STARTS: usize = 512;
 /// Once this many packets have come without the socket emptying, no bulk request starts.
 const BEHIND_PACKETS: usize = 512;
 /// After this many, none is let in either, unless that is a peak.
@@ -45,13 +50,25 @@ const RECENT_BURSTS: f32 = 100.0;
 const HOPELESS: f32 = 0.05;
 const BULK_TIMEOUT: Duration = Duration::from_secs(8);
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Interactive requests are rationed once they or their packets have been late for this long, unless that is a peak.
+const LATE_FOR: Duration = Duration::from_millis(500);
+/// They then wait no longer than this.
+const RATIONED_TIMEOUT: Duration = Duration::from_millis(250);
+/// A longer round is a pause of the process, and says nothing of the load.
+const LONGEST_ROUND: Duration = Duration::from_millis(400);
 
 /// One worker's waiting requests.
 pub(super) struct RequestQueue<T> {
-    /// Bulk, and interactive.
-    lines: [VecDeque<Waiting<T>>; 2],
+    /// Bulk, interactive, and payments.
+    lines: [VecDeque<Waiting<T>>; 3],
     /// How many more of each [`Class`] may start in this round.
-    starts: [usize; 3],
+    starts: [usize; 4],
+    /// When the last round began and ended.
+    round: Option<(Instant, Instant)>,
+    /// For how long interactive requests have been waiting too long.
+    late_for: Duration,
+    /// Present while they alone are more than the worker can serve.
+    ration: Option<Ration>,
     /// When the queue was last empty, unless it is now.
     formed: Option<Instant>,
     /// How long the last request to leave had waited.
@@ -83,6 +100,8 @@ pub(super) enum Part {
 pub(super) enum Class {
     Bulk,
     Interactive,
+    /// It is never rationed.
+    Payment,
     /// The first bulk request of a burst, which passes the others if it can. The rest may be waiting in the client
     /// for its answer, and until they come the queue seems to have room for more bursts.
     Probe,
@@ -106,7 +125,10 @@ impl<T> RequestQueue<T> {
     pub(super) fn new() -> Self {
         Self {
             lines: Default::default(),
-            starts: [BULK_STARTS, INTERACTIVE_STARTS, PROBE_STARTS],
+            starts: [BULK_STARTS, INTERACTIVE_STARTS, PAYMENT_STARTS, PROBE_STARTS],
+            round: None,
+            late_for: Duration::ZERO,
+            ration: None,
             formed: None,
             lag: Duration::ZERO,
             pace: Duration::ZERO,
@@ -121,8 +143,11 @@ impl<T> RequestQueue<T> {
 
     /// Whether a bulk request may join. If not, it is turned away as it arrives.
     pub(super) fn lets_in(&mut self, now: Instant, part: Part) -> bool {
+        if self.ration.is_some() {
+            return false;
+        }
         let is_shedding = is_recent(self.shed_at, now);
-        if !is_shedding && !self.has_stood(now, PEAK) && self.len() < PEAK_REQUESTS {
+        if self.is_only_a_peak(now) {
             self.refused_share = 0.0;
             return true;
         }
@@ -146,6 +171,19 @@ impl<T> RequestQueue<T> {
         lets_in
     }
 
+    /// The same for an interactive request. `is_rationed` says whether its client holds back what is over its ration.
+    pub(super) fn lets_in_interactive(&mut self, is_rationed: impl FnOnce() -> bool) -> bool {
+        match &mut self.ration {
+            Some(ration) => is_rationed() || ration.takes_unrationed(),
+            None => true,
+        }
+    }
+
+    /// The percentage of interactive requests that clients should send, while those are rationed.
+    pub(super) fn ration(&self) -> Option<u16> {
+        self.ration.as_ref().map(|ration| (100.0 * ration.share()).round() as u16)
+    }
+
     /// Whether a request may start at once. If not, it has to [join](Self::join).
     pub(super) fn try_start(&mut self, class: Class) -> bool {
         match class {
@@ -158,25 +196,36 @@ impl<T> RequestQueue<T> {
     pub(super) fn join(&mut self, now: Instant, class: Class, request: T) {
         self.formed.get_or_insert(now);
         let waiting = Waiting { request, since: now, place: self.len() + 1 };
-        self.lines[usize::from(class == Class::Interactive)].push_back(waiting);
+        let line = if class == Class::Probe { Class::Bulk } else { class };
+        self.lines[line as usize].push_back(waiting);
     }
 
     /// Begins a round, given how many packets have come since the socket was last empty.
-    pub(super) fn begin_round(&mut self, packets: usize) {
+    pub(super) fn begin_round(&mut self, now: Instant, packets: usize) {
+        self.review_ration(now, packets);
         if self.is_empty() && self.formed.take().is_some() {
             (self.lag, self.pace, self.lines) = Default::default();
         }
         self.packets = packets;
         self.starts = match packets {
-            BEHIND_PACKETS.. => [0, INTERACTIVE_STARTS, 0],
-            _ => [BULK_STARTS, INTERACTIVE_STARTS, PROBE_STARTS],
+            BEHIND_PACKETS.. => [0, INTERACTIVE_STARTS, PAYMENT_STARTS, 0],
+            _ => [BULK_STARTS, INTERACTIVE_STARTS, PAYMENT_STARTS, PROBE_STARTS],
         };
+    }
+
+    pub(super) fn end_round(&mut self, now: Instant) {
+        self.round = self.round.map(|(began, _)| (began, now));
     }
 
     /// The next request whose wait ends in this round.
     pub(super) fn next(&mut self, now: Instant) -> Option<Turn<T>> {
-        for (class, timeout) in [(Class::Interactive, INTERACTIVE_TIMEOUT), (Class::Bulk, BULK_TIMEOUT)] {
+        for class in [Class::Payment, Class::Interactive, Class::Bulk] {
             let Some(first) = self.lines[class as usize].front() else { continue };
+            let timeout = match class {
+                Class::Bulk | Class::Interactive if self.ration.is_some() => RATIONED_TIMEOUT,
+                Class::Bulk | Class::Probe => BULK_TIMEOUT,
+                Class::Interactive | Class::Payment => INTERACTIVE_TIMEOUT,
+            };
             let lag = now.saturating_duration_since(first.since);
             if lag < timeout && !self.spend(class) {
                 continue;
@@ -191,7 +240,7 @@ impl<T> RequestQueue<T> {
                 return Some(Turn::Start(request));
             }
             self.on_shed(now, 0.0);
-            return Some(Turn::Shed { request, interactive: class == Class::Interactive });
+            return Some(Turn::Shed { request, interactive: class != Class::Bulk });
         }
         None
     }
@@ -203,18 +252,65 @@ impl<T> RequestQueue<T> {
 
     /// Whether the worker has just been turning away most new bursts.
     pub(super) fn is_overwhelmed(&self, now: Instant) -> bool {
-        is_recent(self.overwhelmed_at, now)
+        self.ration.is_some() || is_recent(self.overwhelmed_at, now)
     }
 
     /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
     /// requests, or a little shedding, delays no packet, and is no reason to leave interactive ones without repair.
+    /// Nor is a ration, which leaves the time for it.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
-        self.is_overwhelmed(now) || (self.packets >= BEHIND_PACKETS && self.has_stood(now, STRAIN))
+        (larkwire_runtime::knob!("K_PAUSE", 1.0) > if self.ration.is_none() { 0.0 } else { 1.0 }
+            && self.is_overwhelmed(now))
+            || (self.packets >= BEHIND_PACKETS && self.has_stood(now, STRAIN))
     }
 
     /// How long the last request to leave the queue had waited, or zero if there is no queue.
     pub(super) fn lag(&self) -> Duration {
         self.lag
+    }
+
+    /// Begins, steers or ends the ration, by the round that is ending.
+    fn review_ration(&mut self, now: Instant, packets: usize) {
+        let Some((began, ended)) = self.round.replace((now, now)) else { return };
+        let worked = ended.saturating_duration_since(began).min(LONGEST_ROUND);
+        let rested = now.saturating_duration_since(ended);
+        let first = self.lines[Class::Interactive as usize].front();
+        let lag = first.map_or(Duration::ZERO, |first| now.saturating_duration_since(first.since));
+        // Over a bad link most datagrams are copies and acknowledgements, so it is the socket that fills, and not the queue.
+        let is_late = packets >= BEHIND_PACKETS || lag >= LONG_WAIT;
+        if let Some(ration) = &mut self.ration {
+            ration.on_round(match is_late || first.is_some() {
+                // Between its rounds, a worker with work left has only served its TCP connections.
+                true => Round {
+                    delay: if is_late { LONG_WAIT } else { worked.max(lag) },
+                    worked: (worked + rested).min(LONGEST_ROUND),
+                    rested: Duration::ZERO,
+                },
+                false => Round { delay: worked, worked, rested },
+            });
+            // So the bulk requests that come back are not taken for a new peak.
+            self.shed_at = Some(ended);
+            if !ration.is_needed() {
+                self.ration = None;
+            }
+        } else if is_late {
+            self.late_for += (worked + rested).min(LONGEST_ROUND);
+            let patience = if self.is_only_a_peak(now) {
+                PEAK.mul_f32(larkwire_runtime::knob!("K_PEAK", 1.0))
+            } else {
+                LATE_FOR
+            };
+            if self.late_for >= patience && larkwire_runtime::knob!("K_ON", 1.0) > 0.0 {
+                self.late_for = Duration::ZERO;
+                self.ration = Some(Ration::new());
+            }
+        } else {
+            self.late_for = self.late_for.saturating_sub(worked + rested);
+        }
+    }
+
+    fn is_only_a_peak(&self, now: Instant) -> bool {
+        !is_recent(self.shed_at, now) && !self.has_stood(now, PEAK) && self.len() < PEAK_REQUESTS
     }
 
     fn len(&self) -> usize {

@@ -12,7 +12,7 @@ fn queue_of(now: Instant, counts: [usize; 2]) -> RequestQueue<bool> {
 }
 
 fn round<T>(queue: &mut RequestQueue<T>, now: Instant, packets: usize) -> Vec<Turn<T>> {
-    queue.begin_round(packets);
+    queue.begin_round(now, packets);
     std::iter::from_fn(|| queue.next(now)).collect()
 }
 
@@ -50,7 +50,7 @@ fn while_packets_pile_up_only_interactive_requests_start_and_the_queue_closes_to
 
     let state = |queue: &mut RequestQueue<_>, at| (queue.lets_in(at, Part::Rest), queue.is_strained(at));
     assert_eq!((state(&mut queue, now), state(&mut queue, now + PEAK)), ((true, false), (true, true)));
-    queue.begin_round(SWAMPED_PACKETS);
+    queue.begin_round(now + PEAK, SWAMPED_PACKETS);
     assert_eq!(state(&mut queue, now + PEAK), (false, true));
 
     let turns: Vec<_> = (0..100).flat_map(|_| round(&mut queue, now + PEAK, 1)).collect();
