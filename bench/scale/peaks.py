@@ -158,7 +158,9 @@ def find_peak(
     return Peak(answers, cores / workers, passed=answers < 0.9 * high)
 
 
-def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int, waits: Path | None = None) -> list[Phones]:
+def offer(
+    site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int, waits: Path | None = None
+) -> list[Phones]:
     count = round(rate / (PHONE_RATE if traffic.has_tiles else SMALL_RATE))
     flags = ["--seconds", seconds, "--ramp-seconds", ramp_s, *RARE_PAYMENTS]
     if not traffic.has_tiles:

@@ -147,7 +147,6 @@ impl Quota {
         now: Instant,
         bytes: usize,
         profile: Profile,
-        is_rationed: impl FnOnce() -> bool,
     ) -> Option<(Hold, Class)> {
         let interactive = profile.is_interactive();
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
@@ -157,9 +156,7 @@ impl Quota {
         }
         let class = match profile.shed_order() {
             ShedOrder::First => self.find_room(resources, now),
-            ShedOrder::Later => {
-                resources.queue.lock().lets_in_interactive(is_rationed).then_some(Class::Interactive)
-            }
+            ShedOrder::Later => Some(Class::Interactive),
             ShedOrder::Last => Some(Class::Payment),
         };
         let admitted = class.and_then(|class| Some((self.account.reserve(bytes, interactive)?, class)));

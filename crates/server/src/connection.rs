@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use larkwire_h3::{Field, StreamId, quic};
 use larkwire_runtime::driver::{Head, Receiver, Sender, Session, State};
-use larkwire_runtime::shedding::RATIONED;
 
 use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
@@ -59,8 +58,7 @@ impl Connection {
         head: Head,
     ) -> Option<(Exchange, Class)> {
         let piece = self.quota.account.piece_bytes();
-        let is_rationed = || head.fields.iter().any(|field| field.name == RATIONED.as_str());
-        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.profile, is_rationed);
+        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.profile);
         let Some((hold, class)) = admitted else {
             if let Some(until) = self.quota.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);

@@ -230,6 +230,23 @@ async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_phone_holds_back_under_a_ration_ends_as_not_processed_and_never_arrives() {
+    let world = World::new(1, async |_, _| {
+        Response::builder().header("larkwire-shedding", "25").body(Body::empty()).unwrap()
+    });
+    let phone = world.phone_at(0).await;
+    let mut answered = 0;
+    for _ in 0..100 {
+        match phone.fetch(get()).await.unwrap() {
+            Ok(_) => answered += 1,
+            Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
+        }
+    }
+    assert_eq!(world.seen().len(), answered);
+    assert!((25..35).contains(&answered), "{answered}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_event_streams_make_no_more_dials_than_one() {
     for is_killed in [true, false] {
         let mut dials = Vec::new();

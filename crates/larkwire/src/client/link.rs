@@ -148,8 +148,7 @@ impl Link {
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        let marked = self.overload.ration(head, profile)?;
-        let head = marked.as_deref().unwrap_or(head);
+        self.overload.check_ration(&head.headers, profile)?;
         if !profile.can_wait() {
             return self.send_now(head, body, timeouts).await;
         }

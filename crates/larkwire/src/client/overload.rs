@@ -9,14 +9,13 @@
 
 use std::time::Duration;
 
-use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Response};
+use http::{HeaderMap, Response};
 use larkwire_h3::{Profile, ShedOrder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::payment::{QUERY, Verdict};
-use crate::shedding::{RATIONED, SHEDDING};
+use crate::shedding::SHEDDING;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// For how long after a warning the edge is taken to be overloaded.
@@ -31,6 +30,8 @@ const SHUT_AFTER_WARNING: Duration = Duration::from_secs(1);
 const OPEN_FOR: Duration = Duration::from_millis(250);
 /// An edge sheds a bulk request sooner than this, so a probe that takes longer just has a slow backend.
 const TIMEOUT: Duration = Duration::from_millis(2500);
+/// Under a smaller ration than this, the edge's time is better spent on more requests than on copies of a few.
+const REPAIRED_PERCENT: u64 = 50;
 
 /// What one connection has learnt of its edge's load.
 #[derive(Default)]
@@ -73,11 +74,9 @@ impl Overload {
         is_recent(self.news.lock().warned_at, BUSY_FOR)
     }
 
-    /// Whether copies of packets would do harm. An edge that rations has left the time for them.
+    /// Whether copies of packets would do more harm than good.
     pub(super) fn pauses_repair(&self) -> bool {
-        self.is_busy()
-            && larkwire_runtime::knob!("K_PHONE_PAUSE", 1.0)
-                > if self.news.lock().ration.is_none() { 0.0 } else { 1.0 }
+        self.is_busy() && self.news.lock().ration.is_none_or(|ration| ration.percent < REPAIRED_PERCENT)
     }
 
     /// Takes note of a response's headers.
@@ -89,9 +88,7 @@ impl Overload {
         }
         let now = Instant::now();
         news.warned_at = Some(now);
-        if let Some(percent @ 1..=100) = headers.get(SHEDDING).and_then(semantics::number)
-            && larkwire_runtime::knob!("K_HOLD", 1.0) > 0.0
-        {
+        if let Some(percent @ 1..=100) = headers.get(SHEDDING).and_then(semantics::number) {
             // Phones that hear of it together must not send together.
             let credit = earlier.map_or_else(|| rand::random_range(0..100), |ration| ration.credit);
             news.ration = Some(Ration { confirmed_at: now, percent, credit });
@@ -108,27 +105,25 @@ impl Overload {
         }
     }
 
-    /// Fails a request that is over the edge's ration. For one that is within it, returns a head that says so.
-    pub(super) fn ration(&self, head: &Parts, profile: Profile) -> Result<Option<Box<Parts>>, Error> {
+    /// Fails a request that is over the edge's ration.
+    pub(super) fn check_ration(&self, headers: &HeaderMap, profile: Profile) -> Result<(), Error> {
         let mut news = self.news.lock();
         let ration = match &mut news.ration {
             Some(ration) if ration.confirmed_at.elapsed() < BUSY_FOR => ration,
-            _ => return Ok(None),
+            _ => return Ok(()),
         };
         let is_sent = match profile.shed_order() {
-            ShedOrder::Last => return Ok(None),
+            ShedOrder::Last => true,
             // A payment waits for its answer.
-            _ if head.headers.contains_key(QUERY) => true,
+            _ if headers.contains_key(QUERY) => true,
             ShedOrder::Later => ration.takes_one(),
             ShedOrder::First => false,
         };
-        if !is_sent {
-            let cause = "the edge is overloaded, and has asked for fewer requests, so this one was not sent";
-            return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
+        if is_sent {
+            return Ok(());
         }
-        let mut marked = Box::new(head.clone());
-        marked.headers.insert(RATIONED, HeaderValue::from_static("?1"));
-        Ok(Some(marked))
+        let cause = "the edge is overloaded, and has asked for fewer requests, so this one was not sent";
+        Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause))
     }
 
     /// Runs `send` for a bulk request, with what is left of `limit`, unless its probe is shed.
@@ -180,6 +175,7 @@ mod tests {
 
     use futures_util::future::join_all;
     use http::Request;
+    use http::request::Parts;
     use tokio::time::sleep;
 
     use super::*;
@@ -222,6 +218,42 @@ mod tests {
         let overload = Overload::default();
         burst(&overload, true, ROUND_TRIP).await;
         assert_eq!(burst(&overload, false, 20 * SECOND).await, (40, 40, 20 * SECOND + TIMEOUT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ration_holds_back_all_tiles_its_share_of_rides_and_no_payment_until_it_ends() {
+        let overload = Overload::default();
+        let hear = |value: &str| overload.hear(&[(SHEDDING, value.parse().unwrap())].into_iter().collect());
+        let kinds = [
+            ("GET", "priority", "u=5"),
+            ("POST", "priority", "u=1"),
+            ("POST", "idempotency-key", "7"),
+            ("OPTIONS", "larkwire-query", "stamp"),
+        ];
+        let sent_of_100 = || {
+            kinds.map(|(method, name, value)| {
+                let request = Request::builder().method(method).header(name, value).body(()).unwrap();
+                let profile = semantics::profile(request.method(), request.headers());
+                (0..100).filter(|_| overload.check_ration(request.headers(), profile).is_ok()).count()
+            })
+        };
+        for no_ration in ["?1", "0", "101", "-5"] {
+            hear("60");
+            assert_eq!((sent_of_100(), overload.pauses_repair()), ([0, 60, 100, 100], false));
+            hear(no_ration);
+            assert_eq!(sent_of_100(), [100; 4]);
+        }
+        hear("30");
+        assert!(overload.pauses_repair());
+        sleep(BUSY_FOR - SECOND).await;
+        overload.hear_of(&Error::new(Outcome::NotProcessed, ErrorKind::Rejected, "shed"));
+        sleep(BUSY_FOR - SECOND).await;
+        assert_eq!(sent_of_100(), [0, 30, 100, 100]);
+        sleep(SECOND).await;
+        assert_eq!(sent_of_100(), [100; 4]);
+        hear("30");
+        overload.hear(&HeaderMap::new());
+        assert_eq!(sent_of_100(), [100; 4]);
     }
 
     #[test]

@@ -50,9 +50,11 @@ const RECENT_BURSTS: f32 = 100.0;
 const HOPELESS: f32 = 0.05;
 const BULK_TIMEOUT: Duration = Duration::from_secs(8);
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Interactive requests are rationed once they or their packets have been late for this long, unless that is a peak.
+/// Interactive requests are rationed once they or their packets have been late for this long.
 const LATE_FOR: Duration = Duration::from_millis(500);
-/// They then wait no longer than this.
+/// This is less than [`PEAK`], since each second with a full socket leaves several seconds of repeats to work off.
+const LATE_IN_A_PEAK_FOR: Duration = Duration::from_secs(2);
+/// Under a ration only payments wait longer than this.
 const RATIONED_TIMEOUT: Duration = Duration::from_millis(250);
 /// A longer round is a pause of the process, and says nothing of the load.
 const LONGEST_ROUND: Duration = Duration::from_millis(400);
@@ -171,14 +173,6 @@ impl<T> RequestQueue<T> {
         lets_in
     }
 
-    /// The same for an interactive request. `is_rationed` says whether its client holds back what is over its ration.
-    pub(super) fn lets_in_interactive(&mut self, is_rationed: impl FnOnce() -> bool) -> bool {
-        match &mut self.ration {
-            Some(ration) => is_rationed() || ration.takes_unrationed(),
-            None => true,
-        }
-    }
-
     /// The percentage of interactive requests that clients should send, while those are rationed.
     pub(super) fn ration(&self) -> Option<u16> {
         self.ration.as_ref().map(|ration| (100.0 * ration.share()).round() as u16)
@@ -259,9 +253,11 @@ impl<T> RequestQueue<T> {
     /// requests, or a little shedding, delays no packet, and is no reason to leave interactive ones without repair.
     /// Nor is a ration, which leaves the time for it.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
-        (larkwire_runtime::knob!("K_PAUSE", 1.0) > if self.ration.is_none() { 0.0 } else { 1.0 }
-            && self.is_overwhelmed(now))
-            || (self.packets >= BEHIND_PACKETS && self.has_stood(now, STRAIN))
+        let is_behind = self.packets >= BEHIND_PACKETS;
+        match self.ration {
+            Some(_) => is_behind,
+            None => self.is_overwhelmed(now) || (is_behind && self.has_stood(now, STRAIN)),
+        }
     }
 
     /// How long the last request to leave the queue had waited, or zero if there is no queue.
@@ -295,12 +291,8 @@ impl<T> RequestQueue<T> {
             }
         } else if is_late {
             self.late_for += (worked + rested).min(LONGEST_ROUND);
-            let patience = if self.is_only_a_peak(now) {
-                PEAK.mul_f32(larkwire_runtime::knob!("K_PEAK", 1.0))
-            } else {
-                LATE_FOR
-            };
-            if self.late_for >= patience && larkwire_runtime::knob!("K_ON", 1.0) > 0.0 {
+            let patience = if self.is_only_a_peak(now) { LATE_IN_A_PEAK_FOR } else { LATE_FOR };
+            if self.late_for >= patience {
                 self.late_for = Duration::ZERO;
                 self.ration = Some(Ration::new());
             }

@@ -1,12 +1,10 @@
 //! The share of interactive requests that a worker takes, once they alone are more than it can serve.
 //!
-//! Rejecting one costs half of what answering it does, so the share is told to the clients, which hold back the rest. It is
+//! Rejecting one costs most of what answering it does, so the share is told to the clients, which hold back the rest. It is
 //! steered by the length of the worker's rounds, which climbs steeply as it nears its limit, and long before a queue stands.
 //! `journal/rationing.md` has the measurements.
 
 use std::time::Duration;
-
-use larkwire_runtime::knob;
 
 /// How long a round should take.
 const TARGET: Duration = Duration::from_millis(25);
@@ -15,13 +13,14 @@ const MEMORY: Duration = Duration::from_millis(200);
 /// The most that the logarithm of a round's length over the target counts for, either way.
 const MOST_EXCESS: f32 = 3.0;
 /// The share's logarithm is lower by this much of an excess while that lasts...
-const PROPORTIONAL_GAIN: f32 = 0.3;
+const PROPORTIONAL_GAIN: f32 = 0.15;
 /// ...and moves by this much of it each second. Clients hear of a change only with their next answer, so more would make it swing.
 const INTEGRAL_GAIN: f32 = 0.02;
-/// It also rises each second by this much of the time that the worker rests, so the ration soon ends with the overload.
-const IDLE_GAIN: f32 = 0.4;
-const FIRST_SHARE: f32 = 0.9;
-const LEAST_SHARE: f32 = 0.05;
+/// It also rises each second by this much of the square of the worker's idle share, so the ration soon ends with the overload.
+const IDLE_GAIN: f32 = 0.8;
+const FIRST_SHARE: f32 = 0.7;
+/// Clients that hold nothing back may keep the worker late however little the others send.
+const LEAST_SHARE: f32 = 0.25;
 /// With room for this many times the interactive requests that come, bulk ones get their turn again.
 const AMPLE_SHARE: f32 = 1.3;
 
@@ -29,8 +28,7 @@ pub(super) struct Ration {
     /// What the share is while rounds are not too long.
     settled: f32,
     excess: f32,
-    /// Shares add up here, for clients that hold nothing back.
-    credit: f32,
+    idle: f32,
 }
 
 /// What a worker's round was like.
@@ -44,34 +42,31 @@ pub(super) struct Round {
 
 impl Ration {
     pub(super) fn new() -> Self {
-        Self { settled: knob!("K_FIRST", FIRST_SHARE), excess: MOST_EXCESS, credit: 0.0 }
+        Self { settled: FIRST_SHARE, excess: MOST_EXCESS, idle: 0.0 }
     }
 
     pub(super) fn on_round(&mut self, round: Round) {
         let time = round.worked + round.rested;
-        let excess = (round.delay.div_duration_f32(TARGET) / knob!("K_TARGET", 1.0))
-            .ln()
-            .clamp(-MOST_EXCESS, MOST_EXCESS);
-        self.excess += (excess - self.excess) * time.div_duration_f32(MEMORY).min(1.0);
-        let rise = knob!("K_IDLE", IDLE_GAIN) * round.rested.as_secs_f32()
-            - knob!("K_I", INTEGRAL_GAIN) * self.excess * time.as_secs_f32();
-        self.settled = (self.settled * rise.exp()).clamp(LEAST_SHARE, AMPLE_SHARE);
+        if time.is_zero() {
+            return;
+        }
+        let weight = time.div_duration_f32(MEMORY).min(1.0);
+        let excess = round.delay.div_duration_f32(TARGET).ln().clamp(-MOST_EXCESS, MOST_EXCESS);
+        self.excess += weight * (excess - self.excess);
+        self.idle += weight * (round.rested.div_duration_f32(time) - self.idle);
+        let mut rise = IDLE_GAIN * self.idle.powi(2);
+        // Short rounds show no room for bulk requests. Only rest does.
+        if self.settled < 1.0 || self.excess > 0.0 {
+            rise -= INTEGRAL_GAIN * self.excess;
+        }
+        self.settled = (self.settled * (rise * time.as_secs_f32()).exp()).clamp(LEAST_SHARE, AMPLE_SHARE);
     }
 
-    /// From above zero to one.
     pub(super) fn share(&self) -> f32 {
-        (self.settled * (-knob!("K_P", PROPORTIONAL_GAIN) * self.excess.max(0.0)).exp())
-            .clamp(LEAST_SHARE, 1.0)
+        (self.settled * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp()).clamp(LEAST_SHARE, 1.0)
     }
 
     pub(super) fn is_needed(&self) -> bool {
         self.settled < AMPLE_SHARE
-    }
-
-    /// Whether to take a request whose client holds none back. Such clients would otherwise crowd out those that do.
-    pub(super) fn takes_unrationed(&mut self) -> bool {
-        let credit = self.credit + self.share().max(knob!("K_OLD", 0.0));
-        self.credit = credit.fract();
-        credit >= 1.0
     }
 }

@@ -180,3 +180,77 @@ fn past_its_peak_a_worker_stays_busy_and_serves_the_bursts_that_it_lets_in() {
         }
     }
 }
+
+/// Runs rounds of this length, each followed by `rest`, for `time`.
+fn work<T>(queue: &mut RequestQueue<T>, now: &mut Instant, packets: usize, [round, rest, time]: [u64; 3]) {
+    for _ in 0..time / (round + rest) {
+        queue.begin_round(*now, packets);
+        *now += Duration::from_millis(round);
+        queue.end_round(*now);
+        *now += Duration::from_millis(rest);
+    }
+}
+
+#[test]
+fn a_ration_needs_a_socket_that_stays_full_and_ends_soon_after_the_overload() {
+    let mut now = Instant::now();
+    let mut queue = RequestQueue::<()>::new();
+    let slow_service = (0, [300, 0, 30_000]);
+    let pause = (SWAMPED_PACKETS, [60_000, 0, 60_000]);
+    let peak = (SWAMPED_PACKETS, [50, 0, 1000]);
+    for (packets, times) in [slow_service, pause, peak, slow_service, peak] {
+        work(&mut queue, &mut now, packets, times);
+        assert_eq!(queue.ration(), None);
+    }
+    work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 60_000]);
+    assert_eq!(queue.ration(), Some(25));
+    assert!(queue.is_strained(now) && !queue.lets_in(now, Part::Rest));
+    work(&mut queue, &mut now, 0, [1, 4, 5000]);
+    assert_eq!(queue.ration(), None);
+    assert!(!queue.is_overwhelmed(now) && queue.lets_in(now, Part::First));
+}
+
+#[test]
+fn under_a_ration_the_oldest_requests_are_shed_but_no_payment() {
+    let mut now = Instant::now();
+    let mut queue = RequestQueue::new();
+    queue.join(now, Class::Bulk, "tile");
+    queue.join(now, Class::Interactive, "old ride");
+    queue.join(now, Class::Payment, "payment");
+    work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 3000]);
+    queue.join(now, Class::Interactive, "new ride");
+    let shed = |request, interactive| Turn::Shed { request, interactive };
+    let expected =
+        [Turn::Start("payment"), shed("old ride", true), Turn::Start("new ride"), shed("tile", false)];
+    assert_eq!(round(&mut queue, now, 0), expected);
+}
+
+/// A request takes the model worker 150 µs, and a round 2 ms more. Clients hear of a ration after about 1.5 s.
+#[test]
+fn a_ration_settles_where_the_worker_is_nearly_full_and_its_rounds_are_short() {
+    const CAPACITY: f64 = 1.0 / 150e-6;
+    for times_capacity in [1.1, 1.5, 3.0] {
+        let mut queue = RequestQueue::<()>::new();
+        let began = Instant::now();
+        let mut now = began;
+        let mut sent_share = 1.0;
+        let mut in_socket = 0.0f64;
+        let mut packets = 0;
+        let mut served = 0.0;
+        while now < began + Duration::from_secs(90) {
+            queue.begin_round(now, packets);
+            let taken = in_socket.min(600.0);
+            packets = if taken < in_socket { SWAMPED_PACKETS } else { 0 };
+            let time = 0.002 + taken / CAPACITY;
+            sent_share += (f64::from(queue.ration().unwrap_or(100)) / 100.0 - sent_share) * time / 1.5;
+            in_socket += times_capacity * CAPACITY * sent_share * time - taken;
+            now += Duration::from_secs_f64(time);
+            queue.end_round(now);
+            if now > began + Duration::from_secs(60) {
+                assert!(packets == 0 && !queue.is_strained(now), "{times_capacity} times");
+                served += taken;
+            }
+        }
+        assert!(served > 0.9 * 30.0 * CAPACITY, "{times_capacity} times: {served}");
+    }
+}

@@ -99,13 +99,8 @@ impl<S> TcpConnection<S> {
             + uri.authority().map_or(0, |it| it.as_str().len())
             + uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
-        let admitted = self.quota.borrow_mut().admit(
-            &self.front.resources,
-            driver::now(),
-            bytes,
-            profile(request),
-            || false,
-        );
+        let admitted =
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile(request));
         self.member.on_request(admitted.is_some().into());
         self.report_breach();
         admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
