@@ -175,7 +175,7 @@ impl<T> RequestQueue<T> {
 
     /// The percentage of interactive requests that clients should send, while those are rationed.
     pub(super) fn ration(&self) -> Option<u16> {
-        self.ration.as_ref().map(|ration| (100.0 * ration.share()).round() as u16)
+        self.ration.as_ref()?.share().map(|share| (100.0 * share).round() as u16)
     }
 
     /// Whether a request may start at once. If not, it has to [join](Self::join).
@@ -216,7 +216,8 @@ impl<T> RequestQueue<T> {
         for class in [Class::Payment, Class::Interactive, Class::Bulk] {
             let Some(first) = self.lines[class as usize].front() else { continue };
             let timeout = match class {
-                Class::Bulk | Class::Interactive if self.ration.is_some() => RATIONED_TIMEOUT,
+                Class::Bulk if self.ration.is_some() => RATIONED_TIMEOUT,
+                Class::Interactive if self.ration().is_some() => RATIONED_TIMEOUT,
                 Class::Bulk | Class::Probe => BULK_TIMEOUT,
                 Class::Interactive | Class::Payment => INTERACTIVE_TIMEOUT,
             };
@@ -254,7 +255,7 @@ impl<T> RequestQueue<T> {
     /// Nor is a ration, which leaves the time for it.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
         let is_behind = self.packets >= BEHIND_PACKETS;
-        match self.ration {
+        match self.ration() {
             Some(_) => is_behind,
             None => self.is_overwhelmed(now) || (is_behind && self.has_stood(now, STRAIN)),
         }

@@ -18,6 +18,10 @@ const PROPORTIONAL_GAIN: f32 = 0.15;
 const INTEGRAL_GAIN: f32 = 0.02;
 /// It also rises each second by this much of the square of the worker's idle share, so the ration soon ends with the overload.
 const IDLE_GAIN: f32 = 0.8;
+/// For this long only bulk requests are refused. That is often enough, as after a storm of handshakes.
+const BULK_ONLY: Duration = Duration::from_secs(3);
+/// The share after that, if rounds are still longer than the target by this logarithm.
+const STILL_LATE: f32 = 1.5;
 const FIRST_SHARE: f32 = 0.7;
 /// Clients that hold nothing back may keep the worker late however little the others send.
 const LEAST_SHARE: f32 = 0.25;
@@ -29,6 +33,7 @@ pub(super) struct Ration {
     settled: f32,
     excess: f32,
     idle: f32,
+    age: Duration,
 }
 
 /// What a worker's round was like.
@@ -42,7 +47,7 @@ pub(super) struct Round {
 
 impl Ration {
     pub(super) fn new() -> Self {
-        Self { settled: FIRST_SHARE, excess: MOST_EXCESS, idle: 0.0 }
+        Self { settled: 1.0, excess: MOST_EXCESS, idle: 0.0, age: Duration::ZERO }
     }
 
     pub(super) fn on_round(&mut self, round: Round) {
@@ -54,16 +59,23 @@ impl Ration {
         let excess = round.delay.div_duration_f32(TARGET).ln().clamp(-MOST_EXCESS, MOST_EXCESS);
         self.excess += weight * (excess - self.excess);
         self.idle += weight * (round.rested.div_duration_f32(time) - self.idle);
+        let is_bulk_only = self.age < BULK_ONLY;
+        self.age += time;
+        if is_bulk_only && self.age >= BULK_ONLY && self.excess > STILL_LATE {
+            self.settled = FIRST_SHARE;
+        }
         let mut rise = IDLE_GAIN * self.idle.powi(2);
         // Short rounds show no room for bulk requests. Only rest does.
-        if self.settled < 1.0 || self.excess > 0.0 {
+        if !is_bulk_only && (self.settled < 1.0 || self.excess > 0.0) {
             rise -= INTEGRAL_GAIN * self.excess;
         }
         self.settled = (self.settled * (rise * time.as_secs_f32()).exp()).clamp(LEAST_SHARE, AMPLE_SHARE);
     }
 
-    pub(super) fn share(&self) -> f32 {
-        (self.settled * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp()).clamp(LEAST_SHARE, 1.0)
+    /// `None` while it has yet to show whether refusing bulk requests is enough.
+    pub(super) fn share(&self) -> Option<f32> {
+        let share = self.settled * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp();
+        (self.age >= BULK_ONLY).then(|| share.clamp(LEAST_SHARE, 1.0))
     }
 
     pub(super) fn is_needed(&self) -> bool {

@@ -200,7 +200,7 @@ fn a_ration_needs_a_socket_that_stays_full_and_ends_soon_after_the_overload() {
     let peak = (SWAMPED_PACKETS, [50, 0, 1000]);
     for (packets, times) in [slow_service, pause, peak, slow_service, peak] {
         work(&mut queue, &mut now, packets, times);
-        assert_eq!(queue.ration(), None);
+        assert!(!queue.is_overwhelmed(now));
     }
     work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 60_000]);
     assert_eq!(queue.ration(), Some(25));
@@ -217,7 +217,9 @@ fn under_a_ration_the_oldest_requests_are_shed_but_no_payment() {
     queue.join(now, Class::Bulk, "tile");
     queue.join(now, Class::Interactive, "old ride");
     queue.join(now, Class::Payment, "payment");
-    work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 3000]);
+    work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 4500]);
+    assert_eq!((queue.ration(), queue.lets_in(now, Part::Rest)), (None, false), "tiles go first");
+    work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 1000]);
     queue.join(now, Class::Interactive, "new ride");
     let shed = |request, interactive| Turn::Shed { request, interactive };
     let expected =
