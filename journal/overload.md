@@ -1,5 +1,7 @@
 # Overload
 
+Superseded by [rationing.md](rationing.md) where it says that no ride is shed. The shedding of bursts stands.
+
 **Problem.** At twice its capacity an edge should keep 90% of its peak. A worker serves about 9,000 requests a second
 on the test machine, and past that its throughput at first fell to a ninth. The last section has where it stands. The figures are answers a second from one worker without loss, one run each.
 

@@ -75,7 +75,7 @@ impl Ration {
     /// `None` while it has yet to show whether refusing bulk requests is enough.
     pub(super) fn share(&self) -> Option<f32> {
         let share = self.settled * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp();
-        (self.age >= BULK_ONLY).then(|| share.clamp(LEAST_SHARE, 1.0))
+        (self.age >= BULK_ONLY).then(|| share.min(1.0))
     }
 
     pub(super) fn is_needed(&self) -> bool {

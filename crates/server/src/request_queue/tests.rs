@@ -203,7 +203,7 @@ fn a_ration_needs_a_socket_that_stays_full_and_ends_soon_after_the_overload() {
         assert!(!queue.is_overwhelmed(now));
     }
     work(&mut queue, &mut now, SWAMPED_PACKETS, [50, 0, 60_000]);
-    assert_eq!(queue.ration(), Some(25));
+    assert_eq!(queue.ration(), Some(16));
     assert!(queue.is_strained(now) && !queue.lets_in(now, Part::Rest));
     work(&mut queue, &mut now, 0, [1, 4, 5000]);
     assert_eq!(queue.ration(), None);
