@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds target/profiled/release/larkwire with profile-guided optimisation, trained on a rush hour.
-# Its edge and fleet take a tenth to a seventh less CPU. Commands other than those and the backend may be slower.
+# Builds the program to deploy, target/profiled/release/larkwire, with profile-guided optimisation.
+# It builds once with counters, runs phones through that edge for about a minute, and builds again.
 #
 # It needs openssl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
 set -euo pipefail
@@ -14,7 +14,6 @@ fi
 work=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -r "$work"' EXIT
 export CARGO_TARGET_DIR=target/profiled LLVM_PROFILE_FILE=$work/build/%p.profraw
-export CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
 larkwire=$CARGO_TARGET_DIR/release/larkwire
 
 build() {
@@ -31,17 +30,18 @@ serve() {
 build -Cprofile-generate
 openssl req -x509 -subj /CN=edge.test -addext subjectAltName=DNS:edge.test -addext basicConstraints=critical,CA:FALSE \
     -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
-LLVM_PROFILE_FILE=$work/%p.profraw
+LLVM_PROFILE_FILE=$work/lab/%p.profraw
 serve backend
-serve edge --backend "http://$address" --workers 1 \
+LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --workers 1 --cache /map \
     --cert "$work/cert.pem" --key "$work/key.pem" --ledger "$work/ledger"
-for mode in "--link city" "--link city --standard" ""; do
-    $larkwire fleet --edge "$address" --ca "$work/cert.pem" --server-name edge.test \
-        --phones 150 --seconds 10 $mode
+# One app of three has its tiles cached. The held-out apps stay unseen.
+for load in "--kind trips --apps tuning --seconds 25 --link city" "--seconds 8 --link city" "--seconds 3 --standard"; do
+    $larkwire fleet --edge "$address" --ca "$work/cert.pem" --server-name edge.test --phones 200 --cold $load
 done
 # Each process writes its profile as it exits.
 jobs -p | xargs kill
 wait
-llvm-profdata merge --output "$work/all.profdata" "$work"/*.profraw
+# The phones run much of the edge's code with other branches taken, so the edge's counts weigh more.
+llvm-profdata merge --output "$work/all.profdata" --weighted-input="8,$work/edge.profraw" "$work"/lab/*.profraw
 build "-Cprofile-use=$work/all.profdata"
 echo "built $larkwire"
