@@ -102,6 +102,7 @@ impl TransportParameters {
             (ORIGINAL_DESTINATION_ID, self.original_destination_id.as_deref()),
             (RETRY_SOURCE_ID, self.retry_source_id.as_deref()),
             (RESET_TOKEN, self.reset_token.as_ref().map(|token| &token.0[..])),
+            (DISABLE_ACTIVE_MIGRATION, self.disable_active_migration.then_some(&[][..])),
         ];
         for (id, value) in opaque.into_iter().filter_map(|(id, value)| Some((id, value?))) {
             put_varint(id, &mut out);
@@ -163,5 +164,17 @@ impl TransportParameters {
             && self.initial_max_path_id.is_none_or(|id| id <= u32::MAX.into())
             && self.initial_max_streams_bidi.max(self.initial_max_streams_uni) <= MAX_STREAM_COUNT
             && (self.preferred_id.is_none() || self.initial_source_id.is_some_and(|id| !id.is_empty()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_with_no_value_is_written_as_it_was_read() {
+        let read = TransportParameters::decode(Side::Server, &[0x0c, 0]).unwrap();
+        assert!(read.disable_active_migration);
+        assert_eq!(TransportParameters::decode(Side::Server, &read.encode()), Ok(read));
     }
 }
