@@ -29,7 +29,10 @@ against 0.60 and 1.82 in one run of 05f4e39. Much else changed between the two, 
 
 **With 2,200 phones** the last design took 2,730 of 3,360 small requests a second, which is 95% of the figure with no tiles. It refused 19% of them and nearly all tiles, and no payment.
 Their p99 was 0.86 to 1.48 s, and under 1.07 in the last 20 s. So the share is met, and the wait is narrowly missed. It takes half a minute to settle, with a p99 of up to 7.6 s meanwhile.
-Afterwards we let the proportional term go below the least share, since the model worker of the tests took over a minute to work off its backlog. That was not run on sockets.
+Afterwards we let the proportional term go below the least share, since the model worker of the tests took over a minute to work off its backlog.
+With that, and the cheaper data path of 012d8d54, it took 2,990 of 3,390 at a p99 of 0.78 to 1.56 s. Beside it 0.3.0's edge had 13 to 30 s. The worst windows follow an end of the ration, when tiles come back.
+
+**With 750 phones**, 1.3 times 0.3.0's best window in that run, 012d8d54 with a cache answered all 6,400 a second, and 0.3.0 beside it 4,040. Rush hour's tiles are so alike that this flatters the cache.
 
 ## Phones that hold nothing back
 
