@@ -256,6 +256,12 @@ def survival(record: Record) -> Cases:
     yield unless(not record.facts["stopped_by"], record.facts["stopped_by"])
 
 
+def some_are_answered(record: Record) -> Cases:
+    """A scene in which nearly everything is refused would keep every other rule."""
+    answered = sum(send.answered for send in record.sends)
+    yield unless(answered > len(record.sends) / 4, f"only {answered} of {len(record.sends)} requests were answered")
+
+
 def deadlines(record: Record) -> Cases:
     """A request has its head or its error within a second of its deadline."""
     for send in record.sends:
@@ -345,5 +351,6 @@ CORRECTNESS: list[Rule] = [
     compression,
     quiet_logs,
     survival,
+    some_are_answered,
 ]
 TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections]

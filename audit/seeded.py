@@ -33,6 +33,11 @@ def rob(record: Record) -> None:
     next(send for send in record.sends if send.order.kind == "thief").endings = answered(record, "payment").endings
 
 
+def refuse_all(record: Record) -> None:
+    for send in record.sends:
+        send.endings = [{"outcome": "NotProcessed"}]
+
+
 def forget(record: Record) -> None:
     call = answered(record, "payment").order.call
     for send in record.sends:
@@ -131,6 +136,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.compression, "11%", inflate),
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),
     (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
+    (rules.some_are_answered, "all are refused", refuse_all),
     (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
     (rules.deadlines, "a late POST", lambda r: answered(r, "post").ending.update(head_seconds=60)),
     (rules.silence_limit, "32 s", black_out),
