@@ -22,6 +22,7 @@ STORED_BYTES = 64 << 10
 # The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
 PAYMENT_SECONDS = 4
 FRAMING = {"content-length", "transfer-encoding", "connection"}
+EARLY_MARK = ["early-data", "1"]
 ADDED_TO_REQUESTS = FRAMING | {"host", "expect", "via", "x-forwarded-for", "x-forwarded-proto", "x-forwarded-host"}
 ADDED_TO_RESPONSES = FRAMING | {"date", "alt-svc"}
 
@@ -59,6 +60,9 @@ def exact_requests(record: Record) -> Cases:
             continue
         sent = without(order.headers, {"x-real-ip", "idempotency-key", "host"})
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
+        may_go_early = order.method in ("GET", "HEAD") and not order.size and not run["key"]
+        if may_go_early and EARLY_MARK in got:
+            got.remove(EARLY_MARK)
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
         wanted = (order.method, dict(order.headers).get("host", "localhost"), order.target, order.body, key)
         found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))

@@ -109,6 +109,7 @@ def peak(name: str) -> Seed:
 SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_requests, "two headers swapped", swap_tags),
     (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
+    (rules.exact_requests, "an early write", lambda r: run_of(r, "post")["headers"].append(rules.EARLY_MARK)),
     (rules.exact_requests, "another host", lambda r: run_of(r, "ride").update(host="127.0.0.1")),
     (rules.exact_requests, "another body", lambda r: run_of(r, "post").update(body="0")),
     (rules.exact_responses, "a spliced body", lambda r: answered(r, "tile").ending.update(body="0")),
