@@ -1,7 +1,7 @@
 # What whole trips cost an edge
 
 **Problem.** On whole trips over `city`, with tiles of 50 kB, the edge took 1.1 to 1.4 of nginx's CPU. The aims were 0.65, half of a caching nginx's, 3,000 phones a core
-and 24 KiB for an idle phone. All are missed. The default build gained 8%, the profile-guided one 15%, and an idle phone grew.
+and 24 KiB for an idle phone. All are missed. The default build gained 8 to 13%, the profile-guided one 15%, and an idle phone grew.
 
 **Method.** Variants ran at once, one worker and 300 phones each, and swapped cores three times a second. Equal variants differed by up to 4%. Every answer was checked.
 
@@ -74,6 +74,9 @@ With early data and second paths in the same build. Two of three runs of the fir
 | Small requests alone | 347 | 353 | 309 | HAProxy 413 |
 | Phones a core, on four workers | | | 1,739, 2,005, 1,869 | |
 | KiB for an idle phone, 333 phones a worker | 50 | 57, 56, 57 | | |
+
+On four cores of a shared machine the default build then took 0.90 and 0.87 of 05f4e39's CPU, 1.29 of nginx's, and 1.10 and 1.18 of a caching nginx's.
+One more run beside nginx was cut off. Runs without nginx ended on time.
 
 An idle phone holds 26 KiB of live blocks: 7 for the decoder's table, 5 for the session, 4 for the encoder, 3 for keys and 2.5 for control streams. The rest is partly used pages and each worker's own memory.
 24 KiB resident would take packing an idle connection into one block, which was not built.
