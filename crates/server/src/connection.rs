@@ -68,7 +68,7 @@ impl Connection {
         };
         let early = state.h3.is_reading_early().then(|| self.early.get_or_insert_default().clone());
         let exchange = Exchange {
-            peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
+            peer: Peer::new(state.h3.quic().proven_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
             responder: Responder { sender: Sender::new(&self.session, state, id), hold, early },
             head,

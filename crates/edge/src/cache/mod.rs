@@ -63,9 +63,8 @@ pub(crate) enum Lookup {
 pub(crate) struct Miss(Option<Wish>);
 
 /// Dropping it removes what is stored for the write's target (RFC 9111 section 4.4).
-pub(crate) struct Write<'a> {
-    store: &'a Store,
-    target: Option<Key>,
+pub(crate) struct Write {
+    target: Option<(Arc<Store>, Key)>,
 }
 
 /// A request that the cache may answer.
@@ -154,8 +153,8 @@ impl Cache {
     }
 
     /// To be called before a write may reach a backend.
-    pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Write<'_> {
-        Write { store: &self.store, target: route.rules.cache.then(|| Key::new(head, &route.pool.name)) }
+    pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Write {
+        Write { target: route.rules.cache.then(|| (self.store.clone(), Key::new(head, &route.pool.name))) }
     }
 
     /// Removes the responses in `scope`, and returns how many there were.
@@ -238,7 +237,7 @@ impl Cache {
     }
 }
 
-impl Write<'_> {
+impl Write {
     /// Leaves the stored responses only if the write was refused.
     pub(crate) fn end(mut self, answer: Answer) -> Answer {
         let was_refused = match &answer {
@@ -252,10 +251,10 @@ impl Write<'_> {
     }
 }
 
-impl Drop for Write<'_> {
+impl Drop for Write {
     fn drop(&mut self) {
-        if let Some(target) = &self.target {
-            self.store.invalidate(target);
+        if let Some((store, target)) = &self.target {
+            store.invalidate(target);
         }
     }
 }

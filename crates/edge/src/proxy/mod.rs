@@ -140,7 +140,8 @@ impl Worker {
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let upload = body::take(body, &head, &route).await?;
         let write = self.cache.begin_write(&head, &route);
-        write.end(upstream::send_write(head, upload, route).await)
+        let at_backend = self.cache.begin_write(&head, &route);
+        write.end(upstream::send_write(head, upload, route, at_backend).await)
     }
 
     fn stamp(&self) -> Answer {

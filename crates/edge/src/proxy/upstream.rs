@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::backend::{Caretaker, Delivery, Upload};
+use crate::cache::Write;
 use crate::head::{Flow, Head};
 use crate::refusal::Answer;
 use crate::routes::Route;
@@ -12,13 +13,13 @@ pub(super) async fn send(head: &Head, upload: Upload, route: &Route) -> Answer {
     Ok(route.send(head, upload, Delivery::of(head)).await?.response)
 }
 
-/// A write outlasts its client, unless it is a declared stream.
-pub(super) async fn send_write(head: Head, mut upload: Upload, route: Arc<Route>) -> Answer {
+/// A write outlasts its client, unless it is a declared stream. So `write` ends only when its backend answers.
+pub(super) async fn send_write(head: Head, mut upload: Upload, route: Arc<Route>, write: Write) -> Answer {
     let caretaker = match head.flow {
         Flow::Whole => Some(Caretaker::new(&route.pool, &head, &mut upload, *route.rules.body_timeout)),
         Flow::Stream => None,
     };
-    let call = Box::pin(async move { send(&head, upload, &route).await });
+    let call = Box::pin(async move { write.end(send(&head, upload, &route).await) });
     match caretaker {
         Some(caretaker) => caretaker.watch(call).await,
         None => call.await,

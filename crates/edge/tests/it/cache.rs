@@ -282,8 +282,12 @@ async fn a_write_that_may_have_run_removes_its_targets_response() {
     assert_eq!(rig.forward(put(), "not HTTP\r\n\r\n").await.0.gist(), (502, Some(Unknown)));
     rig.miss("/t", &[], PUBLIC, "old").await;
     let leaving = rig.0.open(put());
-    let _unanswered = rig.1.next().await;
+    let unanswered = rig.1.next().await;
     leaving.abort();
+    rig.0.metric("larkwire_cache_bytes 0").await;
+    // The backend acts only after its client has left.
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    unanswered.respond(response(200, "x: y", "")).await;
     rig.0.metric("larkwire_cache_bytes 0").await;
 }
 

@@ -159,6 +159,7 @@ impl Quic {
             (validation.next_at, validation.deadline) = (self.now, deadline);
         }
         self.path.route.validate();
+        self.last_proven = self.path.route.addresses.remote;
         self.path.standing.proven_at = Some(self.now);
         if self.path.standing.stage == Stage::Validating {
             if let Some(multipath) = &mut self.multipath {

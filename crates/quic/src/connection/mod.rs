@@ -73,6 +73,8 @@ pub struct Quic {
     /// The path at hand, which between calls is the main one.
     path: Path,
     multipath: Option<Box<Multipath>>,
+    /// Where the peer has last answered a challenge, or else made its handshake.
+    last_proven: SocketAddr,
     /// What a client may send from, the preferred address first. Empty if it leaves that to the system.
     local_addresses: Box<[IpAddr]>,
     repair: Repair,
@@ -134,6 +136,7 @@ impl Quic {
             wake_at: None,
             path: Path::new(route, setup.local_id, config.initial_window.into(), &mut random),
             multipath: None,
+            last_proven: setup.path.remote,
             local_addresses: Box::default(),
             repair: Repair::new(config.repair),
             prompter: Prompter::default(),
@@ -195,6 +198,12 @@ impl Quic {
     /// The peer's current address.
     pub fn remote_address(&self) -> SocketAddr {
         self.path.route.addresses.remote
+    }
+
+    /// The same once the peer has shown that it is there, and until then the last of which it has. Any packet can claim
+    /// a new address, so go by this one to trust or to count a peer. It means nothing before the first is validated.
+    pub fn proven_address(&self) -> SocketAddr {
+        if self.path.route.is_validated() { self.remote_address() } else { self.last_proven }
     }
 
     /// For a client, the chain that the server presented, or that of the session which it resumed.

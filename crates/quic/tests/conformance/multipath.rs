@@ -220,6 +220,18 @@ fn going_back_to_an_address_that_never_answered_proves_nothing() {
 }
 
 #[test]
+fn an_address_is_the_peers_only_once_it_has_answered_there() {
+    for (path, frame) in [(0, Ping), (1, PathAbandon(0, 0))] {
+        let mut rig = agreed(Server);
+        let first = rig.quic().remote_address();
+        rig.send_on(path, second_address(), [frame, Padding(1200)]);
+        assert_eq!([rig.quic().remote_address(), rig.quic().proven_address()], [second_address(), first]);
+        rig.answer_on_every_path();
+        assert_eq!(rig.quic().proven_address(), rig.quic().remote_address());
+    }
+}
+
+#[test]
 fn a_thousand_paths_in_turn_take_no_more_memory_than_ten() {
     let [few, many] = [10, 990].map(|paths| {
         let mut rig = agreed(Server);
