@@ -53,8 +53,11 @@ Letting a part of a train leave with an acknowledgement's visit added sends, and
 
 - 15 ms everywhere (530a104a) moved small p99 by -10 to +3% on six other links. But it dropped 5.9% in a 10 ms buffer, left Cubic 23% of a link, and broke the tests of isolation.
 - 20 ms after 256 KiB (8bae7fa4) dropped 9% once the rate fell tenfold, and still broke isolation.
-- Today's rule is 15 ms after 384 KiB, on a link that has settled. Of seven settings tried against the unchanged tests, two passed. With 256 KiB a policer with a 200 kB bucket dropped 6.7%.
+- The last rule (f7c2e51b) was 15 ms after 384 KiB, on a link that has settled. Of seven settings tried against the unchanged tests, two passed. With 256 KiB a policer with a 200 kB bucket dropped 6.7%.
   That test's bursts are 320 kB, so it does not exercise long trains. The tests with endless downloads do.
+
+**Long trains were taken out again.** The threshold passed the policer's test by lying just beyond its bursts, so a larger bucket would likely meet the same drops, and that rule's gain was never timed alone.
+The figures under "Result" were measured with it, so today's code may take up to a tenth more. A next try should first give that test bursts of several sizes.
 
 ## The request's head
 

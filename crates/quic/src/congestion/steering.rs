@@ -34,10 +34,6 @@ const AMPLE_AFTER: f64 = 0.8;
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
 const BURST: f64 = 0.0075;
 const SHALLOW_BURST: f64 = 0.005;
-/// Most bytes travel in long runs, and so most of an edge's sends are for those. A short buffer has overflowed by the
-/// time a run is this long. journal/cost-of-whole-trips.md has the other lengths.
-const LONG_BURST: f64 = 0.015;
-const LONG_RUN_BYTES: u64 = 384 * 1024;
 const MAX_BURST_PACKETS: u64 = 64;
 const MAX_ARREARS_PACKETS: u64 = 96;
 
@@ -88,25 +84,10 @@ impl Controller {
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
     /// shallow buffer would drop runs that pass for fades.
     pub(super) fn burst(&self, now: Time) -> u64 {
-        let length = if self.is_congested() {
-            SHALLOW_BURST
-        } else if self.run_bytes >= LONG_RUN_BYTES && self.is_settled(now) {
-            LONG_BURST
-        } else {
-            BURST
-        };
+        let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
         let packets = |rate: f64, length: f64| (rate * length) as u64 / self.mtu;
         let own = packets(self.rate.unwrap_or(self.pace).min(self.pace), length).clamp(1, MAX_BURST_PACKETS);
         (own + packets(self.pace, self.pacer.arrears(now)).min(MAX_ARREARS_PACKETS)) * self.mtu
-    }
-
-    /// Whether the link's rate is known, its queue is short, and nothing hints at a short buffer or another flow.
-    fn is_settled(&self, now: Time) -> bool {
-        self.has_met_limit
-            && self.queue_ahead < self.delay.long_queue() / 2.0
-            && self.backed_off_at.is_none()
-            && !self.competitors.are_suspected()
-            && !self.competitors.has_seen_overflow(now)
     }
 
     /// The longer the link has taken all that it was given, the less is known of its rate.
@@ -118,28 +99,5 @@ impl Controller {
             FIRST_PROBE + FIRST_PROBE_STEP * (rounds - 1.0).max(0.0)
         };
         1.0 + gain.clamp(0.0, MAX_PROBE)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_long_run_on_a_settled_link_leaves_in_long_bursts() {
-        let packets = |change: fn(&mut Controller)| {
-            let mut controller = Controller::new(Time::START, 64 * 1200);
-            controller.rate = Some(1e6);
-            controller.pace = 1e6;
-            controller.has_met_limit = true;
-            controller.run_bytes = LONG_RUN_BYTES;
-            change(&mut controller);
-            controller.burst(Time::START) / controller.mtu
-        };
-        assert_eq!(packets(|_| ()), 12);
-        assert_eq!(packets(Controller::on_dry), 6);
-        assert_eq!(packets(|it| it.has_met_limit = false), 6);
-        assert_eq!(packets(|it| it.queue_ahead = 0.05), 6);
-        assert_eq!(packets(|it| it.backed_off_at = Some(Time::START)), 6);
     }
 }
