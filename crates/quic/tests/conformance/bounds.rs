@@ -98,7 +98,7 @@ fn the_record_of_tiny_frames_keeps_to_the_memory_for_sending() {
 fn the_record_of_tiny_frames_does_not_pile_up() {
     let mut rig = standard(Server);
     take_every_other_byte(&mut rig);
-    let (record, bound) = (rig.quic().memory().sent_packets, larkwire_quic::record_bytes(300));
+    let (record, bound) = (rig.quic().memory().sent_packets, larkwire_quic::record_bytes(300) / 3);
     assert!((100_000..=bound).contains(&record), "{record}");
     let (is_open, held) = (rig.is_open(), rig.weigh());
     assert!(is_open && held < 400_000, "{held}");
