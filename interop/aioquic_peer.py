@@ -16,6 +16,7 @@ from aioquic.quic.packet import QuicProtocolVersion
 from aioquic.tls import CipherSuite, SessionTicket
 
 UPDATE_EVERY_PACKETS = 50
+CHALLENGE_EVERY_S = 0.5
 
 
 def right_body(path: str, size: int) -> bytes:
@@ -33,6 +34,7 @@ class Peer(QuicConnectionProtocol):
         self.messages: dict[int, tuple[dict[bytes, bytes], bytearray]] = {}
         self.waiting: dict[int, asyncio.Future[tuple[dict[bytes, bytes], bytearray]]] = {}
         self.updated_at = 0
+        self.challenged_at = 0.0
         self.ended: set[int] = set()
 
     async def get(self, path: str, size: int, at_ms: int) -> None:
@@ -56,6 +58,11 @@ class Peer(QuicConnectionProtocol):
             # It also drops its old keys at once, against that section. If the update went in a lone ACK and that
             # were lost, it could read nothing more and would have no reason to send again.
             self._quic.send_ping(0)
+        # It challenges a new address only once, against RFC 9000 section 13.3. One loss would limit it for good.
+        for path in self._quic._network_paths[:1]:
+            if not path.local_challenge_sent or self._loop.time() > self.challenged_at + CHALLENGE_EVERY_S:
+                path.local_challenge_sent = False
+                self.challenged_at = self._loop.time()
         super().transmit()
 
     def quic_event_received(self, event: QuicEvent) -> None:

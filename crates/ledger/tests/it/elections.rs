@@ -23,7 +23,9 @@ async fn pause_and_keep_uninformed(run: &Run, primary: &str) {
     run.first_to_log(LEADS).await;
     kill(run.process("patroni", primary), Signal::SIGSTOP).unwrap();
     run.cluster(&["pause", primary]).await;
-    run.survive(&["cut", primary]).await;
+    let paused = Instant::now();
+    run.cluster(&["cut", primary]).await;
+    run.until_resumed(paused, "the pause").await;
 }
 
 async fn wake_uninformed(run: &Run, node: &str) {
