@@ -15,6 +15,11 @@ pub struct Config {
     pub uni_streams: u32,
     /// How many unread bytes the peer may send on one stream, at first. It grows in step with the connection's.
     pub stream_window: u32,
+    /// If this is less, a stream has only this much until it is being read, unless it is alone or someone waits for it.
+    pub unread_stream_window: u32,
+    /// The most by which all streams' windows together may pass that. With a `receive_limit` that covers both, no
+    /// stream can hold up another by being left unread.
+    pub stream_growth_limit: u32,
     /// How much credit the peer has for all streams together, at first. It grows while the path and the reader
     /// are fast enough to use it up.
     pub connection_window: u32,
@@ -72,7 +77,10 @@ impl Config {
             bidi_streams: 0,
             stream_window: 2 * MIB,
             connection_window: 4 * MIB,
-            receive_limit: 32 * MIB,
+            unread_stream_window: 128 * KIB,
+            stream_growth_limit: 32 * MIB,
+            // For as many streams as an edge allows, and the control streams.
+            receive_limit: (1024 + 8) * 128 * KIB + 32 * MIB,
             initial_window: 24 * 1200,
             ..Self::server()
         }
@@ -87,6 +95,8 @@ impl Config {
             bidi_streams: 1024,
             uni_streams: 8,
             stream_window: 96 * KIB,
+            unread_stream_window: u32::MAX,
+            stream_growth_limit: u32::MAX,
             connection_window: 128 * KIB,
             receive_limit: 0,
             send_buffer: 16 * MIB,
@@ -101,5 +111,10 @@ impl Config {
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }
+    }
+
+    /// The credit that each stream starts with.
+    pub(crate) fn first_stream_credit(&self) -> u64 {
+        self.stream_window.min(self.unread_stream_window).into()
     }
 }

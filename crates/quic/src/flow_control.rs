@@ -34,6 +34,9 @@ pub(crate) struct ReceiveWindow {
     size: u64,
     first_size: u64,
     first_stream_size: u64,
+    first_stream_credit: u64,
+    /// By how much more the streams' windows may together pass their first credit.
+    lendable: u64,
     limit: u64,
     /// A round trip's reading takes a quarter of it or more, and it cannot grow.
     is_pressed: bool,
@@ -52,6 +55,8 @@ impl ReceiveWindow {
             size,
             first_size: size,
             first_stream_size: config.stream_window.into(),
+            first_stream_credit: config.first_stream_credit(),
+            lendable: config.stream_growth_limit.into(),
             limit: size.max(config.receive_limit.into()),
             is_pressed: false,
             epoch: (Time::START, 0),
@@ -109,14 +114,31 @@ impl ReceiveWindow {
         self.announced
     }
 
-    /// A stream's window at first.
-    pub(crate) fn first_stream_size(&self) -> u64 {
-        self.first_stream_size
+    pub(crate) fn first_stream_credit(&self) -> u64 {
+        self.first_stream_credit
+    }
+
+    /// How much of a stream of unknown length is read before its window grows. Most end sooner, and cost no frame.
+    pub(crate) fn growth_threshold(&self) -> u64 {
+        if self.first_stream_credit < self.first_stream_size { self.first_stream_credit / 2 } else { 0 }
+    }
+
+    /// The limit that a stream is due, which has `read` so much and has `borrowed` so much beyond its first credit.
+    pub(crate) fn stream_limit(&self, read: u64, borrowed: u64) -> u64 {
+        read + self.stream_size(read).min(self.first_stream_credit + borrowed + self.lendable)
+    }
+
+    /// A stream that had `borrowed` so much now has a window of `size`. Returns what it has borrowed for that.
+    pub(crate) fn lend(&mut self, borrowed: u64, size: u64) -> u64 {
+        let needed = size.saturating_sub(self.first_stream_credit);
+        debug_assert!(needed <= borrowed + self.lendable);
+        self.lendable = self.lendable + borrowed - needed;
+        needed
     }
 
     /// The window of a stream that has `read` so much. It grows by no more than that, and keeps its proportion
     /// to the connection's.
-    pub(crate) fn stream_size(&self, read: u64) -> u64 {
+    fn stream_size(&self, read: u64) -> u64 {
         if self.size == self.first_size {
             return self.first_stream_size;
         }

@@ -13,7 +13,7 @@ use super::send::{HeaderBytes, raw_size};
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
-use crate::message::{self, Head, Malformed};
+use crate::message::{self, BodyLength, Head, Malformed};
 use crate::priority::Priority;
 use crate::quic::{Dir, StreamId};
 use crate::{Field, qpack};
@@ -220,6 +220,9 @@ impl Connection {
                 if inbound.blocked.is_some() { Ok(frame::HEADERS) } else { self.peek(id).map(|f| f.kind) };
             match (next, phase) {
                 (Ok(frame::DATA), Phase::Body) => {
+                    if let BodyLength(Some(owed)) = length {
+                        self.quic.expect(id, owed);
+                    }
                     let inbound = &mut self.requests.get_mut(&id).expect(OPEN).inbound;
                     let piece = inbound.frames.piece(&mut Incoming(&mut self.quic, id), max)?;
                     inbound.length = length.after(piece.len(), false)?;

@@ -1,7 +1,7 @@
 //! Flow control and cancellation cannot wedge the table or grow a queue without bound.
 
 use larkwire_h3::quic::{Dir, Quic, Side};
-use larkwire_h3::{Code, Config, Connection, StreamId, qpack};
+use larkwire_h3::{Code, Config, Connection, Recv, StreamId, qpack};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Pair, Simulation};
 use larkwire_lab::workload::{Generator, Kind, Workload};
@@ -202,4 +202,59 @@ fn a_long_head_costs_a_ride_of_unknown_length_no_credit() {
 #[test]
 fn an_urgent_message_of_unknown_length_may_be_as_long_as_one_that_states_it() {
     assert!(passes(left_unread(BULK, 1, 300), &[("priority", "u=1")], 15_000));
+}
+
+/// Has the server offer 4 MB on each stream, and the client read so much of each and then stop.
+fn stalled(count: usize, read: usize) -> Pair<Connection, Connection> {
+    let mut link = LinkSpec::clean();
+    link.rates.down_kbit = 400_000;
+    let (mut client, mut server) = (Config::client(), Config::server());
+    client.timeouts.body_stall = 1000 * SECOND;
+    server.timeouts.body_stall = 1000 * SECOND;
+    let mut pair: Pair<Connection, Connection> = connect_with(link, client, server);
+    let mut left: Vec<_> = (0..count).map(|_| (send(&mut pair, &request("GET", BULK), true), read)).collect();
+    run(&mut pair, 2 * SECOND);
+    let body = bytes::Bytes::from(vec![7; 4_000_000]);
+    for (id, _) in heads(pair.server()) {
+        let now = pair.now;
+        pair.server().unwrap().send_response(now, id, &ok(), false).unwrap();
+        pair.server().unwrap().send_body(now, id, body.clone(), true).unwrap();
+    }
+    for _ in 0..100 {
+        run(&mut pair, SECOND / 10);
+        let now = pair.now;
+        for (id, left) in &mut left {
+            while *left > 0
+                && let Recv::Body(piece) = pair.client().unwrap().recv_at_most(now, *id, *left)
+            {
+                *left -= piece.len();
+            }
+        }
+    }
+    pair
+}
+
+#[test]
+fn a_response_of_any_size_that_is_read_passes_any_number_that_are_not() {
+    for (count, read) in [(90, 0), (800, 0), (90, 100_000), (40, 1_000_000)] {
+        let mut pair = stalled(count, read);
+        let unread = pair.client().unwrap().quic().memory().unread;
+        assert!((count * 100_000..=count * 128 * 1024 + (33 << 20)).contains(&unread), "{count}: {unread}");
+        for extra in [&[][..], BULK, &[("priority", "u=0")]] {
+            let id = send(&mut pair, &request("GET", extra), true);
+            run(&mut pair, SECOND / 5);
+            respond(&mut pair, id, vec![7; 3_000_000], true);
+            run(&mut pair, SECOND / 5);
+            let mut received = 0;
+            for _ in 0..500 {
+                run(&mut pair, SECOND / 50);
+                let (body, next) = drain(pair.now, pair.client(), id);
+                received += body.len();
+                if !matches!(next, Recv::Pending) {
+                    break;
+                }
+            }
+            assert_eq!(received, 3_000_000, "behind {count} that stopped at {read}, with {extra:?}");
+        }
+    }
 }

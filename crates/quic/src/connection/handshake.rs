@@ -120,9 +120,9 @@ impl Setup {
         let parameters = TransportParameters {
             max_idle_timeout: Span::from(config.idle_timeout).as_micros() / 1000,
             initial_max_data: config.connection_window.into(),
-            initial_max_stream_data_bidi_local: config.stream_window.into(),
-            initial_max_stream_data_bidi_remote: config.stream_window.into(),
-            initial_max_stream_data_uni: config.stream_window.into(),
+            initial_max_stream_data_bidi_local: config.first_stream_credit(),
+            initial_max_stream_data_bidi_remote: config.first_stream_credit(),
+            initial_max_stream_data_uni: config.first_stream_credit(),
             initial_max_streams_bidi: config.bidi_streams.into(),
             initial_max_streams_uni: config.uni_streams.into(),
             active_connection_id_limit: ACTIVE_IDS,

@@ -46,6 +46,11 @@ impl Quic {
         self.streams.consume(id, len);
     }
 
+    /// Says that `bytes` more are to be read from a stream. If they pass its credit, the next read widens its window.
+    pub fn expect(&mut self, id: StreamId, bytes: u64) {
+        self.streams.expect(id, bytes);
+    }
+
     /// The code with which the peer has reset a stream, if it has. The stream is then forgotten.
     pub fn received_reset(&mut self, id: StreamId) -> Option<VarInt> {
         self.streams.received_reset(id)

@@ -108,6 +108,15 @@ impl Class {
         self
     }
 
+    /// Whether someone is said or taken to be waiting for it.
+    pub(crate) fn is_awaited(self) -> bool {
+        match self {
+            Self::Message { urgency: Some(urgency), .. } => urgency < DEFAULT_URGENCY,
+            Self::Message { urgency: None, in_burst, .. } => !in_burst,
+            Self::Control | Self::Feedback { .. } => false,
+        }
+    }
+
     /// Whether it would go ahead of bursts for seeming to be alone, and not for being small.
     pub(super) fn leads_on_a_guess(self) -> bool {
         matches!(self, Self::Message { urgency: None, in_burst: false, size: Some(size), .. } if size > SMALL_BYTES)
@@ -121,15 +130,14 @@ impl Class {
             care,
             quarters_to_leave: self.quarters_to_leave(lane, written.saturating_sub(head)),
         };
-        let (stated, length, in_burst) = match self {
+        let (stated, length) = match self {
             Self::Control => return rank(0, Lane::Control, Care::Urgent),
             Self::Feedback { .. } => return rank(0, Lane::Control, Care::Overdue),
-            Self::Message { urgency, size, in_burst, .. } => (urgency, size, in_burst),
+            Self::Message { urgency, size, .. } => (urgency, size),
         };
         let urgency = stated.unwrap_or(DEFAULT_URGENCY).min(7);
-        let is_awaited = stated.map_or(!in_burst, |urgency| urgency < DEFAULT_URGENCY);
         let size = length.map_or(held, |length| length.max(written.saturating_sub(HEAD_BYTES)));
-        if is_awaited {
+        if self.is_awaited() {
             if size <= EXPRESS_BYTES {
                 return rank(EXPRESS + urgency, Lane::Express, Care::Urgent);
             }

@@ -37,7 +37,13 @@ impl Streams {
         {
             self.raise_limit(control, now, rtt);
             if self.put_control(control, packet.out) {
-                let care = if control.is_credit() { Care::Modest } else { Care::Bulk };
+                let is_awaited = match control {
+                    StreamControl::MaxStreamData(id) => {
+                        self.table.recv_mut(id).is_some_and(|it| it.has_begun())
+                    }
+                    _ => control.is_credit(),
+                };
+                let care = if is_awaited { Care::Modest } else { Care::Bulk };
                 packet.record(Content::StreamControl(control), Role::First(care));
             }
         }
@@ -51,7 +57,7 @@ impl Streams {
                 self.window.raise();
             }
             StreamControl::MaxStreamData(id) => {
-                self.table.recv_mut(id).into_iter().for_each(|stream| stream.raise(&self.window));
+                self.table.recv_mut(id).into_iter().for_each(|stream| stream.raise(&mut self.window));
             }
             StreamControl::MaxStreams(dir) => self.theirs[dir as usize].raise(),
             _ => {}

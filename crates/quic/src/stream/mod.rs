@@ -37,6 +37,9 @@ use crate::transport_parameters::TransportParameters;
 /// The most memory that an open stream takes, apart from its data.
 pub const STREAM_STATE_BYTES: usize = size_of::<Stream>() + 512;
 
+/// One request, and HTTP/3's own streams. Its first credit may not fill a link, so it gets more as it opens.
+const FEW_STREAMS: usize = 7;
+
 #[derive(Debug)]
 pub(crate) struct Streams {
     side: Side,
@@ -131,6 +134,9 @@ impl Streams {
         let id = StreamId::new(self.side, dir, ours.opened);
         ours.opened += 1;
         self.insert(now, id);
+        if dir == Dir::Bi && self.table.len() <= FEW_STREAMS {
+            self.widen(id);
+        }
         Some(id)
     }
 
@@ -223,7 +229,7 @@ impl Streams {
         let Schedule { waves, queue, .. } = &mut self.schedule;
         let send =
             (is_ours || is_bidi).then(|| SendStream::new(credit, waves.join(now, queue.oldest_wave())));
-        let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_size()));
+        let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_credit()));
         self.sending += usize::from(send.is_some());
         self.table.insert(id, Stream { send, recv });
     }
@@ -232,7 +238,11 @@ impl Streams {
         let Some(stream) = self.table.get_mut(id) else { return };
         match half {
             Half::Sending => self.sending -= usize::from(stream.send.take().is_some()),
-            Half::Receiving => stream.recv = None,
+            Half::Receiving => {
+                if let Some(mut half) = stream.recv.take() {
+                    half.repay(&mut self.window);
+                }
+            }
         }
         if self.table.remove_if_over(id) && id.initiator() != self.side {
             self.theirs[id.dir() as usize].on_closed();

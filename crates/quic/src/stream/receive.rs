@@ -28,6 +28,10 @@ pub(super) struct RecvStream {
     end: u64,
     is_final: bool,
     announced: u64,
+    /// By how much its window passes its first credit.
+    borrowed: u64,
+    /// Its window may grow from the start.
+    is_long: bool,
     state: State,
     /// A [`StreamEvent::Readable`] is waiting to be polled.
     pub(super) has_event: bool,
@@ -46,7 +50,16 @@ enum State {
 impl RecvStream {
     pub(super) fn new(announced: u64) -> Self {
         let assembler = Assembler::default();
-        Self { assembler, end: 0, is_final: false, announced, state: State::Open, has_event: false }
+        Self {
+            assembler,
+            end: 0,
+            is_final: false,
+            announced,
+            borrowed: 0,
+            is_long: false,
+            state: State::Open,
+            has_event: false,
+        }
     }
 
     /// The limit for a MAX_STREAM_DATA frame, unless the peer needs no more (RFC 9000 section 13.3).
@@ -54,8 +67,20 @@ impl RecvStream {
         (self.state == State::Open && !self.is_final).then_some(self.announced)
     }
 
-    pub(super) fn raise(&mut self, window: &ReceiveWindow) {
-        self.announced = self.announced.max(self.target(window));
+    pub(super) fn raise(&mut self, window: &mut ReceiveWindow) {
+        if self.announced().is_some() {
+            self.announced = self.announced.max(self.target(window));
+            self.borrowed = window.lend(self.borrowed, self.announced - self.assembler.read_offset());
+        }
+    }
+
+    /// It will hold no more data.
+    pub(super) fn repay(&mut self, window: &mut ReceiveWindow) {
+        self.borrowed = window.lend(self.borrowed, 0);
+    }
+
+    pub(super) fn has_begun(&self) -> bool {
+        self.end > 0
     }
 
     pub(super) fn stop_code(&self) -> Option<VarInt> {
@@ -63,7 +88,11 @@ impl RecvStream {
     }
 
     fn target(&self, window: &ReceiveWindow) -> u64 {
-        self.assembler.read_offset() + window.stream_size(self.assembler.read_offset())
+        let read = self.assembler.read_offset();
+        if !self.is_long && read < window.growth_threshold() {
+            return self.announced;
+        }
+        window.stream_limit(read, self.borrowed)
     }
 
     /// The peer has used all offsets up to `end` (RFC 9000 sections 4.1 and 4.5).
@@ -84,6 +113,7 @@ impl RecvStream {
     /// Drops what is unread, and returns its credit (RFC 9000 section 4.5).
     fn abandon(&mut self, state: State, window: &mut ReceiveWindow) {
         if std::mem::replace(&mut self.state, state) == State::Open {
+            self.repay(window);
             window.on_consumed(self.end - std::mem::take(&mut self.assembler).read_offset());
         }
     }
@@ -167,6 +197,21 @@ impl Streams {
     #[inline]
     pub(crate) fn consume(&mut self, id: StreamId, len: usize) {
         self.take(id, len, Assembler::consume);
+    }
+
+    /// Gives a stream that has just been opened its whole window, if that is more than its first credit.
+    pub(super) fn widen(&mut self, id: StreamId) {
+        let Some(stream) = self.table.recv_mut(id) else { return };
+        stream.is_long = true;
+        if self.window.growth_threshold() > 0 && stream.target(&self.window) > stream.announced {
+            self.control.push(StreamControl::MaxStreamData(id));
+        }
+    }
+
+    pub(crate) fn expect(&mut self, id: StreamId, bytes: u64) {
+        if let Some(stream) = self.table.recv_mut(id) {
+            stream.is_long |= stream.assembler.read_offset().saturating_add(bytes) > stream.announced;
+        }
     }
 
     pub(crate) fn received_reset(&mut self, id: StreamId) -> Option<VarInt> {

@@ -144,6 +144,10 @@ impl Streams {
         {
             stream.vanguard = self.schedule.waves.on_bulk(stream.seat, size, self.writers.congestion_window);
         }
+        if stream.buffer.written() == 0 && class.is_awaited() && id.initiator() == self.side {
+            // Otherwise lesser responses would pass its own, while that waited for credit.
+            self.widen(id);
+        }
         self.rerank(id, 0);
         self.enqueue(id);
         self.writers.on_room();

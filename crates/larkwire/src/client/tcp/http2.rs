@@ -68,7 +68,12 @@ impl Http2 {
             .initial_max_send_streams(FIRST_STREAMS)
             .initial_window_size(config.quic.stream_window.min(MAX_WINDOW))
             .initial_connection_window_size(
-                config.quic.receive_limit.max(config.quic.connection_window).min(MAX_WINDOW),
+                config
+                    .quic
+                    .receive_limit
+                    .min(config.quic.stream_growth_limit)
+                    .max(config.quic.connection_window)
+                    .min(MAX_WINDOW),
             )
             .max_header_list_size(config.headers.section_bytes.try_into().unwrap_or(u32::MAX))
             .max_send_buffer_size(4 * PIECE_BYTES)
