@@ -57,6 +57,11 @@ impl Priority {
         urgency.into_iter().chain(self.incremental.then(|| "i".to_owned())).collect::<Vec<_>>().join(",")
     }
 
+    /// Its urgency, or RFC 9218's default.
+    pub(crate) fn level(self) -> u8 {
+        self.urgency.unwrap_or(3)
+    }
+
     /// Whether the message is interactive, if the app said.
     pub fn interactive(self) -> Option<bool> {
         self.urgency.map(|urgency| urgency <= Self::INTERACTIVE)

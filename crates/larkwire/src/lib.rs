@@ -7,6 +7,7 @@ mod deadline;
 mod networks;
 mod sick_notice;
 mod stream_limit;
+mod urgency;
 
 pub use larkwire_h3 as proto;
 pub use larkwire_h3::{Field, HeaderBytes, Sensitivity, Timeouts};
@@ -19,3 +20,4 @@ pub use larkwire_server::{self as server, Server};
 
 pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection};
+pub use self::urgency::UrgencyHandle;

@@ -8,8 +8,9 @@ use super::{Connection, request};
 use crate::error::{Code, ConnectionError};
 use crate::frame::{self, FrameReader, Incoming};
 use crate::priority::Priority;
+use crate::profile::Urgency;
 use crate::qpack;
-use crate::quic::StreamId;
+use crate::quic::{Class, StreamId};
 use crate::settings::{EarlySettings, Settings};
 
 const MAX_CONTROL_FRAME_BYTES: u64 = 1024;
@@ -31,12 +32,21 @@ impl Control {
 impl Connection {
     /// Changes the priority of an open request. A client also tells the server (RFC 9218 section 7).
     pub fn set_priority(&mut self, id: StreamId, priority: Priority) {
-        if !self.requests.contains_key(&id) {
-            return;
+        let Some(request) = self.requests.get(&id) else { return };
+        if priority.level() < request.priority.level() {
+            self.quic.widen(id);
         }
         self.reprioritize(id, priority);
         if !self.is_server() {
             self.ours.send_priority_update(&mut self.quic, id, priority);
+        }
+    }
+
+    /// The same, for its urgency alone.
+    pub fn set_urgency(&mut self, id: StreamId, urgency: u8) {
+        let urgency = Some(urgency.min(7));
+        if let Some(request) = self.requests.get(&id) {
+            self.set_priority(id, Priority { urgency, ..request.priority });
         }
     }
 
@@ -146,11 +156,16 @@ impl Connection {
     }
 
     fn reprioritize(&mut self, id: StreamId, priority: Priority) {
+        if let Some(request) = self.requests.get_mut(&id) {
+            request.priority = priority;
+            request.reprioritized = true;
+            if let Some(level) = priority.urgency {
+                request.profile.urgency = Urgency::Stated(level);
+            }
+        }
         // A forgotten request's response may still be waiting for its turn on the link.
-        let size = self.requests.get_mut(&id).and_then(|request| {
-            (request.priority, request.reprioritized) = (priority, true);
-            request.outbound.size
-        });
-        self.quic.classify(id, request::class(priority, size, false));
+        if let Some(Class::Message { size, in_burst, .. }) = self.quic.class(id) {
+            self.quic.classify(id, request::class(priority, size, in_burst));
+        }
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::ids::qpack_id;
 use super::request::{Phase, Request};
+use super::urgency::Arrival;
 use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::SendError;
@@ -62,6 +63,28 @@ impl Connection {
         timeouts: Timeouts,
         end: bool,
     ) -> Result<Sent, SendError> {
+        self.start_request(now, fields, timeouts, end, Arrival::InTurn)
+    }
+
+    /// The same, for a request that was blocked although it is no part of a flood. Some streams are kept for those.
+    pub fn send_lone_request(
+        &mut self,
+        now: Instant,
+        fields: &[Field],
+        timeouts: Timeouts,
+        end: bool,
+    ) -> Result<Sent, SendError> {
+        self.start_request(now, fields, timeouts, end, Arrival::Alone)
+    }
+
+    fn start_request(
+        &mut self,
+        now: Instant,
+        fields: &[Field],
+        timeouts: Timeouts,
+        end: bool,
+        arrival: Arrival,
+    ) -> Result<Sent, SendError> {
         debug_assert!(!self.is_server(), "only a client sends requests");
         if self.closed.is_some() {
             return Err(SendError::Closed);
@@ -75,7 +98,7 @@ impl Connection {
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
         let judgement = self.judge(now, &head, priority);
         self.check_early(judgement.profile, fields, end)?;
-        if self.withholds(&judgement) {
+        if self.withholds(&judgement, arrival) {
             self.withheld = true;
             return Err(SendError::Blocked);
         }

@@ -22,6 +22,14 @@ pub(super) struct Judgement {
     pub(super) is_kept_on_a_guess: bool,
 }
 
+/// How a request comes to ask for a stream.
+#[derive(Clone, Copy)]
+pub(super) enum Arrival {
+    InTurn,
+    /// Few others have been refused one just before it.
+    Alone,
+}
+
 impl Connection {
     /// Judges a request by its priority, or with none, by its siblings.
     pub(super) fn judge(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Judgement {
@@ -67,15 +75,20 @@ impl Connection {
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.
-    pub(super) fn withholds(&self, judgement: &Judgement) -> bool {
+    pub(super) fn withholds(&self, judgement: &Judgement, arrival: Arrival) -> bool {
         !judgement.profile.is_interactive() && !self.has_stream_for(judgement.family)
-            || judgement.is_kept_on_a_guess && !self.has_stream_for_a_guess()
+            || judgement.is_kept_on_a_guess && !self.has_stream_for_a_guess(arrival)
     }
 
-    /// A guess can be wrong any number of times, so guesses get only half of the seventh that is kept.
-    fn has_stream_for_a_guess(&self) -> bool {
+    /// A guess can be wrong any number of times, so guesses get only half of the seventh that is kept. A flood of
+    /// downloads takes all of that, so a request that comes by itself may have some more.
+    fn has_stream_for_a_guess(&self, arrival: Arrival) -> bool {
         let taken = self.requests.values().filter(|request| request.is_kept_on_a_guess).count();
-        (taken as u64) < self.quic.bidi_streams_left().1.div_ceil(14)
+        let part = match arrival {
+            Arrival::InTurn => 14,
+            Arrival::Alone => 9,
+        };
+        (taken as u64) < self.quic.bidi_streams_left().1.div_ceil(part)
     }
 
     /// Whether a bulk request may open a stream, given its family if it is only guessed to be one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use http::Request;
-use larkwire::{Body, Outcome, Timeouts};
+use larkwire::{Body, Outcome, Timeouts, UrgencyHandle};
 
 use crate::world::{World, get, ok, pass, slowly};
 
@@ -79,4 +79,64 @@ async fn a_request_that_gives_up_waiting_for_a_stream_is_never_sent() {
     join_all(ahead).await.into_iter().for_each(|sent| drop(sent.unwrap().unwrap()));
     pass(2000).await;
     assert_eq!(world.seen().len(), 600);
+}
+
+fn sized(bytes: usize) -> http::Response<Body> {
+    static ZEROS: [u8; 400_000] = [0; 400_000];
+    http::Response::new(bytes::Bytes::from_static(&ZEROS[..bytes]).into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pan_overtakes_the_last_one_once_that_is_made_less_urgent() {
+    let world = World::new(1, async |_, _| sized(100_000));
+    let client = world.phone().client;
+    let pan = |numbers: std::ops::Range<u32>, urgency: &UrgencyHandle| {
+        join_all(numbers.map(|number| {
+            let mut tile = numbered(number, "u=5");
+            tile.extensions_mut().insert(urgency.clone());
+            let client = client.clone();
+            tokio::spawn(async move {
+                let response = client.send(tile);
+                assert_eq!(
+                    response.await.unwrap().into_body().bytes(usize::MAX).await.unwrap().len(),
+                    100_000
+                );
+                tokio::time::Instant::now()
+            })
+        }))
+    };
+    let stale = UrgencyHandle::default();
+    let old = pan(0..100, &stale);
+    while world.seen().len() < 100 {
+        pass(1).await;
+    }
+    pass(60).await;
+    let new = pan(100..105, &UrgencyHandle::default());
+    stale.set(7);
+
+    let shown = new.await.into_iter().map(Result::unwrap).max().unwrap();
+    let overtaken = old.await.into_iter().filter(|ended| *ended.as_ref().unwrap() > shown).count();
+    assert!(overtaken > 50, "{overtaken}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unmarked_reads_pass_a_flood_of_unread_responses_whose_paths_are_not_alike() {
+    let world = World::new(
+        1,
+        async |_, request: Request<Body>| {
+            if request.uri().path().starts_with("/maps") { sized(135_000) } else { ok() }
+        },
+    );
+    let connection = world.connected_phone().await.client.connection().unwrap();
+    let download = |number: u32| {
+        let name: String = number.to_string().bytes().map(|digit| char::from(digit - b'0' + b'a')).collect();
+        let request = Request::get(format!("https://api.test/maps/{name}")).body(Body::empty()).unwrap();
+        tokio::spawn(connection.send(request))
+    };
+    let unread: Vec<_> = (0..1200).map(download).collect();
+    pass(5000).await;
+    for _ in 0..50 {
+        tokio::time::timeout(Duration::from_secs(1), connection.send(get())).await.unwrap().unwrap();
+    }
+    assert!(!unread[1199].is_finished(), "the flood had streams to spare");
 }

@@ -15,6 +15,7 @@ use crate::driver::{self, Receiver};
 use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::UntimedBody;
+use crate::urgency::UrgencyHandle;
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
 impl Shared {
@@ -64,6 +65,9 @@ pub(super) async fn response(
     let is_head = head.method == Method::HEAD;
     let is_untimed = head.extensions.get::<UntimedBody>().is_some();
     let stream_limit = head.extensions.get::<StreamLimit>();
+    if let Some(urgency) = head.extensions.get::<UrgencyHandle>() {
+        urgency.follow(&receiver);
+    }
     let sick_notice = head.extensions.get::<SickNotice>();
     let head = poll_fn(|cx| {
         let head = receiver.poll_head(cx);

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use larkwire_h3::{Field, HeaderBytes, SendError, Timeouts};
+use larkwire_h3::{Connection, Field, HeaderBytes, SendError, Sent, Timeouts};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -41,7 +41,17 @@ struct Queue {
     /// By ticket.
     waiters: BTreeMap<u64, (Unsent, oneshot::Sender<Result<Started, Error>>)>,
     tickets: u64,
+    refusals: Refusals,
 }
+
+/// The run of new requests that have found no stream, with no pause among them.
+#[derive(Default)]
+struct Refusals {
+    last: Option<Instant>,
+    count: u32,
+}
+
+type SendRequest = fn(&mut Connection, Instant, &[Field], Timeouts, bool) -> Result<Sent, SendError>;
 
 /// Dropping it leaves the queue.
 struct Place<'a> {
@@ -59,6 +69,11 @@ impl Waiting {
             // by taking a stream that is kept for its kind.
             while queue.waiters.keys().next().copied().is_some_and(|first| queue.try_start(session, first)) {}
             if let Some(started) = request.try_start(session) {
+                return started;
+            }
+            if queue.refusals.is_one_of_few(request.accepted)
+                && let Some(started) = request.try_start_by(session, Connection::send_lone_request)
+            {
                 return started;
             }
             let (reply, started) = oneshot::channel();
@@ -101,17 +116,33 @@ impl Queue {
     }
 }
 
+impl Refusals {
+    const PAUSE: Duration = Duration::from_millis(15);
+    /// A screen's API calls start together.
+    const FEW: u32 = 4;
+
+    /// Counts one more.
+    fn is_one_of_few(&mut self, now: Instant) -> bool {
+        let goes_on = self.last.replace(now).is_some_and(|last| now < last + Self::PAUSE);
+        self.count = if goes_on { self.count.saturating_add(1) } else { 1 };
+        self.count <= Self::FEW
+    }
+}
+
 impl Unsent {
     /// Gives `None` while the server has no room.
     fn try_start(&self, session: &Arc<Session>) -> Option<Result<Started, Error>> {
+        self.try_start_by(session, Connection::send_request)
+    }
+
+    fn try_start_by(&self, session: &Arc<Session>, send: SendRequest) -> Option<Result<Started, Error>> {
         session.update(|state, now| {
             if let Phase::Closed(error) = &state.phase {
                 return Some(Err(error.clone().into()));
             }
             let head = self.timeouts.head.saturating_sub(now - self.accepted);
             let end = self.content.as_ref().is_some_and(Bytes::is_empty);
-            let sent = match state.h3.send_request(now, &self.fields, Timeouts { head, ..self.timeouts }, end)
-            {
+            let sent = match send(&mut state.h3, now, &self.fields, Timeouts { head, ..self.timeouts }, end) {
                 Ok(sent) => sent,
                 Err(SendError::Blocked) => return None,
                 Err(error) => return Some(Err(error.into())),

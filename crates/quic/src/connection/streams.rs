@@ -46,6 +46,11 @@ impl Quic {
         self.streams.consume(id, len);
     }
 
+    /// Gives a stream its whole window, although it has yet to be read.
+    pub fn widen(&mut self, id: StreamId) {
+        self.streams.widen(id);
+    }
+
     /// Says that `bytes` more are to be read from a stream. If they pass its credit, the next read widens its window.
     pub fn expect(&mut self, id: StreamId, bytes: u64) {
         self.streams.expect(id, bytes);

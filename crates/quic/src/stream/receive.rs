@@ -199,8 +199,8 @@ impl Streams {
         self.take(id, len, Assembler::consume);
     }
 
-    /// Gives a stream that has just been opened its whole window, if that is more than its first credit.
-    pub(super) fn widen(&mut self, id: StreamId) {
+    /// Gives a stream its whole window, if that is more than its first credit.
+    pub(crate) fn widen(&mut self, id: StreamId) {
         let Some(stream) = self.table.recv_mut(id) else { return };
         stream.is_long = true;
         if self.window.growth_threshold() > 0 && stream.target(&self.window) > stream.announced {

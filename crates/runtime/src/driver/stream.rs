@@ -50,6 +50,10 @@ impl Receiver {
         Self { stream: Stream::new(session, state, id), remaining: None, piece_bytes: usize::MAX }
     }
 
+    pub fn session(&self) -> (&Arc<Session>, StreamId) {
+        (&self.stream.session, self.stream.id)
+    }
+
     /// Hands the body out in pieces of at most `bytes`.
     pub fn in_pieces_of(mut self, bytes: usize) -> Self {
         self.piece_bytes = bytes;
