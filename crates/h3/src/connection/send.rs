@@ -55,6 +55,11 @@ impl Connection {
         self.requests.get(&id).and_then(|request| request.uploaded_at.or(request.opened))
     }
 
+    /// Says how long ago 1970 began, which makes timestamps in headers shorter. Call it before each request.
+    pub fn set_time(&mut self, time: std::time::Duration) {
+        self.encoder.set_time(time);
+    }
+
     /// Opens a stream and sends a request's head on it, which is the whole request if `end`. Client only.
     pub fn send_request(
         &mut self,

@@ -14,7 +14,7 @@ use super::edge::{Arrived, Edge};
 use super::{Pair, Simulation, Site, Totals};
 use crate::link::{Access, Wakefulness, handovers};
 use crate::report::{Ending, LinkBytes, Recorder};
-use crate::workload::{BodyCheck, Request, Requests, Start, WARM_UP};
+use crate::workload::{BodyCheck, Request, Requests, Start, WALL_CLOCK_MS, WARM_UP};
 
 /// How long the run goes on after the last request has started or ended. What is left is unfinished.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -427,6 +427,7 @@ impl Trip {
         {
             let client = self.pair.client().expect("the line is up");
             let (fields, has_body) = (request.fields(), request.request_bytes > 0);
+            client.set_time(Duration::from_millis(WALL_CLOCK_MS) + clock);
             match client.send_request(now, &fields, Timeouts::default(), !has_body) {
                 Ok(sent) => {
                     if has_body && let Err(error) = client.send_body(now, sent.id, request.body(), true) {

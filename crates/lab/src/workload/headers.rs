@@ -14,7 +14,7 @@ use super::{Class, Request};
 
 const TOKEN_LIFE_MS: u64 = 60_000;
 /// What the phones' clocks show, in Unix milliseconds, when the workload starts.
-pub(super) const WALL_CLOCK_MS: u64 = 1_790_000_000_000;
+pub(crate) const WALL_CLOCK_MS: u64 = 1_790_000_000_000;
 const HANDSETS: [&str; 5] = ["Pixel 8a", "SM-A556E", "Nokia G42", "Xperia 10 VI", "RMX3890"];
 
 /// One generated phone.

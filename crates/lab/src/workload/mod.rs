@@ -18,6 +18,7 @@ use std::time::Duration;
 pub use self::body::{Answer, BodyCheck, right_body};
 pub use self::file::ReadError;
 pub use self::generate::{Generator, Kind};
+pub(crate) use self::headers::WALL_CLOCK_MS;
 pub use self::ids::{IdForm, IdSwapper};
 use self::recorded::Recorded;
 pub use self::request::{Class, Request, SERVER_NAME, Start};

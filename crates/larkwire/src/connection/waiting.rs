@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use larkwire_h3::{Connection, Field, HeaderBytes, SendError, Sent, Timeouts};
@@ -140,6 +140,7 @@ impl Unsent {
             if let Phase::Closed(error) = &state.phase {
                 return Some(Err(error.clone().into()));
             }
+            state.h3.set_time(UNIX_EPOCH.elapsed().unwrap_or_default());
             let head = self.timeouts.head.saturating_sub(now - self.accepted);
             let end = self.content.as_ref().is_some_and(Bytes::is_empty);
             let sent = match send(&mut state.h3, now, &self.fields, Timeouts { head, ..self.timeouts }, end) {

@@ -26,6 +26,7 @@ pub struct Encoder {
     mode: Mode,
     is_peer_wide: bool,
     minter: Option<Minter>,
+    time: Option<std::time::Duration>,
     decoder_stream: Reassembler,
     stats: Stats,
 }
@@ -52,6 +53,7 @@ impl Encoder {
             mode: Mode::Standard { state: Box::default(), policy: Box::new(policy), plan: Vec::new() },
             is_peer_wide: false,
             minter: None,
+            time: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
         }
@@ -107,6 +109,11 @@ impl Encoder {
         self.minter = Some(minter);
     }
 
+    /// Says how long ago 1970 began. Compact blocks then send a timestamp of the present as its difference from that.
+    pub fn set_time(&mut self, time: std::time::Duration) {
+        self.time = Some(time);
+    }
+
     /// Appends the block for `fields` to `block`, and at most `hints.instruction_credit` bytes for
     /// the encoder stream to `instructions`. The instructions must be sent even if the block is not.
     pub fn encode(
@@ -135,7 +142,8 @@ impl Encoder {
                 if grow {
                     encoder.grow();
                 }
-                let message = Message { stream, fields, hints, minter: self.minter.as_ref() };
+                let message =
+                    Message { stream, fields, hints, minter: self.minter.as_ref(), time: self.time };
                 encoder.encode(message, stats, block, instructions);
             }
         }

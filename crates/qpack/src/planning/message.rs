@@ -19,6 +19,8 @@ pub(crate) struct Message<'a> {
     pub(crate) fields: &'a [Field],
     pub(crate) hints: Hints,
     pub(crate) minter: Option<&'a Minter>,
+    /// The time since 1970, if the encoder has been told.
+    pub(crate) time: Option<std::time::Duration>,
 }
 
 /// Why the table was not changed.

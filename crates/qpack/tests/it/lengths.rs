@@ -126,3 +126,22 @@ fn a_near_guess_at_a_number_costs_the_same_as_a_far_one() {
         }
     }
 }
+
+#[test]
+fn the_present_time_is_cheap_and_no_earlier_value_moves_its_price() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let sizes = |secret: u64, guess: u64| {
+        let mut pair = Pair::new(limits(true));
+        pair.encoder.set_time(std::time::Duration::from_millis(NOW_MS));
+        let numbers = (secret..secret + 8).chain(guess..guess + 60);
+        let sizes: Vec<_> = numbers.map(|it| pair.send(&[Field::new("x-any", it.to_string())])).collect();
+        sizes[8..].to_vec()
+    };
+    for (one, other) in [(NOW_MS + 1_000, NOW_MS + 400_000), (NOW_MS + 9_000_000, NOW_MS + 80_000_000)] {
+        for guess in [one + 100, other + 100, NOW_MS + 100, NOW_MS - 50_000_000] {
+            assert_eq!(sizes(one, guess), sizes(other, guess), "{guess}");
+        }
+    }
+    let last = |time| sizes(time, time + 100).pop().unwrap();
+    assert!(last(NOW_MS + 5_000) + 3 <= last(NOW_MS + 9_000_000));
+}

@@ -6,6 +6,7 @@
 //! tell how much of a token was guessed. For the same reason, no choice here may depend on how near two numbers are.
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
 use rustc_hash::FxHasher;
 
@@ -16,11 +17,11 @@ use crate::compact::number::Format;
 use crate::compact::pattern::{Hole, MAX_HOLES, Pattern};
 use crate::field::is_credential;
 
-/// The pattern of `values`, oldest first, unless it has no holes or too many.
-pub(super) fn generalise(values: &[&[u8]]) -> Option<Pattern> {
-    let mut builder = Builder::default();
+/// The pattern of `values`, oldest first, unless it has no holes or too many. `time` is counted from 1970.
+pub(super) fn generalise(values: &[&[u8]], time: Option<Duration>) -> Option<Pattern> {
+    let mut builder = Builder { time, ..Builder::default() };
     builder.cut(values, &DELIMITERS);
-    let Builder { text, holes } = builder;
+    let Builder { text, holes, .. } = builder;
     (1..=MAX_HOLES)
         .contains(&holes.len())
         .then(|| Pattern { holes: holes.into(), ..Pattern::constant(&text) })
@@ -105,6 +106,7 @@ fn is_blob(text: &[u8]) -> bool {
 struct Builder {
     text: Vec<u8>,
     holes: Vec<(u32, Hole)>,
+    time: Option<Duration>,
 }
 
 /// The same token of each value.
@@ -243,9 +245,30 @@ impl Builder {
 
     /// A base taken from earlier numbers would save bits, and let block sizes find those numbers by bisection.
     fn number(&mut self, format: Format, numbers: &[u64]) {
+        if let Some(hole) = self.present_time(format, numbers) {
+            return self.hole(hole);
+        }
         let mut scales: Vec<_> = numbers.iter().map(|&number| scale_of(number as i64)).collect();
         scales.sort_unstable();
         self.hole(Hole::Number { format, base: 0, scale: scales[scales.len() / 2] });
+    }
+
+    /// A hole for numbers that are all the present time, in some unit. Its base and scale come from the encoder's own
+    /// clock, which is no secret and which no value can move.
+    fn present_time(&self, format: Format, numbers: &[u64]) -> Option<Hole> {
+        const PRESENT_SECONDS: u64 = 600;
+        const USUAL_SECONDS: u64 = 8;
+        let time = self.time?;
+        [1, 1_000, 1_000_000].into_iter().find_map(|per_second: u64| {
+            let base = time.as_secs().checked_mul(per_second)?;
+            let is_present =
+                numbers.iter().all(|number| number.abs_diff(base) < PRESENT_SECONDS * per_second);
+            is_present.then(|| Hole::Number {
+                format,
+                base,
+                scale: scale_of((USUAL_SECONDS * per_second) as i64),
+            })
+        })
     }
 
     fn hole(&mut self, hole: Hole) {

@@ -112,7 +112,8 @@ impl Learner {
         let Some(group) = group(Outline::same_words).or_else(|| group(Outline::same_delimiters)) else {
             return false;
         };
-        let Some(pattern) = generalise(&group.iter().map(|sample| &sample.value[..]).collect::<Vec<_>>())
+        let Some(pattern) =
+            generalise(&group.iter().map(|sample| &sample.value[..]).collect::<Vec<_>>(), draft.message.time)
         else {
             return false;
         };
