@@ -1,5 +1,7 @@
 # The order of streams
 
+Superseded in part by [urgency](urgency.md): the vanguard's length, and the place of unmarked messages.
+
 Figures are from virtual time on `city`.
 
 noq orders streams when they are written to, cannot reorder them, and lets a download take all of the send buffer and the

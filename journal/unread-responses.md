@@ -1,6 +1,6 @@
 # Credit that unread responses cannot hold
 
-**Built and taken out again.** It is 684d593.
+**Built, taken out (684d593), and [built again](#the-second-try).**
 
 **Problem.** A client gave each stream 2 MiB, and all of them together 32 MiB. Credit cannot be taken back, so sixteen large responses that the app
 left unread stopped every other. Five fixes had taught the sender to keep 32 KiB for what it guessed to be awaited
@@ -38,3 +38,12 @@ they pass it. `each_lost_packet_delays_only_its_own_streams_in_standard_mode` fa
 
 **Next.** The client knows a request's urgency, so it could widen an urgent stream as it opens. Over HTTP/2 each stream would still have 2 MiB.
 That commit's `a_response_of_any_size_that_is_read_passes_any_number_that_are_not` passed with the first-read design, and fails with today's windows.
+
+## The second try
+
+It is that commit with one rule changed. A stream gets its whole window as it opens if it is interactive or the only request, and later if its urgency is raised.
+Both tests now pass unchanged. The second had failed by [a race in the scheduler](urgency.md#one-lost-packet), and not by credit. We forgot the raised urgency at first, and
+`a_priority_update_reorders_responses_that_are_already_written` found that.
+
+The grant is about 7 bytes on each interactive request, and is never copied. Downloads were not timed again: a bulk one among others should pay the table's last column.
+HTTP/2 keeps its windows of 2 and 32 MiB, and the fault with them.

@@ -1,8 +1,8 @@
 # F472: Unread downloads stop larger interactive responses
 
 The tester of the edge's fixes found it beside [F440](bug-F440-unread-responses-take-the-kept-credit.md). Behind 90 unread bulk responses, a payment with no `priority` and a receipt of 15 kB got no head by its deadline, where 8 kB passed.
-Nor did an urgent response of 100 kB, where 60 kB passed. 0.2.0 has it too. **It is open.** [One design](../unread-responses.md) was built and taken out.
+Nor did an urgent response of 100 kB, where 60 kB passed. 0.2.0 has it too. **It is fixed over HTTP/3,** by [credit that unread responses cannot hold](../unread-responses.md). The fix is in the client.
 
 **Cause.** The connection's window keeps credit only for messages of up to those sizes (`EXPRESS_BYTES` and `AWAITED_BYTES`). The promise named no size.
 
-**Test.** The case `leads/unread_downloads_stop_a_large_receipt.py`.
+**Test.** `credit::a_response_of_any_size_that_is_read_passes_any_number_that_are_not`.
