@@ -132,7 +132,7 @@ impl Ticketer {
             limits: Limits([
                 config.bidi_streams,
                 config.uni_streams,
-                config.stream_window,
+                config.stream_window.min(config.unread_stream_window),
                 config.connection_window,
             ]),
             step: Mutex::new(Step::Reading),

@@ -37,6 +37,7 @@ impl EarlyConnection {
             if state.wrecked || state.h3.quic().early_data() != EarlyData::Offered {
                 return None;
             }
+            state.h3.set_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
             let sent = state.h3.send_request(now, &fields, timeouts, true).ok()?;
             let receiver = Receiver::new(&session, state, sent.id);
             Some(EarlyRequest { shared: self.shared.clone(), receiver, header_bytes: sent.header_bytes })
