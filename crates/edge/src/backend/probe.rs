@@ -41,7 +41,7 @@ impl Probing {
     }
 
     /// Whether the backend has passed the check.
-    pub(super) fn skips_bodies(&self) -> bool {
+    fn skips_bodies(&self) -> bool {
         self.usual.load(Relaxed) != 0
     }
 
