@@ -41,7 +41,7 @@ impl Probing {
     }
 
     /// Whether the backend has passed the check.
-    fn skips_bodies(&self) -> bool {
+    pub(super) fn skips_bodies(&self) -> bool {
         self.usual.load(Relaxed) != 0
     }
 

@@ -17,7 +17,6 @@ use tokio::time::timeout;
 
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
-use super::dial_gate::{DialGate, Turn};
 use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
@@ -48,7 +47,6 @@ pub(crate) struct Upstream {
     books: Mutex<Books>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
-    gate: DialGate,
     lanes: Mutex<Lanes>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one for its lane.
     dialing: [tokio::sync::Mutex<()>; 4],
@@ -104,7 +102,6 @@ impl Upstream {
             open: AtomicUsize::new(0),
             books: Mutex::default(),
             idle: Mutex::default(),
-            gate: DialGate::new(),
             lanes: Mutex::default(),
             dialing: Default::default(),
         }
@@ -207,7 +204,6 @@ impl Upstream {
     fn keep(&self, mut connection: Box<Http1>) {
         connection.set_ack_limit(None);
         self.idle.lock().push((connection, Instant::now()));
-        self.gate.on_freed();
     }
 
     /// Keeps a connection if it can take another request. Otherwise it stays open while the backend may have yet to read
@@ -314,7 +310,6 @@ impl Slot {
             if self.backend().dialer.minds_resets.load(Relaxed) { company.kept_apart() } else { None };
         let company = apart.as_ref().unwrap_or(company);
         let mut rested = None;
-        let mut _dialling = None;
         if self.upstream.backend.is_http2() {
             rested = self.upstream.share(company, Takes::Any);
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
@@ -322,11 +317,6 @@ impl Slot {
             }
         } else if let Some(connection) = self.upstream.take_idle(takes, company) {
             return Ok(Connection::Http1(connection));
-        } else if takes != Takes::New {
-            match Box::pin(self.upstream.gate.wait(|| self.upstream.take_idle(takes))).await {
-                Turn::Freed(connection) => return Ok(Connection::Http1(connection)),
-                Turn::Dial(permit) => _dialling = permit,
-            }
         }
         // Boxed, or every request would carry the room for a TLS handshake.
         Box::pin(self.upstream.confirm_or_dial(rested, takes, company)).await
