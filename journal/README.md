@@ -100,3 +100,9 @@ F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor
 | [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |
 | [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
 | [chance-failures-under-patroni](chance-failures-under-patroni.md) | Why did tests of the guard fail now and then? |
+| [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
+| [two-paths](two-paths.md) | When is a second path used, and what does it cost? |
+| [cache](cache.md) | What may be shared, and on which libraries? |
+| [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
+| [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
+| [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
