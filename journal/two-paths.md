@@ -65,3 +65,19 @@ to 0.3.0 on the first network. `car1` and `stalls2` were never tuned on, and `wa
   rush hour TQUIC's was 2,863 ms. It is barely tuned, and those runs were six at a time on four cores.
 - The lab's radio wakes at once. A real one takes about 260 ms, which "when late" would add after a sleep.
 - Whole trips gained less (0.21 and 0.19, one seed), before unmarked requests counted as urgent and before the early move. They were not measured again.
+
+## A path that stays slow
+
+Once streams had credit of their own, the test of a crawling network failed. The new frames had only moved its losses. A trace showed the edge on the recovered path, where its controller
+held 149 kB/s for ten seconds with 650 kB waiting, beside a path that it had measured at 593. That was above the rate below which a path could count as crawling.
+We have not found why the controller stayed there. Over ten seeds and both policies:
+
+| Change | Slowest tile, mean / worst ms | Tile p99 | Bytes on the second network |
+| --- | --- | --- | --- |
+| None | 2,612 / 13,983 | 1,648 | 35% |
+| A backlog of half a second, or one that is all in flight, counts too | no gain | | |
+| A path forgets its rate however its trial ends | 2,601 / 13,983 | 1,639 | 30% |
+| A path crawls at any rate, beside one that was measured as three times as fast | 1,951 / 3,946 | 1,387 | 40% |
+| **Both of those** | 1,859 / 2,584 | 1,379 | 31% |
+
+The figures above this section are from before that change.

@@ -174,11 +174,17 @@ impl Path {
             trial.answers = trial.answers.saturating_add(1);
             let length = TRIAL * (1 << self.standing.relapses);
             if trial.answers >= TRIAL_ANSWERS && answered >= trial.prompt_since + length {
-                self.standing.trust(now);
-                // What was measured as it failed says nothing of it now.
-                self.controller.on_new_path(now);
-                self.controller.seed_rtt(now, self.rtt.latest());
+                self.trust(now);
             }
         }
+    }
+
+    pub(crate) fn trust(&mut self, now: Time) {
+        if self.standing.is_on_trial() {
+            // What was measured as it failed says nothing of it now.
+            self.controller.on_new_path(now);
+            self.controller.seed_rtt(now, self.rtt.latest());
+        }
+        self.standing.trust(now);
     }
 }

@@ -19,8 +19,8 @@ const LATE_PING_GAP: Span = Span::from_millis(5);
 const ECHO: Span = Span::from_millis(500);
 /// The least time between the pings that try a path which stands by.
 const PROBE_GAP: Span = Span::from_millis(100);
-/// A path that passes fewer bytes a second is failing too, once its backlog would take this many seconds,
-/// if another may be so many times as fast.
+/// A path is failing too once its backlog would take `CRAWL_BACKLOG` seconds, if another is `FASTER` times as fast.
+/// One that has not been measured counts as that only beside a path below `CRAWL_RATE` bytes a second.
 const CRAWL_RATE: f64 = 100_000.0;
 const CRAWL_BACKLOG: f64 = 1.0;
 const FASTER: f64 = 3.0;
@@ -129,7 +129,7 @@ impl Quic {
         self.path.standing.has_originals = true;
         self.path.data_at = None;
         self.take_in_hand(id).expect("the new main path is one of the connection's");
-        self.path.standing.trust(self.now);
+        self.path.trust(self.now);
         self.repair.on_new_main_path();
         self.has_endpoint_news = true;
         if let Some(multipath) = &mut self.multipath {
@@ -162,11 +162,10 @@ impl Quic {
 
     fn crawls_beside(&self, second: &Path) -> bool {
         let Some(rate) = self.path.controller.limited_rate() else { return false };
-        rate < CRAWL_RATE
-            && self.streams.has_waiting()
+        self.streams.has_waiting()
             && self.streams.held() as f64 > CRAWL_BACKLOG * rate
             && !second.standing.is_on_trial()
-            && second.controller.limited_rate().is_none_or(|other| other > FASTER * rate)
+            && second.controller.limited_rate().map_or(rate < CRAWL_RATE, |other| other > FASTER * rate)
     }
 
     fn late_ping_at(&self) -> Option<Time> {
