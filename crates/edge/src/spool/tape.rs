@@ -23,6 +23,9 @@ use super::disk::SpoolFile;
 pub(super) const MEMORY_BYTES: usize = 256 * 1024;
 /// How much of a longer one goes to or from its file in one call, if there is memory to spare.
 const STEP_BYTES: usize = 64 * 1024;
+/// The same once it has [`HUGE_BYTES`]. Handing a call to a thread costs more than copying 64 KiB.
+const HUGE_STEP_BYTES: usize = 1 << 20;
+const HUGE_BYTES: u64 = 8 << 20;
 /// The server charges each request with a body for this much.
 const PAID_BYTES: usize = 8 * 1024;
 /// How often a tape that has stopped growing looks at the room.
@@ -65,8 +68,8 @@ struct Reader {
     /// How much of the file has been passed on.
     offset: u64,
     reading: Option<BoxFuture<'static, io::Result<Bytes>>>,
-    /// With it, steps are long.
-    memory: Option<Hold>,
+    /// The length of a step, if there is memory for a long one.
+    memory: Option<(usize, Hold)>,
     trailers: Option<HeaderMap>,
 }
 
@@ -157,8 +160,14 @@ impl Tape {
         filed.bytes += length as u64;
         // Memory is asked for anew, so an upload gives its buffer up once others need it.
         self.tail = Tail::default();
-        self.most_in_memory = STEP_BYTES;
+        self.most_in_memory = filed.step();
         Ok(())
+    }
+}
+
+impl Filed {
+    fn step(&self) -> usize {
+        if self.bytes < HUGE_BYTES { STEP_BYTES } else { HUGE_STEP_BYTES }
     }
 }
 
@@ -176,7 +185,9 @@ impl Spooled {
         if self.filed_bytes() == 0 && trailers.is_none() {
             return self.tail.into();
         }
-        let memory = self.filed.as_ref().and_then(|filed| filed.1.spare_memory(STEP_BYTES));
+        let memory = self.filed.as_deref().and_then(|(filed, share)| {
+            [filed.step(), STEP_BYTES].into_iter().find_map(|step| Some((step, share.spare_memory(step)?)))
+        });
         Body::new(Reader { spooled: self, offset: 0, reading: None, memory, trailers })
     }
 
@@ -209,7 +220,7 @@ impl http_body::Body for Reader {
             let reading = this.reading.get_or_insert_with(|| {
                 let file = filed.0.file.clone();
                 let offset = this.offset;
-                let step = if this.memory.is_some() { STEP_BYTES } else { PAID_BYTES };
+                let step = this.memory.as_ref().map_or(PAID_BYTES, |(step, _)| *step);
                 Box::pin(async move { file.read(offset, left.min(step as u64) as usize).await })
             });
             let read = ready!(reading.as_mut().poll(cx));
