@@ -187,10 +187,9 @@ impl Shared {
                 grant.by_h2 as usize
             }
         };
-        if by_h2 > 0 {
-            // It fails only once the stream has ended.
-            let _ = self.stream.flow_control().release_capacity(by_h2);
-        }
+        // Also when that is none: h2 keeps credit back while the peer has much left, and looks again only in this call.
+        // It fails only once the stream has ended.
+        let _ = self.stream.flow_control().release_capacity(by_h2);
     }
 }
 
