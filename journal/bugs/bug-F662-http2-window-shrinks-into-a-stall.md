@@ -7,4 +7,4 @@ the credit that h2 kept back was more than the new size. So we released no more,
 
 **Fix.** Every read calls h2, even with nothing to release.
 
-**Test.** OkHttp's upload meets it only by chance. No test yet forces the window to shrink at that point.
+**Test.** `a_body_ends_however_its_window_grows_and_shrinks` stalls on its first seed without the fix. It needs a fitful sender: two forms with a fitful reader passed on the old code, as the peer then has no credit left.

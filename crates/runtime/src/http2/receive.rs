@@ -257,3 +257,70 @@ impl Drop for Feeding {
         shared.reader.wake_by_ref();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tokio::time::sleep;
+
+    use super::super::credit::{CONNECTION_WINDOW, LARGEST_WINDOW};
+    use super::super::sections::observe_http2;
+    use super::*;
+
+    const TRIP: Duration = Duration::from_millis(10);
+    const LENGTH: usize = 24 << 20;
+
+    /// A long response from a server that is one [`TRIP`] away.
+    async fn long_body(seed: u64) -> Reader {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        tokio::spawn(async move {
+            sleep(TRIP).await;
+            let mut server = h2::server::handshake(far).await.unwrap();
+            while let Some(Ok((_, mut respond))) = server.accept().await {
+                let body = respond.send_response(http::Response::new(()), false).unwrap();
+                tokio::spawn(send_fitfully(body, seed));
+            }
+        });
+        let credit = Credit::new(32 * 1024);
+        let (mut sender, connection) = h2::client::Builder::new()
+            .initial_window_size(LARGEST_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .handshake::<_, Bytes>(observe_http2(near, 4096, (), credit.clone()))
+            .await
+            .unwrap();
+        tokio::spawn(connection);
+        let request = http::Request::get("https://a.test/").body(()).unwrap();
+        let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+        let (reader, feed) = start_growing(response.into_body(), None, &credit, |_| Some(()));
+        tokio::spawn(feed);
+        reader
+    }
+
+    async fn send_fitfully(mut body: h2::SendStream<Bytes>, seed: u64) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut is_slow = false;
+        for _ in 0..LENGTH / PIECE_BYTES {
+            is_slow ^= random.random_ratio(1, 100);
+            if is_slow {
+                sleep(10 * TRIP).await;
+            }
+            body.send_data(vec![0; PIECE_BYTES].into(), false).unwrap();
+            sleep(Duration::from_millis(random.random_ratio(1, 4).into())).await;
+        }
+        body.send_data(Bytes::new(), true).unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_ends_however_its_window_grows_and_shrinks() {
+        for seed in 0..50 {
+            let mut reader = long_body(seed).await;
+            let mut read = 0;
+            while read < LENGTH {
+                let piece = timeout(1000 * TRIP, poll_fn(|cx| reader.poll_piece(cx, usize::MAX))).await;
+                let piece = piece.unwrap_or_else(|_| panic!("seed {seed} stalled after {read} bytes"));
+                read += piece.unwrap().unwrap().into_data().unwrap().len();
+            }
+        }
+    }
+}
