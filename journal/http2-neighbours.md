@@ -28,6 +28,7 @@ once a new one has opened, and one of writes waits for the route's limits.
 HTTP/1.1 has no ping, and there only reads take a connection that has rested. They set `TCP_USER_TIMEOUT` to 1 s on it.
 
 **What is left.** A write that leaves in those 10 ms or 1 s after the connection died still ends as unknown. Over HTTP/1.1, a relay that acknowledges a read and drops it looks like a slow handler.
+Two fixes for that were weighed and not built. A second try on a new connection would run every rare slow read twice, even at a lone backend. A probe before each use of a rested connection would add a round trip to every read at a quiet edge.
 
 ## Resets
 

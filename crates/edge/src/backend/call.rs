@@ -20,14 +20,13 @@ use super::health::{Backend, Health};
 use super::hedge::Grade;
 use super::lanes::{Company, Lane, Sharing};
 use super::pool::{Pool, Tried};
-use super::queue::{self, Queue};
 use super::relay::{Answer, Answered, Relayed};
 use super::reuse::{Leftover, Reuse, Takes, Terms};
 use super::transport::SendError;
 use super::upload::{Content, Upload};
 use super::upstream::Slot;
 use super::usage::Usage;
-use super::{descriptors, http2};
+use super::{descriptors, http2, queue};
 use crate::config::RouteSettings;
 use crate::head::{Flow, Head};
 use crate::progress::{LAST_LOOK, Progress};
@@ -99,7 +98,7 @@ impl Call<'_> {
             let picked = match pick() {
                 // A stream may be over its own connection's share, and would hold up the others.
                 Err(refusal) if queue::may_pass(refusal) && !is_streamed => {
-                    Box::pin(self.queue().wait(pick)).await
+                    Box::pin(self.usage.queue_for(self.head).wait(pick)).await
                 }
                 picked => picked,
             };
@@ -273,10 +272,6 @@ impl Call<'_> {
             Flow::Stream => Lane::Streams,
             Flow::Whole => Lane::Writes,
         }
-    }
-
-    fn queue(&self) -> &Queue {
-        if self.head.profile.is_background() { &self.usage.background_queue } else { &self.usage.queue }
     }
 
     fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {

@@ -17,7 +17,7 @@ use super::delivery::Delivery;
 use super::health::{Backend, Health};
 use super::lineup::Lineup;
 use super::strain;
-use super::upstream::{Slot, Upstream};
+use super::upstream::{Limits, Slot, Upstream};
 use super::usage::{Places, Usage};
 use crate::config::PoolSettings;
 use crate::head::Head;
@@ -140,11 +140,16 @@ impl Pool {
         let is_harmless = delivery.harmless().is_some();
         let uploader = if is_streamed { head.peer.map(|peer| peer.addr) } else { None };
         let admit = |upstream: &Arc<Upstream>| {
-            if !self.is_within_share(&lineup, upstream, usage) {
+            // A backend with plenty of room costs no bookkeeping.
+            let is_crowded = upstream.is_filled_to(lineup.limits, 1);
+            let limits =
+                if is_crowded && usage.is_heavy(head) { lineup.limits.for_heavy() } else { lineup.limits };
+            if !self.is_within_share(&lineup, limits, upstream, usage) {
                 return Err(Refusal::ROUTE_BUSY);
             }
             let can_wait = is_harmless && head.profile.is_background();
-            upstream.admit(lineup.limits, usage, can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)
+            let slot = upstream.admit(limits, usage, can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)?;
+            Ok(if is_crowded { slot.with_tally(usage.tally(head)) } else { slot })
         };
         let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -181,15 +186,15 @@ impl Pool {
         let lineup = self.lineup.load();
         let is_other = |upstream: &Upstream| !Arc::ptr_eq(first, &upstream.backend);
         let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false)?;
-        if !self.is_within_share(&lineup, best, usage) {
+        if !self.is_within_share(&lineup, lineup.limits, best, usage) {
             return None;
         }
         best.admit(lineup.limits, usage, head.profile.is_background(), None)
     }
 
     /// The route is taken to have as large a part of this backend's places as of the pool's.
-    fn is_within_share(&self, lineup: &Lineup, upstream: &Upstream, usage: &Usage) -> bool {
-        if !upstream.is_filled_to(lineup.limits, 2) {
+    fn is_within_share(&self, lineup: &Lineup, limits: Limits, upstream: &Upstream, usage: &Usage) -> bool {
+        if !upstream.is_filled_to(limits, 2) {
             return true;
         }
         let routes = self.usages.lock().values().filter(|usage| usage.strong_count() > 0).count();
@@ -199,8 +204,8 @@ impl Pool {
             Places { limit, taken, own: own.load(Relaxed).min(all) * taken / all.max(1) }
                 .are_within_share(routes)
         };
-        fits(lineup.limits.waiting, &usage.waiting, Upstream::waiting)
-            && fits(lineup.limits.open, &usage.open, Upstream::open)
+        fits(limits.waiting, &usage.waiting, Upstream::waiting)
+            && fits(limits.open, &usage.open, Upstream::open)
     }
 }
 

@@ -23,7 +23,7 @@ use super::http2::Http2;
 use super::lanes::{Company, Lanes, Sharing};
 use super::outlier::Sample;
 use super::reuse::{Reuse, Takes};
-use super::usage::Usage;
+use super::usage::{Tally, Usage};
 use super::{probe, strain};
 use crate::metrics::Counts;
 
@@ -59,6 +59,14 @@ pub(super) struct Limits {
     pub(super) open: usize,
 }
 
+impl Limits {
+    /// For a [heavy](Usage::is_heavy) connection. Five eighths leave others room even for bulk requests.
+    pub(super) fn for_heavy(self) -> Self {
+        let part = |limit: usize| limit - limit / 8 * 3;
+        Self { waiting: part(self.waiting), open: part(self.open) }
+    }
+}
+
 #[derive(Default)]
 struct Books {
     record: Record,
@@ -90,6 +98,7 @@ pub(super) struct Slot {
     uploader: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
+    tally: Option<Tally>,
 }
 
 impl Upstream {
@@ -152,6 +161,7 @@ impl Upstream {
             uploader,
             started: Instant::now(),
             is_trial: false,
+            tally: None,
         };
         slot.set_waiting(uploader.is_none());
         strain::observe(slot.started);
@@ -288,6 +298,11 @@ impl Idle for Upstream {
 impl Slot {
     pub(super) fn into_trial(mut self) -> Self {
         self.is_trial = true;
+        self
+    }
+
+    pub(super) fn with_tally(mut self, tally: Option<Tally>) -> Self {
+        self.tally = tally;
         self
     }
 

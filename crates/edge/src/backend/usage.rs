@@ -1,9 +1,19 @@
-//! What one route uses of a pool on one worker, so that a slow route uses up only its own share.
+//! What one route uses of a pool on one worker, so that a slow route, or one client of it, uses up only its own share.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+
+use larkwire::server::ConnectionKey;
+use parking_lot::Mutex;
 
 use super::hedge::Hedges;
 use super::queue::Queue;
+use crate::head::Head;
+
+/// More than the tiles of a pan.
+const HEAVY_PLACES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -11,9 +21,52 @@ pub(crate) struct Usage {
     pub(super) waiting: AtomicUsize,
     pub(super) open: AtomicUsize,
     pub(super) hedges: Hedges,
-    pub(super) queue: Queue,
+    queue: Queue,
     /// For the requests that may not have the last places.
-    pub(super) background_queue: Queue,
+    background_queue: Queue,
+    heavy_queue: Queue,
+    /// How many [`Tally`]s each client's connection has.
+    tallies: Mutex<HashMap<ConnectionKey, usize>>,
+}
+
+/// Counts a place against its client's connection, until it is dropped.
+pub(super) struct Tally {
+    usage: Arc<Usage>,
+    connection: ConnectionKey,
+}
+
+impl Usage {
+    /// Requests with different rights wait apart, or one that may not have a place would hold up those that may.
+    pub(super) fn queue_for(&self, head: &Head) -> &Queue {
+        match head.profile.is_background() {
+            _ if self.is_heavy(head) => &self.heavy_queue,
+            true => &self.background_queue,
+            false => &self.queue,
+        }
+    }
+
+    /// Whether the request's connection has so many places that it must leave the last ones to others.
+    pub(super) fn is_heavy(&self, head: &Head) -> bool {
+        let Some(allowance) = &head.allowance else { return false };
+        self.tallies.lock().get(&allowance.connection()).is_some_and(|&places| places >= HEAVY_PLACES)
+    }
+
+    pub(super) fn tally(self: &Arc<Self>, head: &Head) -> Option<Tally> {
+        let connection = head.allowance.as_ref()?.connection();
+        *self.tallies.lock().entry(connection.clone()).or_default() += 1;
+        Some(Tally { usage: self.clone(), connection })
+    }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut places) = self.usage.tallies.lock().entry(self.connection.clone()) {
+            *places.get_mut() -= 1;
+            if *places.get() == 0 {
+                places.remove();
+            }
+        }
+    }
 }
 
 /// The places of one kind at a backend.

@@ -1,12 +1,14 @@
 //! A route's share of its pool, and the other kinds of backend and of host.
 
 use axum::routing::any;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use larkwire::payment::Verdict::Unavailable;
 use tokio::net::{TcpListener, UnixListener};
 use tonic_health::ServingStatus;
 
 use crate::discovery::saying;
-use crate::support::{Mock, Site, config, folder, get, one_route, payment, request};
+use crate::support::{Mock, Site, config, connect, folder, get, one_route, payment, request};
 
 #[tokio::test]
 async fn a_slow_route_leaves_room_for_another_routes_tiles() {
@@ -21,6 +23,28 @@ async fn a_slow_route_leaves_room_for_another_routes_tiles() {
     backend.always("tile");
     assert_eq!(site.ask(get("/slow")).await.gist(), (503, Some(Unavailable)));
     assert_eq!(site.ask(request("GET", "/tile", &[("priority", "u=5")], ())).await.body, "tile");
+}
+
+#[tokio::test]
+async fn one_phones_slow_requests_leave_room_for_anothers_on_their_route() {
+    for other_routes in ["", "[[route]]\npath = '/other'"] {
+        let mut backend = Mock::start();
+        let site = Site::start(&(one_route(&[&backend.url], "pool.max_waiting = 400") + other_routes)).await;
+        let mut answers: FuturesUnordered<_> =
+            (0..420).map(|_| site.send(request("GET", "/slow", &[("priority", "u=1")], ()))).collect();
+        let mut held = Vec::new();
+        while held.len() < answers.len() {
+            tokio::select! {
+                exchange = backend.next() => held.push(exchange),
+                Some(answer) = answers.next() => assert_eq!(answer.unwrap().gist(), (503, Some(Unavailable))),
+            }
+        }
+        assert!(held.len() >= 125, "{}", held.len());
+        backend.always("tile");
+        let other = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+        let tile = other.send(request("GET", "/tile", &[("priority", "u=5")], ()));
+        assert_eq!(tile.await.unwrap().status(), 200);
+    }
 }
 
 #[tokio::test]
