@@ -6,10 +6,14 @@
 mod double_runs;
 #[path = "client/failover.rs"]
 mod failover;
+#[path = "client/latest.rs"]
+mod latest;
 #[path = "client/network/mod.rs"]
 mod network;
 #[path = "client/payments.rs"]
 mod payments;
+#[path = "client/progress.rs"]
+mod progress;
 #[path = "client/retries.rs"]
 mod retries;
 #[path = "client/scope.rs"]

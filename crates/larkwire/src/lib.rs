@@ -5,6 +5,7 @@ pub mod client;
 mod connection;
 mod deadline;
 mod networks;
+mod progress;
 mod sick_notice;
 mod stream_limit;
 mod urgency;
@@ -20,4 +21,5 @@ pub use larkwire_server::{self as server, Server};
 
 pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection};
+pub use self::progress::UploadProgress;
 pub use self::urgency::UrgencyHandle;

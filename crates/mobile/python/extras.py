@@ -3,9 +3,10 @@ import asyncio
 import contextlib
 import ctypes
 import inspect
+import io
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any
 
 
@@ -80,6 +81,63 @@ def _pickle_errors(module: dict[str, Any]) -> None:
             variant.__reduce__ = reduce
 
 
+class _CallExtras:
+    """Methods of `Call`. If one fails, is cancelled or is left early, so is the request."""
+
+    async def response(self: Any) -> Any:
+        """The whole response, of up to 64 MiB."""
+        with _cancelling_on_failure(self):
+            return await self.read_all()
+
+    async def body(self: Any) -> AsyncIterator[bytes]:
+        """The response's body, as it comes."""
+        with _cancelling_on_failure(self):
+            offset = 0
+            while chunk := await self.read(offset):
+                offset += len(chunk)
+                yield chunk
+
+    async def write_all(self: Any, pieces: Iterable[bytes] | AsyncIterable[bytes]) -> None:
+        """Writes each of `pieces` and finishes, unless the server answers and takes no more. Read the response next."""
+        with _cancelling_on_failure(self):
+            async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces):
+                if not await self.offer(piece):
+                    return
+            self.finish()
+
+    async def progress(self: Any) -> AsyncIterator[int]:
+        """`uploaded()`, each time that it has grown. Leaving this one early cancels nothing."""
+        seen = 0
+        while (uploaded := await self.until_uploaded(seen + 1)) > seen:
+            seen = uploaded
+            yield uploaded
+
+
+@contextlib.contextmanager
+def _cancelling_on_failure(call: Any) -> Iterator[None]:
+    try:
+        yield
+    except BaseException:
+        call.cancel()
+        raise
+
+
+async def _in_turn(pieces: Iterable[bytes]) -> AsyncIterator[bytes]:
+    if isinstance(pieces, io.IOBase):
+        # A file would give its lines, which can have any length.
+        while piece := await asyncio.to_thread(pieces.read, 256 * 1024):
+            yield piece
+    else:
+        for piece in pieces:
+            yield piece
+
+
+def _extend_call(module: dict[str, Any]) -> None:
+    for name, method in inspect.getmembers(_CallExtras, inspect.isfunction):
+        setattr(module["Call"], name, method)
+
+
+_extend_call(globals())
 _relay_wake_ups(globals())
 _pickle_errors(globals())
 _never_copy_pointers(globals())

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use http::Extensions;
 use http_body_util::BodyExt;
-use larkwire::Body;
 use larkwire::client::{Meter, SentHandle};
+use larkwire::{Body, UploadProgress, UrgencyHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::message::{ChallengeSlot, headers};
+use crate::message::{ChallengeSlot, WHOLE_BODY_LIMIT, check_urgency, headers};
 use crate::per_process::PerProcess;
 use crate::request_body::{Refused, Writer};
-use crate::{Cause, Challenge, Handle, Head, Header, Metrics, PeerCheck, RequestError, metrics, runtime};
+use crate::{
+    Cause, Challenge, Handle, Head, Header, InvalidInput, Metrics, PeerCheck, RequestError, Response,
+    metrics, runtime,
+};
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -25,9 +28,12 @@ pub struct Call {
     /// How much of the body the app has confirmed.
     taken: watch::Sender<i64>,
     task: PerProcess<AbortOnDropHandle<()>>,
-    /// Only a call from `open` has one.
+    /// Only a call from `open` or `upload` has one.
     writer: PerProcess<Option<Writer>>,
     sent: SentHandle,
+    urgency: UrgencyHandle,
+    upload: UploadProgress,
+    is_stream: bool,
     challenge: ChallengeSlot,
     /// Held here so that the app's thread drops it.
     _check: Option<Arc<dyn PeerCheck>>,
@@ -91,51 +97,77 @@ impl Call {
                 Some(Ok(Some(progress.chunk.clone())))
             } else {
                 let reason = format!("the offset is {offset}, but must be {} or {next}", progress.offset);
-                Some(Err(RequestError::OutcomeUnknown { kind: Cause::InvalidRequest, reason, handle: None }))
+                Some(Err(in_doubt(Cause::InvalidRequest, &reason)))
             }
         })
         .await?
     }
 
-    /// Sends more of the body of a call from `open`. It waits while the link or the server is behind.
+    /// For the bindings' own use: the whole response, of up to 64 MiB. A caller that gives up must cancel the call.
+    pub async fn read_all(&self) -> Result<Response, RequestError> {
+        let head = self.head().await?;
+        let mut body = Vec::new();
+        while let Some(chunk) = self.read(body.len() as i64).await? {
+            if body.len() + chunk.len() > WHOLE_BODY_LIMIT {
+                self.cancel();
+                let reason = "the response has over 64 MiB: read its body as it comes".into();
+                return Err(RequestError::OutcomeUnknown {
+                    kind: Cause::TooLarge,
+                    reason,
+                    handle: head.handle,
+                });
+            }
+            body.extend(chunk);
+        }
+        Ok(Response { head, body, metrics: self.metrics().expect("they come with the head") })
+    }
+
+    /// Sends more of the body of a call from `open` or `upload`. It waits while the link or the server is behind.
     ///
     /// One that is cancelled has sent all of `bytes` or none. Once the call or its upload has ended, it fails, and
     /// the body can no longer be finished.
     pub async fn write(&self, bytes: Vec<u8>) -> Result<(), RequestError> {
-        let refused =
-            |kind, reason: &str| RequestError::OutcomeUnknown { kind, reason: reason.into(), handle: None };
+        if self.offer(bytes).await? {
+            return Ok(());
+        }
+        Err(match self.progress.borrow().end {
+            Some(Ok(_)) => {
+                in_doubt(Cause::Server, "the server has ended its response, and takes no more of the request")
+            }
+            _ => in_doubt(Cause::Network, "the stream takes no more of the request: its response says why"),
+        })
+    }
+
+    /// `write`, but it gives `false` if the server has answered and takes no more, as with a 401. The response says why.
+    pub async fn offer(&self, bytes: Vec<u8>) -> Result<bool, RequestError> {
         let ended = self.wait_for(|progress| progress.end.clone());
         let written = async {
             let Some(Some(writer)) = self.writer.get() else {
-                return Err(refused(Cause::InvalidRequest, "only a call from `open` can be written to"));
+                return Err(in_doubt(
+                    Cause::InvalidRequest,
+                    "only a call from `open` or `upload` can be written to",
+                ));
             };
             match runtime::for_app(writer.write(bytes)).await {
-                Ok(()) => Ok(()),
+                Ok(()) => Ok(true),
                 Err(Refused::Finished) => {
-                    Err(refused(Cause::InvalidRequest, "the request's body has been finished"))
+                    Err(in_doubt(Cause::InvalidRequest, "the request's body has been finished"))
                 }
-                Err(Refused::Abandoned) => {
-                    // Only a failure that comes in place of the head can say that nothing ran.
-                    self.head().await?;
-                    Err(refused(
-                        Cause::Network,
-                        "the stream takes no more of the request: its response says why",
-                    ))
-                }
+                // Only a failure that comes in place of the head can say that nothing ran.
+                Err(Refused::Abandoned) => self.head().await.map(|_| false),
             }
         };
         tokio::select! {
             biased;
             end = ended => {
                 self.abandon_body();
-                end??;
-                Err(refused(Cause::Server, "the server has ended its response, and takes no more of the request"))
+                end?.map(|_| false)
             }
             written = written => written,
         }
     }
 
-    /// Ends the body of a call from `open`. The response goes on, or may have ended already.
+    /// Ends the body of a call from `open` or `upload`. The response goes on, or may have ended already.
     ///
     /// It does nothing once the call or a write has failed, or the call has been cancelled.
     pub fn finish(&self) {
@@ -143,6 +175,36 @@ impl Call {
         if let (false, Some(Some(writer))) = (has_failed, self.writer.get()) {
             writer.finish();
         }
+    }
+
+    /// Changes the urgency of the request and its response, from 0, the most urgent, to 7. Over TCP it has no effect.
+    pub fn set_urgency(&self, urgency: i32) -> Result<(), InvalidInput> {
+        let urgency = check_urgency(urgency).map_err(InvalidInput::new)?;
+        if self.task.get().is_some() {
+            self.urgency.set(urgency);
+        }
+        Ok(())
+    }
+
+    /// The bytes of the request's body that the server has acknowledged. It never falls, and it is no success.
+    pub fn uploaded(&self) -> i64 {
+        self.upload.bytes().cast_signed()
+    }
+
+    /// Waits until `uploaded` is at least `bytes`, and gives it.
+    ///
+    /// It gives less if the response comes first, or in a stream if the response ends first.
+    pub async fn until_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
+        let is_over = self.wait_for(|progress| match &progress.end {
+            _ if progress.head.is_some() && !self.is_stream => Some(Ok(())),
+            end => end.clone().map(|end| end.map(drop)),
+        });
+        tokio::select! {
+            biased;
+            end = is_over => end??,
+            _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => {}
+        }
+        Ok(self.uploaded())
     }
 
     /// The trailers, once the body has been read to its end.
@@ -173,6 +235,8 @@ impl Call {
     pub(crate) fn start<F>(
         check: Option<Arc<dyn PeerCheck>>,
         writer: Option<Writer>,
+        upload: UploadProgress,
+        is_stream: bool,
         send: impl FnOnce(Extensions) -> F,
     ) -> Self
     where
@@ -182,6 +246,8 @@ impl Call {
         extensions.insert(sent.clone());
         let challenge = ChallengeSlot::default();
         extensions.insert(challenge.clone());
+        let urgency = UrgencyHandle::default();
+        extensions.insert(urgency.clone());
         let response = send(extensions);
         let (progress, (taken, wanted)) = (watch::Sender::<Progress>::default(), watch::channel(0));
         let report = Report(progress.clone());
@@ -195,6 +261,9 @@ impl Call {
             task: PerProcess::of(task),
             writer: PerProcess::of(writer),
             sent,
+            urgency,
+            upload,
+            is_stream,
             challenge,
             _check: check,
         }
@@ -221,6 +290,10 @@ impl Call {
             runtime::for_app(progress.changed()).await.expect("`self` holds a sender");
         }
     }
+}
+
+fn in_doubt(kind: Cause, reason: &str) -> RequestError {
+    RequestError::OutcomeUnknown { kind, reason: reason.into(), handle: None }
 }
 
 /// Offers the body a chunk at a time, each once the last is taken, and returns the trailers.

@@ -55,6 +55,8 @@ pub enum Cause {
     Proxy,
     /// A payment that was sent again got a 401. Resume it with a fresh token.
     Unauthorized,
+    /// A newer request with the same `latest` name has taken its place.
+    Replaced,
 }
 
 impl RequestError {
@@ -74,6 +76,7 @@ impl From<larkwire::Error> for RequestError {
             ErrorKind::Rejected => Cause::Rejected,
             ErrorKind::Timeout => Cause::Timeout,
             ErrorKind::TooLarge => Cause::TooLarge,
+            ErrorKind::Replaced => Cause::Replaced,
             _ => Cause::Server,
         };
         let reason = error.cause().to_string();

@@ -21,15 +21,15 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use http::Extensions;
-use larkwire::Timeouts;
-use larkwire::client::{EdgeHost, UntimedBody};
+use larkwire::client::{EdgeHost, ReplayLimit, UntimedBody};
 use larkwire::payment::{QUERY, Query};
+use larkwire::{Timeouts, UploadProgress};
 
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
 pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
-pub use self::message::{Challenge, Head, Header, PaymentStatus, Request, Response};
+pub use self::message::{Challenge, Head, Header, Latest, PaymentStatus, Request, Response};
 pub use self::metrics::Metrics;
 use self::networks::NetworkSettings;
 pub use self::networks::{DeviceNetwork, SecondPath, SocketBinder};
@@ -39,6 +39,9 @@ pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 use self::reach::Lookout;
 
 uniffi::setup_scaffolding!("larkwire");
+
+/// The most of an upload that is kept, so that it can be sent again.
+const KEPT_UPLOAD_BYTES: usize = 8 << 20;
 
 /// A client's settings.
 #[derive(Clone, uniffi::Record)]
@@ -174,6 +177,18 @@ impl Client {
         self.begin(request, BodyShape::Duplex, None, Extensions::new())
     }
 
+    /// Starts a request whose body, of any size, goes on after `request.body` with each `write`, until `finish`.
+    ///
+    /// A write waits until nearly all before it has left. The request can be sent again within its first 8 MiB.
+    pub fn upload(&self, request: Request) -> Call {
+        self.begin(request, BodyShape::Upload, None, Extensions::new())
+    }
+
+    /// For the bindings' own use: the next place in the order of `name`.
+    pub fn latest(&self, name: &str) -> Latest {
+        Latest(self.inner().latest(name))
+    }
+
     /// For the bindings' own use: waits for an edge that answers, and fails as soon as the client is offline.
     pub async fn reach(&self) -> Result<(), RequestError> {
         self.lookout.get_or_default().reach(self.for_request()?).await
@@ -183,22 +198,22 @@ impl Client {
     /// There is none if the edge does not speak for the request's host.
     pub async fn peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
         let (client, request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
-        runtime::run(async move { peer::of(&client, &request.map(drop)).await }).await
+        peer::ask(request, async move |request| peer::of(&client, &request).await).await
     }
 
     /// For the bindings' own use: `peer`, but with no wait for a handshake that takes early data.
     pub async fn early_peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
         let client = self.for_request()?;
-        let request = request.into_http(self.config.bypass_proxy)?.map(drop);
-        runtime::run(async move { peer::unless_foreign(client.early_peer(&request).await) }).await
+        let request = request.into_http(self.config.bypass_proxy)?;
+        peer::ask(request, async move |request| peer::unless_foreign(client.early_peer(&request).await)).await
     }
 
     /// For the bindings' own use: `peer`, after a question that edges answer themselves, so that a dead one is left.
     pub async fn live_peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
-        let (client, mut request) =
-            (self.for_request()?, request.into_http(self.config.bypass_proxy)?.map(drop));
+        let client = self.for_request()?;
+        let request = request.into_http(self.config.bypass_proxy)?;
         let has_others = !self.edges().is_empty();
-        runtime::run(async move {
+        peer::ask(request, async move |mut request| {
             if has_others {
                 *request.method_mut() = Query::METHOD;
                 request.headers_mut().insert(QUERY, Query::Stamp.into());
@@ -352,6 +367,8 @@ pub enum BodyShape {
     Whole,
     /// A piece at a time, while the response is read.
     Duplex,
+    /// A piece at a time, before the response.
+    Upload,
 }
 
 impl Client {
@@ -362,16 +379,29 @@ impl Client {
         check: Option<Arc<dyn PeerCheck>>,
         mut extensions: Extensions,
     ) -> Call {
-        let (writer, body) = match shape {
-            BodyShape::Whole => (None, None),
+        let upload = UploadProgress::default();
+        let open = |request: &mut Request, pace| {
+            Some(request_body::open(request.body.take().unwrap_or_default(), pace))
+        };
+        let opened = match shape {
+            BodyShape::Whole => None,
             BodyShape::Duplex => {
                 request.streaming = true;
                 request.timeout_ms.get_or_insert(0);
-                let (writer, body) = request_body::open(request.body.take().unwrap_or_default());
-                (Some(writer), Some(body))
+                open(&mut request, None)
+            }
+            BodyShape::Upload => {
+                if request.declared_length().is_none_or(|length| length <= KEPT_UPLOAD_BYTES as u64) {
+                    extensions.insert(ReplayLimit(KEPT_UPLOAD_BYTES));
+                }
+                open(&mut request, Some(upload.clone()))
             }
         };
-        Call::start(check, writer, |own| {
+        if opened.is_some() || request.body.is_some() {
+            extensions.insert(upload.clone());
+        }
+        let (writer, body) = opened.unzip();
+        Call::start(check, writer, upload, request.streaming, |own| {
             extensions.extend(own);
             request.send(self.for_request(), self.config.bypass_proxy, extensions, body)
         })

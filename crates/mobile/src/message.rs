@@ -10,7 +10,7 @@ use larkwire::{Body, Timeouts};
 use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
 
 /// The longest body that is handed over in one piece.
-const WHOLE_BODY_LIMIT: usize = 64 << 20;
+pub(crate) const WHOLE_BODY_LIMIT: usize = 64 << 20;
 
 /// A request.
 #[derive(uniffi::Record)]
@@ -50,7 +50,18 @@ pub struct Request {
     /// closing it cancels the request.
     #[uniffi(default = false)]
     pub streaming: bool,
+    /// The name of a value that this request makes the newest, such as a position. Requests of one name go one at a
+    /// time, and a newer one replaces any that has yet to leave. A payment can have none.
+    #[uniffi(default = None)]
+    pub latest: Option<String>,
+    /// For the bindings' own use, in place of `latest`.
+    #[uniffi(default = None)]
+    pub place: Option<Arc<Latest>>,
 }
+
+/// For the bindings' own use: a request's place in the order of its name, for one that is started some time later.
+#[derive(uniffi::Object)]
+pub struct Latest(pub(crate) larkwire::client::Latest);
 
 /// One header.
 #[derive(Clone, uniffi::Record)]
@@ -132,7 +143,14 @@ impl Request {
     ) -> impl Future<Output = Result<http::Response<Body>, RequestError>> + use<> {
         let handle = self.handle.take();
         let first_use = handle.as_ref().and_then(|handle| handle.begin_use());
-        let ready = client.and_then(|client| Ok((client, self.into_http(proxy)?)));
+        let ready = client.and_then(|client| {
+            let name = self.latest.take();
+            let mut request = self.into_http(proxy)?;
+            if let Some(name) = name {
+                request.extensions_mut().get_or_insert_with(|| client.latest(&name));
+            }
+            Ok((client, request))
+        });
         async move {
             let sent = async {
                 let (client, mut request) = ready?;
@@ -164,6 +182,11 @@ impl Request {
         }
     }
 
+    pub(crate) fn declared_length(&self) -> Option<u64> {
+        let header = self.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"))?;
+        header.value.trim().parse().ok()
+    }
+
     pub(crate) fn into_http(self, proxy: BypassProxy) -> Result<http::Request<Body>, RequestError> {
         let request = http::Request::builder().method(self.method.as_str()).uri(self.url);
         let mut request =
@@ -183,11 +206,7 @@ impl Request {
             request.headers_mut().try_append(name, value).map_err(RequestError::invalid)?;
         }
         if let Some(urgency) = self.urgency {
-            if !(0..=7).contains(&urgency) {
-                return Err(RequestError::invalid(format!(
-                    "the urgency is {urgency}, but must be from 0 to 7"
-                )));
-            }
+            let urgency = check_urgency(urgency).map_err(RequestError::invalid)?;
             let priority = format!("u={urgency}").try_into().map_err(RequestError::invalid)?;
             request.headers_mut().append("priority", priority);
         }
@@ -198,6 +217,9 @@ impl Request {
                 Err(_) => return Err(RequestError::invalid("the timeout is negative")),
             };
             request.extensions_mut().insert(Timeouts { head: timeout, body_stall: timeout });
+        }
+        if let Some(place) = self.place {
+            request.extensions_mut().insert(place.0.clone());
         }
         if self.safe_to_run_late {
             request.extensions_mut().insert(SafeToRunLate);
@@ -246,6 +268,13 @@ impl PaymentStatus {
             Status::Taken => Self::Taken,
             Status::Unknown => Self::Unknown,
         })
+    }
+}
+
+pub(crate) fn check_urgency(urgency: i32) -> Result<u8, String> {
+    match u8::try_from(urgency) {
+        Ok(urgency @ 0..=7) => Ok(urgency),
+        _ => Err(format!("the urgency is {urgency}, but must be from 0 to 7")),
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Weak;
 
 use larkwire::client::{self, CheckPeer, ForeignHost};
 
-use crate::RequestError;
+use crate::{RequestError, runtime};
 
 /// The server at the other end of a connection.
 #[derive(Clone, PartialEq, Eq, uniffi::Record)]
@@ -34,6 +34,23 @@ impl From<client::Peer> for Peer {
             port: peer.address.port().into(),
             certificates: peer.certificates.iter().map(|certificate| certificate.to_vec()).collect(),
         }
+    }
+}
+
+/// Runs a `question` about `request`. That of a latest value ends as the request would, when a newer one comes.
+pub(crate) async fn ask<F>(
+    request: http::Request<larkwire::Body>,
+    question: impl FnOnce(http::Request<()>) -> F,
+) -> Result<Option<Peer>, RequestError>
+where
+    F: Future<Output = Result<Option<Peer>, RequestError>> + Send + 'static,
+{
+    let mut request = request.map(drop);
+    let latest = request.extensions_mut().remove::<client::Latest>();
+    let answer = question(request);
+    match latest {
+        Some(latest) => runtime::run(async move { latest.prepare(answer).await? }).await,
+        None => runtime::run(answer).await,
     }
 }
 

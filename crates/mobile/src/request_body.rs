@@ -1,16 +1,23 @@
 //! A request's body that the app writes a piece at a time.
 
 use std::pin::Pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http_body::Frame;
-use larkwire::Body;
+use larkwire::{Body, UploadProgress};
 use tokio::sync::{mpsc, oneshot};
 
 /// The app's end. One piece waits in it at most, so a writer goes at the pace of the link and the server.
-pub(crate) struct Writer(Mutex<Option<Open>>);
+pub(crate) struct Writer {
+    open: Mutex<Option<Open>>,
+    written: AtomicU64,
+    /// With it, a writer is not even ahead by the connection's buffer, so that counting its writes shows progress.
+    pace: Option<UploadProgress>,
+}
 
 struct Open {
     pieces: mpsc::Sender<Bytes>,
@@ -31,39 +38,50 @@ struct Reader {
 }
 
 /// A body that starts with `first`, and goes on with what is written.
-pub(crate) fn open(first: Vec<u8>) -> (Writer, Body) {
+pub(crate) fn open(first: Vec<u8>, pace: Option<UploadProgress>) -> (Writer, Body) {
+    let written = AtomicU64::new(first.len() as u64);
     let (sender, pieces) = mpsc::channel(1);
     let (finish, finished) = oneshot::channel();
     if !first.is_empty() {
         sender.try_send(first.into()).expect("a new channel has room");
     }
-    let writer = Writer(Mutex::new(Some(Open { pieces: sender, finished: finish })));
-    (writer, Body::new(Reader { pieces, finished }))
+    let open = Mutex::new(Some(Open { pieces: sender, finished: finish }));
+    (Writer { open, written, pace }, Body::new(Reader { pieces, finished }))
 }
 
 impl Writer {
     /// If it is cancelled, it has taken all of `piece` or none.
     pub(crate) async fn write(&self, piece: Vec<u8>) -> Result<(), Refused> {
-        let pieces = match &*self.0.lock().unwrap_or_else(PoisonError::into_inner) {
+        let pieces = match &*self.open.lock().unwrap_or_else(PoisonError::into_inner) {
             Some(open) => open.pieces.clone(),
             None => return Err(Refused::Finished),
         };
         if piece.is_empty() {
             return Ok(());
         }
-        pieces.send(piece.into()).await.map_err(|_| Refused::Abandoned)
+        let room = pieces.reserve().await.map_err(|_| Refused::Abandoned)?;
+        if let Some(pace) = &self.pace {
+            tokio::select! {
+                biased;
+                () = pieces.closed() => return Err(Refused::Abandoned),
+                () = pace.until_nearly_sent(self.written.load(Relaxed)) => {}
+            }
+        }
+        self.written.fetch_add(piece.len() as u64, Relaxed);
+        room.send(piece.into());
+        Ok(())
     }
 
     /// Ends the body, after any writes that have begun.
     pub(crate) fn finish(&self) {
-        if let Some(open) = self.0.lock().unwrap_or_else(PoisonError::into_inner).take() {
+        if let Some(open) = self.open.lock().unwrap_or_else(PoisonError::into_inner).take() {
             _ = open.finished.send(());
         }
     }
 
     /// Fails the body, unless it has been finished.
     pub(crate) fn abandon(&self) {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).take();
+        self.open.lock().unwrap_or_else(PoisonError::into_inner).take();
     }
 }
 
@@ -95,7 +113,7 @@ mod tests {
     #[test]
     fn a_writer_waits_for_its_reader_and_only_finish_ends_the_body() {
         for is_finished in [true, false] {
-            let (writer, mut body) = open(b"a".to_vec());
+            let (writer, mut body) = open(b"a".to_vec(), None);
             let mut next = || body.frame().now_or_never().unwrap();
             assert!(writer.write(b"lost".to_vec()).now_or_never().is_none());
             assert_eq!(next().unwrap().unwrap().into_data().unwrap(), "a");

@@ -72,6 +72,8 @@ pub enum ErrorKind {
     Body,
     /// A header list or a body is over its limit.
     TooLarge,
+    /// A newer request of the same name has taken its place.
+    Replaced,
 }
 
 impl Error {

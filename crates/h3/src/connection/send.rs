@@ -55,6 +55,11 @@ impl Connection {
         self.requests.get(&id).and_then(|request| request.uploaded_at.or(request.opened))
     }
 
+    /// The bytes of body that an open request has been given to send, and how many bytes wait for room in QUIC.
+    pub fn queued_body(&self, id: StreamId) -> Option<(u64, u64)> {
+        self.requests.get(&id).map(|request| (request.outbound.body_bytes, request.outbound.queued as u64))
+    }
+
     /// Says how long ago 1970 began, which makes timestamps in headers shorter. Call it before each request.
     pub fn set_time(&mut self, time: std::time::Duration) {
         self.encoder.set_time(time);

@@ -202,6 +202,7 @@ impl Builder {
             minter,
             connectivity: Default::default(),
             prepared: Default::default(),
+            names: Default::default(),
             stats: Default::default(),
         };
         Ok(Routes::new(context, edges, self.saved))

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 
 use super::connectivity::Connectivity;
+use super::latest::Names;
 use super::metrics::Stats;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
@@ -25,5 +26,6 @@ pub(super) struct Context {
     pub(super) minter: Minter,
     pub(super) connectivity: Connectivity,
     pub(super) prepared: PreparedRequests,
+    pub(super) names: Names,
     pub(super) stats: Mutex<Stats>,
 }

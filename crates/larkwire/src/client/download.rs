@@ -31,11 +31,17 @@ use crate::{Body, Error, ErrorKind, Outcome};
 type Next = Option<Result<Frame<Bytes>, Error>>;
 
 /// Runs `call` to its response.
-pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
+pub(super) async fn fetch(call: Call) -> Result<Response<Body>, Error> {
+    let Some((latest, departure)) = call.latest.clone() else { return fetch_now(call).await };
+    Box::pin(latest.in_turn(&departure, call.deadline, fetch_now(call))).await
+}
+
+async fn fetch_now(mut call: Call) -> Result<Response<Body>, Error> {
     let answer = call.run().await?;
     // A server with a ledger takes a payment whole, and no close cancels it there.
     let meets_ledger = call.handle.as_ref().and_then(Handle::stamp).is_some();
-    match call.write {
+    let progress = call.progress_unless_a_stream(&answer.0);
+    let response = match call.write {
         Some(write) if !meets_ledger => {
             let handle = call.handle.clone();
             let settled = write.settle(outliving(call, answer)).await;
@@ -43,7 +49,15 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
         }
         Some(_) => Ok(success::without_announcement(outliving(call, answer))),
         None => Ok(outliving(call, answer)),
+    }?;
+    // The response can come before the last acknowledgement.
+    if let (Some(progress), Some(meter)) = (progress, response.extensions().get::<Meter>())
+        && response.status().is_success()
+    {
+        let whole = meter.read().request_body_bytes;
+        progress.advance(whole, whole);
     }
+    Ok(response)
 }
 
 fn outliving(call: Call, (response, link): Answer) -> Response<Body> {

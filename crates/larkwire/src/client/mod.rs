@@ -28,6 +28,7 @@ mod download;
 mod early;
 mod hedge;
 mod host;
+mod latest;
 mod link;
 mod metrics;
 mod moment;
@@ -63,6 +64,7 @@ use tokio::time::Instant;
 pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
+pub use self::latest::Latest;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
@@ -74,7 +76,7 @@ pub use self::repeat::SafeToRunLate;
 use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::success::Streaming;
-pub use self::upload::REPLAY_LIMIT;
+pub use self::upload::{REPLAY_LIMIT, ReplayLimit};
 use crate::networks::Change;
 pub use crate::networks::{DeviceNetwork, Metering};
 use crate::payment::{self, Handle};
@@ -104,6 +106,11 @@ impl Client {
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
         let call = Call::new(&self.routes, request.map(Into::into)).await?;
         download::fetch(call).await
+    }
+
+    /// The extension for a request that carries the newest value of `name`, and so replaces older ones.
+    pub fn latest(&self, name: &str) -> Latest {
+        self.routes.context().names.next(name)
     }
 
     /// Gives a payment its [`Handle`] before it is sent. Store the handle, then [`send`](Self::send) the request.

@@ -19,9 +19,22 @@ use crate::{Body, Error, ErrorKind, Outcome};
 /// Past this, a request whose edge fails ends in an error. A request body in memory has no such limit.
 pub const REPLAY_LIMIT: usize = 256 * 1024;
 
+/// Neighbours that are this short together are kept as one, so that their handles take little.
+const JOINED_BYTES: usize = 512;
+
+/// A request extension that replaces [`REPLAY_LIMIT`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReplayLimit(pub usize);
+
+impl Default for ReplayLimit {
+    fn default() -> Self {
+        Self(REPLAY_LIMIT)
+    }
+}
+
 pub(super) enum Upload {
     Memory(Bytes),
-    /// A stream is passed on as it comes, and its first [`REPLAY_LIMIT`] bytes are kept.
+    /// A stream is passed on as it comes, and its first [`ReplayLimit`] bytes are kept.
     Stream(Arc<Mutex<Recording>>),
 }
 
@@ -32,6 +45,7 @@ pub(super) struct Recording {
     kept: Option<Vec<Kept>>,
     /// How much `source` has given.
     kept_bytes: usize,
+    limit: usize,
     meter: Option<Meter>,
     ended: bool,
     /// Only the latest attempt may read, or two would each get a part of the stream.
@@ -47,7 +61,7 @@ enum Kept {
 }
 
 impl Upload {
-    pub(super) fn new(source: Body) -> Self {
+    pub(super) fn new(source: Body, ReplayLimit(limit): ReplayLimit) -> Self {
         if let Some(bytes) = source.as_bytes() {
             return Self::Memory(bytes.clone());
         }
@@ -57,6 +71,7 @@ impl Upload {
             length,
             kept: Some(Vec::new()),
             kept_bytes: 0,
+            limit,
             meter: None,
             ended: false,
             attempt: 0,
@@ -151,13 +166,18 @@ impl Recording {
                 Some(data) => {
                     self.kept_bytes = self.kept_bytes.saturating_add(data.len());
                     self.report();
-                    (self.kept_bytes <= REPLAY_LIMIT).then(|| Kept::Data(data.clone()))
+                    (self.kept_bytes <= self.limit).then(|| Kept::Data(data.clone()))
                 }
                 None => frame.trailers_ref().cloned().map(Kept::Trailers),
             },
         };
         match (&mut self.kept, kept) {
-            (Some(all), Some(kept)) => all.push(kept),
+            (Some(all), Some(kept)) => match (all.last_mut(), &kept) {
+                (Some(Kept::Data(last)), Kept::Data(data)) if last.len() + data.len() <= JOINED_BYTES => {
+                    *last = [&last[..], data].concat().into();
+                }
+                _ => all.push(kept),
+            },
             _ => self.kept = None,
         }
     }

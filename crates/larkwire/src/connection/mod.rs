@@ -6,6 +6,7 @@ mod options;
 mod race;
 mod request;
 mod task;
+mod uploads;
 mod waiting;
 
 use std::net::SocketAddr;

@@ -16,7 +16,7 @@ use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::UntimedBody;
 use crate::urgency::UrgencyHandle;
-use crate::{Body, Error, ErrorKind, Outcome, message};
+use crate::{Body, Error, ErrorKind, Outcome, UploadProgress, message};
 
 impl Shared {
     pub(super) async fn exchange(
@@ -43,6 +43,10 @@ impl Shared {
 
         let request = Unsent { fields, content, timeouts, accepted: driver::now() };
         let started = self.control.waiting.start(&self.session, request).await?;
+        if let Some(progress) = head.extensions.get::<UploadProgress>() {
+            let (session, id) = started.receiver.session();
+            self.control.uploads.follow(&session.lock().h3, id, progress.clone());
+        }
         if let Some(mut sender) = started.sender {
             // An upload goes on while the caller reads the response, so it needs a task of its own.
             self.runtime.spawn(async move {

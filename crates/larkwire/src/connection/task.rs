@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use super::binding::Binding;
 use super::options::ConnectOptions;
+use super::uploads::Uploads;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
 use crate::net::{Network, Socket};
@@ -40,6 +41,7 @@ pub(super) struct Control {
     /// Notified at each of its acknowledgements.
     pub(super) answered: Notify,
     pub(super) waiting: Waiting,
+    pub(super) uploads: Uploads,
     /// Absent if the app keeps its tickets itself.
     pub(super) resumption: Option<Arc<Resumption>>,
     next_socket: Mutex<Option<Box<dyn Socket>>>,
@@ -168,6 +170,7 @@ impl Future for Task {
                 }
             }
             Notice::Advanced => {
+                control.uploads.report(&state.h3);
                 if state.h3.quic().awaiting_since().is_some() {
                     control.unanswered.notify_waiters();
                 }

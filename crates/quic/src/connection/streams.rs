@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Quic;
 use crate::coding::VarInt;
 use crate::scheduler::Class;
-use crate::stream::{ReadError, WriteError};
+use crate::stream::{Backlog, ReadError, WriteError};
 use crate::stream_id::{Dir, StreamId};
 
 impl Quic {
@@ -112,6 +112,11 @@ impl Quic {
     /// Whether the peer has acknowledged every byte that was written to a stream.
     pub fn is_acknowledged(&self, id: StreamId) -> bool {
         self.streams.is_acknowledged(id)
+    }
+
+    /// What the peer still lacks of a stream, or `None` if it has been given up and its reset is on its way.
+    pub fn backlog(&self, id: StreamId) -> Option<Backlog> {
+        if self.is_closed() { None } else { self.streams.backlog(id) }
     }
 
     /// How many streams have a sending half whose end or reset the peer has not acknowledged.

@@ -22,7 +22,7 @@ pub use self::receive::ReadError;
 use self::receive::RecvStream;
 use self::room::Writers;
 use self::send::SendStream;
-pub use self::send::WriteError;
+pub use self::send::{Backlog, WriteError};
 pub(crate) use self::send_buffer::SendBuffer;
 use self::table::{Stream, Table};
 use self::transmit::Schedule;

@@ -28,6 +28,15 @@ pub enum WriteError {
     ClosedStream,
 }
 
+/// The bytes at the end of what has been written to a stream that have yet to arrive.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Backlog {
+    /// Those that have never been sent.
+    pub unsent: u64,
+    /// All from the first that is not acknowledged.
+    pub unacknowledged: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct SendStream {
     pub(super) buffer: SendBuffer,
@@ -169,6 +178,16 @@ impl Streams {
 
     pub(crate) fn is_acknowledged(&self, id: StreamId) -> bool {
         self.table.send(id).is_none_or(|stream| stream.buffer.held() == 0)
+    }
+
+    pub(crate) fn backlog(&self, id: StreamId) -> Option<Backlog> {
+        match self.table.send(id) {
+            None => Some(Backlog::default()),
+            Some(SendStream { reset_code: Some(_), .. }) => None,
+            Some(SendStream { buffer, .. }) => {
+                Some(Backlog { unsent: buffer.queued(), unacknowledged: buffer.unacknowledged() })
+            }
+        }
     }
 
     pub(crate) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {

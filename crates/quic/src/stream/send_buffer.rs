@@ -47,6 +47,11 @@ impl SendBuffer {
         self.written.saturating_sub(self.sent)
     }
 
+    /// Bytes from the first that is not acknowledged.
+    pub(crate) fn unacknowledged(&self) -> u64 {
+        self.written.saturating_sub(self.acked)
+    }
+
     pub(crate) fn unsent(&self) -> Range<u64> {
         self.sent..self.written + u64::from(self.finished)
     }

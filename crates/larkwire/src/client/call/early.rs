@@ -44,7 +44,12 @@ impl Call {
     }
 
     fn may_go_early(&self) -> bool {
-        self.profile.may_go_early() && self.handle.is_none() && !self.has_body && self.detour.is_none()
+        // A latest value must stay replaceable until it has a link.
+        self.profile.may_go_early()
+            && self.handle.is_none()
+            && self.latest.is_none()
+            && !self.has_body
+            && self.detour.is_none()
     }
 
     async fn go_early(&mut self) -> Result<(Link, Option<EarlyRequest>), Error> {

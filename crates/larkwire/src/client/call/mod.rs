@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::authority;
 use super::hedge::{Answer, Hedges};
+use super::latest::{Departure, Latest};
 use super::link::Link;
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
@@ -36,8 +37,8 @@ use crate::deadline::{SUSPENSION, after};
 use crate::payment::{self, Drawn, Handle};
 use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
-use crate::whole_writes::{FLAG, STREAM};
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, semantics, untimed};
+use crate::whole_writes::{FLAG, STREAM, declares_stream};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgress, semantics, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -61,8 +62,9 @@ pub(super) struct Call {
     has_doubted_a_refusal: bool,
     pub(super) timeouts: Timeouts,
     pub(super) profile: Profile,
+    pub(super) latest: Option<(Latest, Departure)>,
     accepted: Instant,
-    deadline: Instant,
+    pub(super) deadline: Instant,
     attempts: u32,
     /// Since when it has waited to hear from an edge, if an attempt has failed and the app stayed awake.
     waiting_since: Option<Instant>,
@@ -102,9 +104,15 @@ impl Call {
         call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
+        call.latest = call.head.extensions.get().cloned().map(|latest| (latest, Departure::default()));
+        if call.latest.is_some() && call.handle.is_some() {
+            let cause =
+                "a payment cannot be a latest value, since a newer one would replace it: give it no name";
+            return Err(call.fail(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)));
+        }
         call.write = Write::of(&call.head, &body, call.accepted, call.timeouts.head);
         call.has_body = !body.is_end_stream();
-        call.body = Upload::new(body);
+        call.body = Upload::new(body, call.head.extensions.get().copied().unwrap_or_default());
         Ok(call)
     }
 
@@ -136,7 +144,7 @@ impl Call {
             route,
             profile: semantics::profile(&head.method, &head.headers),
             head: Arc::new(head),
-            body: Upload::new(Body::empty()),
+            body: Upload::Memory(Default::default()),
             has_body: false,
             handle: None,
             write: None,
@@ -146,6 +154,7 @@ impl Call {
             past: Past::NoneRan,
             has_doubted_a_refusal: false,
             timeouts,
+            latest: None,
             accepted,
             deadline: after(accepted, timeouts.head),
             attempts: 0,
@@ -256,6 +265,19 @@ impl Call {
 
     fn may_have_run(&self) -> bool {
         self.past() >= Past::MayHaveRun
+    }
+
+    /// A stream's head says nothing of its upload.
+    pub(super) fn progress_unless_a_stream(&self, response: &Response<Body>) -> Option<UploadProgress> {
+        let progress = self.head.extensions.get::<UploadProgress>()?;
+        let is_stream = declares_stream(&self.head.headers) || declares_stream(response.headers());
+        (!is_stream).then(|| progress.clone())
+    }
+
+    fn set_departure(&self, has_left: bool) {
+        if let Some((_, departure)) = &self.latest {
+            departure.set(has_left);
+        }
     }
 
     fn safeguard(&self) -> Safeguard {
@@ -372,6 +394,7 @@ impl Call {
             link.on_read(&self.head);
         }
         self.attempts += 1;
+        self.set_departure(true);
         if self.attempts > 1 {
             self.route.context.stats.lock().retries += 1;
         }
@@ -442,6 +465,7 @@ impl Call {
         if error.outcome() == Outcome::OutcomeUnknown {
             self.past = self.past.max(Past::MayHaveRun);
         }
+        self.set_departure(self.may_have_run());
         let is_safe = self.may_send_after(self.past());
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
         let is_patient = self.handle.is_some() && (self.may_have_run() || self.awaits_shard);

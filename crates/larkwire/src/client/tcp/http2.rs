@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::errors::{from_response, from_stream, unsent};
 use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
+use super::receipts::RoundTrip;
 use super::{Answer, Dialer, Stream};
 use crate::http2::{check_http2_sections, mark_never_indexed, receive, send_http2_body};
 use crate::sick_notice::SickNotice;
@@ -110,6 +111,10 @@ impl Http2 {
         Ok(this)
     }
 
+    pub(super) fn server(&self) -> impl RoundTrip + use<> {
+        self.shared.clone()
+    }
+
     /// Waits for a stream. h2 would queue the request itself, and send its head even after it had been cancelled.
     pub(super) async fn place(&self, open: OpenRequest) -> Result<Sender, Error> {
         let Shared { streams, room, going_away, .. } = &*self.shared;
@@ -153,6 +158,12 @@ impl Shared {
     fn explain(&self, error: Error) -> Error {
         let is_cut = error.outcome() == Outcome::OutcomeUnknown && error.kind() == ErrorKind::ConnectionLost;
         self.ending.get().filter(|_| is_cut).cloned().unwrap_or(error)
+    }
+}
+
+impl RoundTrip for Arc<Shared> {
+    async fn round_trip(&self) -> bool {
+        self.pings.round_trip().await
     }
 }
 

@@ -8,6 +8,7 @@ mod http1;
 mod http2;
 mod liveness;
 mod progress;
+mod receipts;
 
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
@@ -37,7 +38,7 @@ use crate::delivery::{Delivery, undelivered};
 use crate::net::Network;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::{LiftLimit, UntimedBody};
-use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
+use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
 
@@ -131,7 +132,15 @@ impl Tcp {
         let owes_delivery = Delivery::is_owed_for(request.body());
         let is_untimed = request.extensions().get::<UntimedBody>().is_some();
         let stream_limit = request.extensions().get::<StreamLimit>().copied();
-        let request = request.map(|body| progress.watch(body));
+        let mut request = request.map(|body| progress.watch(body));
+        if let Some(upload) = request.extensions_mut().remove::<UploadProgress>() {
+            // Another server may take frequent pings for abuse, and a body that leaves with its head is worth none.
+            let edge = match &self.version {
+                Version::Http2(http2) if self.is_edge && owes_delivery => Some(http2.server()),
+                _ => None,
+            };
+            request = request.map(|body| receipts::follow(body, upload, edge));
+        }
         let asked = Instant::now();
         let place = async {
             Ok::<_, Error>(match &self.version {

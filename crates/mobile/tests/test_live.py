@@ -1,0 +1,133 @@
+"""Streams, uploads and latest values through the Python binding, against a live edge. Run it with test.sh."""
+
+import asyncio
+import io
+import itertools
+import unittest
+import uuid
+
+from larkwire import Cause, Header, InvalidInput, Request, RequestError
+from test_python import URL, new_client
+
+PIECE = bytes(64 * 1024)
+
+
+class Live(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        self.client = new_client()
+        self.name = uuid.uuid4().hex
+
+    def post(self, action, **fields):
+        return Request(url=f"{URL}/open/{action}/{self.name}", method="POST", **fields)
+
+    async def ask(self, action):
+        return (await self.client.send(Request(url=f"{URL}/{action}/{self.name}"))).body
+
+    async def first_count(self):
+        while not (count := int(await self.ask("count"))):
+            await asyncio.sleep(0.02)
+        return count
+
+    async def test_a_stream_goes_both_ways(self):
+        call, echoes = self.client.open(self.post("echo")), asyncio.Queue()
+
+        async def each_after_the_last_echo():
+            for number in range(50):
+                yield bytes([number])
+                self.assertEqual(await echoes.get(), bytes([number]))
+
+        writing = asyncio.create_task(call.write_all(each_after_the_last_echo()))
+        async for echo in call.body():
+            echoes.put_nowait(echo)
+        await writing
+        self.assertEqual((await self.first_count(), call.trailers()[0].name), (50, "grpc-status"))
+
+    async def test_a_writer_is_never_far_ahead_of_the_edge(self):
+        for begin, action, lead in [(self.client.upload, "upload", 4 << 20), (self.client.open, "echo", 17 << 20)]:
+            call, written = begin(self.post(action)), 0
+            reading = asyncio.create_task(call.response())
+            while written < 40 << 20:
+                await call.write(PIECE)
+                written += len(PIECE)
+                self.assertLess(written - call.uploaded(), lead)
+            call.finish()
+            body = (await reading).body
+            self.assertEqual(int(body) if action == "upload" else len(body), written)
+
+    async def test_a_file_is_uploaded_with_its_progress(self):
+        for headers in [[], [Header(name="content-length", value="20000000")]]:
+            call = self.client.upload(self.post("upload", headers=headers))
+            writing = asyncio.create_task(call.write_all(io.BytesIO(bytes(20_000_000))))
+            steps = [uploaded async for uploaded in call.progress()]
+            await writing
+            self.assertEqual(((await call.response()).body, steps[-1]), (b"20000000", 20_000_000))
+            self.assertEqual(steps, sorted(set(steps)))
+            self.assertGreater(len(steps), 2)
+
+    async def test_an_upload_that_is_refused_gives_its_response(self):
+        call = self.client.upload(Request(url=f"{URL}/upload/{self.name}", method="POST"))
+        await call.write_all(itertools.repeat(PIECE))
+        response = await call.response()
+        self.assertEqual((response.head.status, response.body[:6]), (400, b"no_key"))
+
+    async def test_a_source_that_fails_is_never_taken_for_a_whole_body(self):
+        call = self.client.open(self.post("echo"))
+
+        async def failing():
+            yield b"half"
+            await call.head()
+            raise OSError("the disk has gone")
+
+        with self.assertRaisesRegex(OSError, "disk"):
+            await call.write_all(failing())
+        self.assertEqual(await self.first_count(), -1)
+
+    async def test_an_upload_of_another_length_than_it_declared_fails(self):
+        for size in [9, 11]:
+            call = self.client.upload(self.post("pay", headers=[Header(name="content-length", value="10")]))
+            with self.assertRaisesRegex(RequestError, "length"):
+                await call.write_all([bytes(size)])
+                await call.response()
+        self.assertEqual(await self.ask("count"), b"0")
+
+    async def test_a_reader_that_leaves_or_is_cancelled_ends_the_request(self):
+        call = self.client.start(self.post("events", streaming=True))
+        async for _ in call.body():
+            break
+        self.assertEqual(await self.first_count(), 1)
+
+        self.name += "-cancelled"
+        call = self.client.start(self.post("events", streaming=True))
+        await call.head()
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(call.response(), 0.05)
+        self.assertEqual(await self.first_count(), 1)
+
+    async def test_a_newer_value_replaces_those_that_wait(self):
+        first = self.client.start(self.post("held", latest="position", body=b"0"))
+        await self.first_count()
+        later = [self.client.start(self.post("held", latest="position", body=b"%d" % it)) for it in range(1, 300)]
+        for call in later[:-1]:
+            with self.assertRaises(RequestError.NotProcessed) as caught:
+                await call.head()
+            self.assertEqual(caught.exception.kind, Cause.REPLACED)
+        await self.ask("release")
+        self.assertEqual([(await call.response()).body for call in (first, later[-1])], [b"paid 0", b"paid 299"])
+        self.assertEqual(await self.first_count(), 2)
+
+    async def test_a_payment_with_a_name_is_refused(self):
+        with self.assertRaisesRegex(RequestError.NotProcessed, "give it no name"):
+            await self.client.send(self.post("pay", latest="fare", add_key=True))
+
+    async def test_an_urgency_can_change_at_any_time_within_its_range(self):
+        call = self.client.start(Request(url=f"{URL}/bytes/3000000"))
+        call.set_urgency(7)
+        await call.head()
+        call.set_urgency(0)
+        self.assertEqual(len((await call.response()).body), 3_000_000)
+        call.set_urgency(3)
+        self.assertRaisesRegex(InvalidInput, "from 0 to 7", call.set_urgency, 8)
+
+
+if __name__ == "__main__":
+    unittest.main()
