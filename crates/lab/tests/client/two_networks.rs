@@ -1,10 +1,13 @@
 //! A client whose app has handed it Wi-Fi and cellular.
 
-use std::sync::Arc;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Request, Response};
 use larkwire::client::{DeviceNetwork, Metering};
+use larkwire::net::{Network, Socket};
 use larkwire::{Body, Outcome};
 use tokio::time::Instant;
 
@@ -47,6 +50,14 @@ impl Rider {
         let start = Instant::now();
         self.phone.fetch(request).await.unwrap().unwrap();
         start.elapsed()
+    }
+
+    async fn browse(&self, seconds: u64) {
+        let start = Instant::now();
+        while start.elapsed().as_secs() < seconds {
+            self.time(get()).await;
+            pass(1000).await;
+        }
     }
 }
 
@@ -165,4 +176,116 @@ async fn a_network_that_gives_no_socket_is_passed_over_or_named() {
     assert!(error.outcome() == Outcome::NotProcessed && error.to_string().contains("no-such-if0"), "{error}");
     rider.phone.client.set_networks([missing, rider.cellular()]);
     assert!(rider.time(get()).await < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_edge_is_replaced_while_the_preferred_network_is_silent() {
+    for edges in [1, 3, 8] {
+        let mut world = World::new(edges, tile);
+        let rider = Rider::connected(&world).await;
+        rider.phone.radio.set_in_tunnel(true);
+        for _ in 0..4 {
+            rider.time(get()).await;
+            let lost = rider.phone.edge();
+            (0..edges).for_each(|edge| world.kill(edge));
+            world.start((lost + 1) % edges);
+            assert!(rider.time(get()).await < Duration::from_secs(4), "{edges} edges");
+            pass(2000).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_for_an_edge_keeps_to_the_cap() {
+    let mut world = World::new(1, tile);
+    let rider = Rider::connected(&world).await;
+    rider.phone.client.set_metered_cap(Some(0));
+    pass(2000).await;
+    let before = rider.cellular.packets_sent();
+    world.kill(0);
+    rider.phone.fetch(get()).await.unwrap().unwrap_err();
+    assert_eq!(rider.cellular.packets_sent(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_that_was_dead_for_long_takes_over_as_soon_as_it_is_needed() {
+    for dead_seconds in [10, 40, 70, 100, 130, 160] {
+        let world = World::new(1, tile);
+        let rider = Rider::new(&world);
+        rider.cellular.set_in_tunnel(true);
+        rider.browse(dead_seconds).await;
+        rider.cellular.set_in_tunnel(false);
+        rider.phone.radio.set_in_tunnel(true);
+        assert!(rider.time(unkeyed_post()).await < Duration::from_secs(2), "after {dead_seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiles_soon_find_a_preferred_network_that_was_dead_for_long() {
+    for dead_seconds in [100, 130, 160] {
+        let world = World::new(1, tile);
+        let rider = Rider::new(&world);
+        rider.phone.radio.set_in_tunnel(true);
+        rider.browse(dead_seconds).await;
+        rider.phone.radio.set_in_tunnel(false);
+        rider.browse(16).await;
+        let metered = rider.phone.client.metered_bytes();
+        rider.time(get()).await;
+        assert_eq!(rider.phone.client.metered_bytes(), metered, "after {dead_seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_write_outlives_a_tunnel_in_which_a_network_is_handed_over_anew() {
+    let world = World::new(1, slowly);
+    let rider = Rider::connected(&world).await;
+    let write = rider.phone.fetch(unkeyed_post());
+    pass(200).await;
+    rider.phone.radio.set_in_tunnel(true);
+    rider.cellular.set_in_tunnel(true);
+    rider.phone.client.set_networks([rider.wi_fi()]);
+    pass(100).await;
+    rider.phone.client.set_networks([rider.wi_fi(), rider.cellular()]);
+    pass(7500).await;
+    rider.cellular.set_in_tunnel(false);
+    pass(2000).await;
+    assert!(write.is_finished());
+    assert_eq!(write.await.unwrap().unwrap(), "ok");
+}
+
+/// An interface that gives no socket until it has a radio.
+#[derive(Debug, Default)]
+struct Modem(OnceLock<Radio>);
+
+impl Network for Modem {
+    fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        self.0.get().ok_or(io::ErrorKind::NetworkDown)?.open(remote)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_that_gave_no_socket_is_tried_again_when_the_app_says_so() {
+    for names_the_list in [true, false] {
+        let world = World::new(1, tile);
+        let rider = Rider::new(&world);
+        let client = &rider.phone.client;
+        let modem = Arc::new(Modem::default());
+        let list = [rider.wi_fi(), DeviceNetwork::new("modem", Metering::Metered, modem.clone())];
+        client.set_networks(list.clone());
+        rider.browse(2).await;
+        pass(10_000).await;
+        let sent = rider.phone.radio.packets_sent();
+        client.set_networks(list.clone());
+        pass(2000).await;
+        assert_eq!((rider.open_paths(), rider.phone.radio.packets_sent()), (1, sent));
+
+        modem.0.set(rider.cellular.clone()).unwrap();
+        if names_the_list {
+            client.set_networks(list)
+        } else {
+            client.network_changed()
+        }
+        rider.browse(2).await;
+        assert_eq!(rider.open_paths(), 2);
+    }
 }

@@ -23,6 +23,8 @@ pub(super) struct Binding {
     waker: Arc<AtomicWaker>,
     /// `None` until the app names networks. The driver then has one plain socket.
     sockets: Option<Sockets>,
+    /// Those of `sockets` that QUIC has been told of.
+    labels: Vec<IpAddr>,
 }
 
 /// The labels of a new connection's sockets, and the one that it dials from.
@@ -50,12 +52,14 @@ impl Binding {
             waker: networks.follow(),
             networks,
             sockets: None,
+            labels: Vec::new(),
         };
         if options.dial_on == DialOn::Preferred && binding.networks.usable().is_empty() {
             return Ok((binding, options.network.open(remote)?, Departure(None)));
         }
         let sockets = binding.sockets().clone();
-        let labels = sockets.refresh()?;
+        let labels = sockets.refresh(warn_of)?;
+        binding.labels.clone_from(&labels);
         let from = *labels.get(options.dial_on as usize).ok_or(io::ErrorKind::NetworkDown)?;
         Ok((binding, Box::new(sockets), Departure(Some((labels, from)))))
     }
@@ -69,18 +73,12 @@ impl Binding {
             return;
         }
         self.version = version;
-        if self.sockets.is_none() && self.networks.usable().is_empty() {
-            return;
-        }
-        let sockets = self.sockets();
-        // With no socket at all it is silent, until the next list or its client's next dial.
-        let labels = sockets.refresh().unwrap_or_default();
-        driver.replace_socket(Box::new(sockets.clone()));
-        session.update(|state, now| state.h3.set_local_addresses(now, &labels));
+        self.refresh(driver, session);
     }
 
     /// Moves to new sockets. `plain` is one that the system has chosen a network for.
     pub(super) fn rebind(&mut self, plain: Box<dyn Socket>, driver: &mut Driver, session: &Session) {
+        self.refresh(driver, session);
         match &self.sockets {
             None => driver.replace_socket(plain),
             // The app's list says which networks are gone. These are not, so it is no reason to end the connection.
@@ -90,8 +88,26 @@ impl Binding {
         session.update(|state, now| state.h3.network_changed(now));
     }
 
+    fn refresh(&mut self, driver: &mut Driver, session: &Session) {
+        if self.sockets.is_none() && self.networks.usable().is_empty() {
+            return;
+        }
+        let sockets = self.sockets();
+        // With no socket at all it is silent, until the next list or its client's next dial.
+        let labels = sockets.refresh(warn_of).unwrap_or_default();
+        driver.replace_socket(Box::new(sockets.clone()));
+        if labels != self.labels {
+            session.update(|state, now| state.h3.set_local_addresses(now, &labels));
+            self.labels = labels;
+        }
+    }
+
     fn sockets(&mut self) -> &Sockets {
         self.sockets
             .get_or_insert_with(|| Sockets::new(self.remote, self.networks.clone(), self.system.clone()))
     }
+}
+
+fn warn_of(error: &io::Error) {
+    tracing::warn!(%error, "a network is left out");
 }

@@ -17,7 +17,7 @@ pub(crate) use self::sockets::Sockets;
 #[derive(Default)]
 pub(crate) struct Networks {
     offer: Mutex<Offer>,
-    /// Counts the changes to what is [`usable`](Self::usable).
+    /// Counts the times that what is [`usable`](Self::usable) may have changed.
     version: AtomicU64,
 }
 
@@ -94,10 +94,11 @@ impl Networks {
         let old = terms(&offer);
         edit(&mut offer);
         let new = terms(&offer);
+        // Even the same list is news to a connection that has had no socket from one of its networks.
+        self.announce(&offer);
         if old == new {
             return Change::None;
         }
-        self.announce(&offer);
         let is_any_left = old.iter().any(|(name, _)| new.iter().any(|(kept, _)| kept == name));
         if is_any_left || old.is_empty() { Change::Partial } else { Change::Complete }
     }

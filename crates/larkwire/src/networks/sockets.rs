@@ -55,7 +55,7 @@ impl Sockets {
     }
 
     /// Keeps or opens a socket on each of the first usable networks that give one, and returns their labels.
-    pub(crate) fn refresh(&self) -> io::Result<Vec<IpAddr>> {
+    pub(crate) fn refresh(&self, on_left_out: impl Fn(&io::Error)) -> io::Result<Vec<IpAddr>> {
         let ports = &mut *self.0.lock();
         let mut wanted = ports.networks.usable();
         if wanted.is_empty() {
@@ -71,7 +71,7 @@ impl Sockets {
             match port {
                 Ok(port) => ports.open.push(port),
                 Err(error) => {
-                    tracing::warn!(%error, "a network is left out");
+                    on_left_out(&error);
                     failure.get_or_insert(error);
                 }
             }

@@ -183,7 +183,7 @@ impl Quic {
             // Only a client gives a new path up, and not its main one, or the two ends could each give up the
             // other's last. Any other is challenged again when its next packet comes.
             if self.side.is_client() && !self.is_main_at_hand() {
-                self.path.standing.end(AbandonReason::Unreachable);
+                self.on_new_path_unanswered();
             }
         } else if !self.path.route.is_validated()
             && let Some(fallback) = validation.and_then(|validation| validation.fallback)

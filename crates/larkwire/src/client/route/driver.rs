@@ -39,7 +39,7 @@ enum Done {
 
 impl Driver {
     pub(super) fn new(shared: Arc<Shared>) -> Self {
-        let prober = Prober::new(shared.context.quic.network.clone());
+        let prober = Prober::new(&shared.context.quic);
         Self { shared, prober, work: FuturesUnordered::new(), cancels: BTreeMap::new() }
     }
 

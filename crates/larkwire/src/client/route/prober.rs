@@ -2,23 +2,31 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::ConnectOptions;
 use crate::client::navigator::Echo;
 use crate::net::{Network, Socket, Transmit};
+use crate::networks::{Networks, Sockets};
 use crate::probe::{self, Ids};
 
 /// How many edges one prober listens to at once: a survey's, and a few more.
 const MAX_PORTS: usize = 24;
 
 /// Its sockets are its own, so an answer also shows that a new socket would work where an old one does not.
+///
+/// Like a handshake, probes take the app's second network too once the first has had its head start.
 pub(super) struct Prober {
-    network: Arc<dyn Network>,
+    system: Arc<dyn Network>,
+    networks: Arc<Networks>,
+    head_start: Duration,
+    /// When the first probe left since the last answer by the preferred network.
+    unanswered_since: Option<Instant>,
     /// The one that was used last is at the back.
     ports: VecDeque<Port>,
     unsent: VecDeque<SocketAddr>,
@@ -28,15 +36,22 @@ pub(super) struct Prober {
 
 struct Port {
     edge: SocketAddr,
-    socket: Box<dyn Socket>,
+    sockets: Sockets,
+    /// One for each network, the preferred one first.
+    labels: Vec<IpAddr>,
+    /// The version of the app's networks that those are in line with.
+    version: u64,
     /// Unguessable to anyone who has not seen a probe.
     id: [u8; 8],
 }
 
 impl Prober {
-    pub(super) fn new(network: Arc<dyn Network>) -> Self {
+    pub(super) fn new(options: &ConnectOptions) -> Self {
         Self {
-            network,
+            system: options.network.clone(),
+            networks: options.networks.clone(),
+            head_start: options.protocol.quic.second_path.head_start(),
+            unanswered_since: None,
             ports: VecDeque::new(),
             unsent: VecDeque::new(),
             began: Instant::now(),
@@ -53,6 +68,7 @@ impl Prober {
 
     /// Closes every socket.
     pub(super) fn close(&mut self) {
+        self.unanswered_since = None;
         self.ports = VecDeque::new();
         self.unsent = VecDeque::new();
         self.echoes = VecDeque::new();
@@ -78,11 +94,26 @@ impl Prober {
         else {
             return Poll::Ready(());
         };
+        let version = self.networks.version();
+        if port.version != version {
+            port.version = version;
+            port.labels = port.sockets.refresh(|_| {}).unwrap_or_default();
+        }
         // The answer brings back the time of sending, so nothing is kept for each probe.
         let sent = (self.began.elapsed().as_micros() as u64).to_be_bytes();
         let contents = &probe::request(Ids { client: port.id, server: sent });
-        let transmit = Transmit { destination: edge, ecn: None, contents, segment_size: None, src_ip: None };
-        let polled = port.socket.poll_send(cx, &transmit);
+        let mut send = |src_ip| {
+            let transmit = Transmit { destination: edge, ecn: None, contents, segment_size: None, src_ip };
+            port.sockets.poll_send(cx, &transmit)
+        };
+        let mut polled = send(port.labels.first().copied());
+        let is_late = self.unanswered_since.get_or_insert_with(Instant::now).elapsed() >= self.head_start;
+        if is_late && let Some(&second) = port.labels.get(1) {
+            polled = send(Some(second)).map(|second| match polled {
+                Poll::Ready(Ok(())) => Ok(()),
+                Poll::Ready(Err(_)) | Poll::Pending => second,
+            });
+        }
         // A socket that fails may belong to a network that is gone.
         if !matches!(polled, Poll::Ready(Err(_))) {
             if self.ports.len() == MAX_PORTS {
@@ -94,11 +125,15 @@ impl Prober {
     }
 
     fn open(&self, edge: SocketAddr) -> Option<Port> {
-        let socket = self.network.open(edge).ok()?;
-        let start = socket.tag().unwrap_or_else(rand::random);
+        let version = self.networks.version();
+        let sockets = Sockets::new(edge, self.networks.clone(), self.system.clone());
+        let labels = sockets.refresh(|_| {}).ok()?;
+        let start = sockets.tag().unwrap_or_else(rand::random);
         Some(Port {
             edge,
-            socket,
+            sockets,
+            labels,
+            version,
             id: (u64::from(start) << 32 | u64::from(rand::random::<u32>())).to_be_bytes(),
         })
     }
@@ -107,10 +142,13 @@ impl Prober {
         let mut datagrams = Vec::new();
         let age = self.began.elapsed();
         for port in &mut self.ports {
-            while let Poll::Ready(Ok(())) = port.socket.poll_recv(cx, &mut datagrams) {}
+            while let Poll::Ready(Ok(())) = port.sockets.poll_recv(cx, &mut datagrams) {}
             self.echoes.extend(datagrams.drain(..).filter_map(|datagram| {
                 let (ids, load) =
                     probe::read_answer(&datagram.payload).filter(|(ids, _)| ids.client == port.id)?;
+                if datagram.local_ip == port.labels.first().copied() {
+                    self.unanswered_since = None;
+                }
                 let sent = Duration::from_micros(u64::from_be_bytes(ids.server));
                 let rtt = age.checked_sub(sent)?;
                 Some(Echo { edge: port.edge, rtt, sent: (self.began + sent).into_std(), load })

@@ -18,18 +18,25 @@ const USED_ADDRESSES: usize = 2;
 /// The wait before a path that could not be kept is tried again. It doubles so many times.
 const REOPEN_AFTER: Span = Span::from_secs(1);
 const REOPEN_DOUBLINGS: u8 = 6;
+/// The preferred network is missed more, since the other may cost money.
+const PREFERRED_REOPEN_DOUBLINGS: u8 = 3;
 
 /// Spaces a client's attempts at a path, since each wakes a radio.
 #[derive(Debug, Default)]
 pub(super) struct Reopening {
-    not_before: Option<Time>,
+    failed_at: Option<Time>,
     failures: u8,
 }
 
 impl Reopening {
     fn on_failure(&mut self, now: Time) {
-        self.not_before = Some(now + REOPEN_AFTER * (1 << self.failures));
-        self.failures = (self.failures + 1).min(REOPEN_DOUBLINGS);
+        self.failed_at = Some(now);
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    fn is_due(&self, now: Time, most_doublings: u8) -> bool {
+        self.failed_at
+            .is_none_or(|at| now >= at + REOPEN_AFTER * (1 << (self.failures - 1).min(most_doublings)))
     }
 }
 
@@ -242,16 +249,36 @@ impl Quic {
         }
     }
 
+    /// The client's new path at hand has had no answer. While the main one has none either, it is kept: only a path
+    /// that works can bring the IDs for another.
+    pub(in crate::connection) fn on_new_path_unanswered(&mut self) {
+        if self.is_main_failing() {
+            self.challenge_path();
+        } else {
+            self.path.standing.end(AbandonReason::Unreachable);
+        }
+    }
+
+    fn is_main_failing(&self) -> bool {
+        let Some(multipath) = &self.multipath else { return false };
+        self.paths().any(|path| multipath.is_main(path.id) && path.is_failing(self.now))
+    }
+
     /// No timer asks for this, so an idle client stays silent.
     fn open_missing_path(&mut self) {
         let Some(multipath) = &self.multipath else { return };
-        if !self.can_have_paths() || multipath.reopening.not_before.is_some_and(|at| self.now < at) {
+        if !self.can_have_paths() {
             return;
         }
         let has_path = |ip| {
             self.paths().any(|path| path.standing.is_live() && path.route.addresses.local_ip == Some(ip))
         };
         let Some(&address) = self.local_addresses.iter().find(|ip| !has_path(**ip)) else { return };
+        let is_preferred = address == self.local_addresses[0];
+        let doublings = if is_preferred { PREFERRED_REOPEN_DOUBLINGS } else { REOPEN_DOUBLINGS };
+        if !multipath.reopening.is_due(self.now, doublings) && !self.is_main_failing() {
+            return;
+        }
         let ready = multipath.others.iter().filter(|path| {
             path.standing.stage == Stage::Unused
                 && !path.peer_ids.is_awaited()

@@ -6,6 +6,17 @@
 //!
 //! [`lifecycle`] opens and closes paths, [`frames`] reads what the peer says of them, [`choice`] picks the main
 //! one, and [`standby`] sends on the rest. [`escape`] covers the time before there is a second.
+//!
+//! On the wire:
+//!
+//! - Either end keeps at most three paths, and allows a new path ID for each that is abandoned. Each is validated by
+//!   itself, and gets at most three times its bytes until then.
+//! - A client calls its main path *available* and the other *backup*. The transport parameter `0x4c570020 = 1` asks
+//!   the server for `SecondPath::Always`.
+//! - Larkwire acknowledges each path on that path. Between two Larkwire ends, a PATH_ACK frame for another path settles
+//!   only its data, and is no sign that the path works. Another stack may send all of its acknowledgements on a dead
+//!   path, so with such a peer a silent path is abandoned once the other has met a challenge.
+//!
 //! journal/two-paths.md has the other designs and what each rule gains.
 
 mod choice;
