@@ -43,6 +43,10 @@ pub(crate) struct Args {
     /// from another. It overrides the config file
     #[arg(long, value_name = "NAME", env = "LARKWIRE_ZONE")]
     zone: Option<String>,
+    /// This edge's region, as ledger servers name theirs in `larkwire.region`. Clients then draw keys whose shard is
+    /// in it. It overrides the config file
+    #[arg(long, value_name = "NAME", env = "LARKWIRE_REGION")]
+    region: Option<String>,
     /// Threads that serve requests [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroU16>,
@@ -133,6 +137,6 @@ impl Args {
                 cache_budget: self.cache_budget.clone(),
             }),
         };
-        Ok(config?.in_zone(self.zone.clone()))
+        Ok(config?.in_zone(self.zone.clone()).in_region(self.region.clone()))
     }
 }

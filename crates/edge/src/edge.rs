@@ -74,7 +74,8 @@ impl Edge {
         let metrics = Arc::new(Metrics::new());
         let disk = Disk::open(&config.spool_dir, settings.spool_budget.map(|size| size.as_u64()));
         let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
-        let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
+        let ledger = Ledger::open(&config.ledger, options).await?;
+        let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
         let terms = Terms::new(ledger.clone(), &config)?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
 

@@ -55,6 +55,7 @@ refusals! {
     NO_BACKENDS: Unavailable, 503, "no_backends", "This route's pool has no backends: its list, file or DNS names give none. This attempt was not processed.";
     BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
+    DRAW_AGAIN: Unavailable, 503, "draw_again", "A key from the slots that are named here would be quicker. This attempt was not processed.";
     LEDGER_SETTINGS: Unavailable, 503, "ledger_settings", "This route's settings disagree with the ledger, as the edge's log explains. This attempt was not processed.";
 
     WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";

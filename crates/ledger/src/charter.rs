@@ -203,6 +203,13 @@ impl Charter {
     }
 }
 
+impl Slot {
+    /// The shards that may hold its keys. A row only ever moves to the later.
+    pub(crate) fn holders(self) -> impl Iterator<Item = usize> {
+        self.from.into_iter().chain([self.home])
+    }
+}
+
 impl Seat {
     pub(crate) fn new(identity: i64) -> Self {
         Self { term: identity, identity, has_slots: false }

@@ -31,7 +31,7 @@ pub(crate) const SILENCE: i64 = 6_000;
 /// A stamp that is further ahead of every clock in reach is not this ledger's.
 pub(crate) const MAX_LEAD: i64 = 3_600_000;
 
-/// A store's state as one transaction saw it. All times are milliseconds.
+/// A store's state as one transaction saw it. Its times are milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct View {
     pub(crate) identity: i64,
@@ -46,6 +46,8 @@ pub(crate) struct View {
     pub(crate) has_gaps: bool,
     /// That of its charter, or zero if it has none.
     pub(crate) version: i64,
+    /// How long the transaction took, up to the end of its commit.
+    pub(crate) spent: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

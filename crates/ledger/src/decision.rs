@@ -66,4 +66,6 @@ pub enum Status {
     TooOld,
     /// The key is not here, but the ledger has lost commits, and no stamp shows that the key is newer.
     MayBeLost,
+    /// Nothing was looked up: the key is [steerable](Origin::Steerable), and a preferred slot would be quicker.
+    Remote,
 }

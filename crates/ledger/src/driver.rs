@@ -1,6 +1,6 @@
 //! The thread that gathers a process's ledger work into batches and sees it through outages.
 //!
-//! Whatever arrives while no more batches may be in flight shares the next commit. Work is applied in
+//! Whatever arrives until the [next batch may leave](crate::pace) shares the next commit. Work is applied in
 //! the order of its submission.
 
 use std::collections::VecDeque;
@@ -15,19 +15,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
-use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, batch_len};
+use crate::pace::Pace;
+use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, Site, batch_len};
 use crate::{Error, Options, random};
 
-/// A gatherer commits a session's batches one after another, but the second can make its way there
-/// meanwhile. On other routes a batch is over by the time that it has been sent.
-const MAX_IN_FLIGHT: usize = 2;
 /// The pause after the first failed batch. It doubles up to [`LAST_RETRY`].
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_millis(500);
-/// A commit takes milliseconds. After this long, work that has a choice of stores should go to another.
-const PROMPT: Duration = Duration::from_millis(400);
 /// The pause between steps of expiry, which leaves most of the session's time to payments.
 const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
+const NOTHING: Op = Op::Key(*KeyId::ALL.start(), KeyOp::Read);
 
 /// The callers' end of the thread, which ends once every handle is gone and its work is done.
 #[derive(Clone)]
@@ -55,11 +52,24 @@ struct Job {
     reply: Option<oneshot::Sender<(View, Outcome)>>,
 }
 
+/// How a store that works answers just now.
+pub(crate) struct Reach {
+    pub(crate) site: Site,
+    /// The network's round trip.
+    pub(crate) distance: Duration,
+    /// How much longer than that a batch has been out.
+    pub(crate) overdue: Duration,
+    /// The time since its last answer.
+    pub(crate) silence: Duration,
+}
+
 #[derive(Default)]
 struct Health {
     seen: Option<Seen>,
     /// Where the server that gave it is.
-    zone: Option<Arc<str>>,
+    site: Site,
+    distance: Duration,
+    answered_at: Option<Instant>,
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<Instant>,
     failure: Option<Error>,
@@ -79,6 +89,7 @@ impl Driver {
             inbox,
             queue: VecDeque::new(),
             in_flight: VecDeque::new(),
+            pace: Pace::new(Instant::now()),
             health: driver.health.clone(),
             options,
             next_upkeep: Instant::now(),
@@ -111,10 +122,6 @@ impl Driver {
         self.health.lock().failure == Some(Error::NeedsMigration)
     }
 
-    pub(crate) fn is_led_from(&self, zone: &str) -> bool {
-        self.health.lock().zone.as_deref() == Some(zone)
-    }
-
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
     pub(crate) fn check(&self) -> Result<(), Error> {
         if self.needs_migration() {
@@ -127,11 +134,23 @@ impl Driver {
         }
     }
 
-    /// Whether the store's last batch succeeded, and none has been out for long since.
-    pub(crate) fn is_prompt(&self) -> bool {
+    /// `None` unless the store's last batch succeeded.
+    pub(crate) fn reach(&self) -> Option<Reach> {
         let health = self.health.lock();
-        let is_late = health.waiting_since.is_some_and(|since| since.elapsed() > PROMPT);
-        health.seen.is_some() && health.failure.is_none() && !is_late
+        if health.failure.is_some() {
+            return None;
+        }
+        let waited = health.waiting_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let overdue = waited.saturating_sub(health.distance);
+        let silence = health.answered_at?.elapsed();
+        Some(Reach { site: health.site.clone(), distance: health.distance, overdue, silence })
+    }
+
+    /// Has a batch sent, unless one is out.
+    pub(crate) fn probe(&self) {
+        if self.health.lock().waiting_since.is_none() {
+            self.send(NOTHING);
+        }
     }
 
     /// Queues `op` at once, and waits for its commit.
@@ -154,7 +173,7 @@ impl Driver {
 
     /// Waits until everything submitted so far is durable.
     pub(crate) async fn flush(&self) -> Result<(), Error> {
-        self.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
+        self.submit(NOTHING, IfLate::Drop).await.map(drop)
     }
 
     /// Flushes, and ends the thread. If the flush fails, the thread goes on trying.
@@ -189,6 +208,7 @@ struct Worker {
     inbox: mpsc::UnboundedReceiver<Job>,
     queue: VecDeque<Job>,
     in_flight: VecDeque<SentBatch>,
+    pace: Pace,
     health: Arc<Mutex<Health>>,
     options: Options,
     next_upkeep: Instant,
@@ -202,6 +222,7 @@ struct Worker {
 
 /// A batch that has been sent.
 struct SentBatch {
+    at: Instant,
     jobs: Vec<Job>,
     /// Whether upkeep was due, and if so the operation that follows the jobs' for it.
     upkeep: Option<Option<Op>>,
@@ -237,19 +258,28 @@ impl Worker {
     /// Returns the reply to the oldest batch in flight, or nothing when no work can come any more.
     async fn send_until_a_reply(&mut self) -> Option<Reply> {
         loop {
-            let (is_idle, has_room) = (self.in_flight.is_empty(), self.in_flight.len() < MAX_IN_FLIGHT);
+            let departure = self.next_departure();
+            let is_idle = self.in_flight.is_empty();
             let oldest = OptionFuture::from(self.in_flight.front_mut().map(|batch| &mut batch.reply));
             tokio::select! {
                 biased;
                 Some(reply) = oldest => return Some(reply),
-                () = async {}, if has_room && !self.queue.is_empty() => {}
-                job = self.inbox.recv(), if has_room => match job {
+                job = self.inbox.recv(), if self.queue.is_empty() => match job {
                     Some(job) => self.queue.push_back(job),
                     None => return Some((&mut self.in_flight.front_mut()?.reply).await),
                 },
-                () = sleep_until(self.next_upkeep), if is_idle => {}
+                Some(()) = OptionFuture::from(departure.map(wait_until)), if !self.queue.is_empty() => self.send_batch().await,
+                () = sleep_until(self.next_upkeep), if is_idle => self.send_batch().await,
             }
-            self.send_batch().await;
+        }
+    }
+
+    /// When another batch may leave, unless it has to wait for a reply.
+    fn next_departure(&self) -> Option<Instant> {
+        match self.in_flight.back() {
+            None => Some(Instant::now()),
+            Some(_) if self.session.awaits_a_lull() => None,
+            Some(last) => self.pace.next_send(self.in_flight.len(), last.at),
         }
     }
 
@@ -268,12 +298,15 @@ impl Worker {
 
         self.health.lock().waiting_since.get_or_insert_with(Instant::now);
         let reply = self.session.send(&ops).await.boxed();
-        self.in_flight.push_back(SentBatch { jobs, upkeep, reply });
+        self.in_flight.push_back(SentBatch { at: Instant::now(), jobs, upkeep, reply });
     }
 
     /// Ends the oldest batch in flight. If it failed, the work of them all goes back to the head of the queue.
     fn conclude(&mut self, reply: Reply) -> Result<(), Error> {
         let result = self.session.conclude(reply);
+        if let (Ok((seen, _)), Some(batch)) = (&result, self.in_flight.front()) {
+            self.pace.on_answer(batch.at, seen.view.spent, Instant::now());
+        }
         self.report(result.as_ref().map(|(seen, _)| seen));
         self.owes_retention |= !result.as_ref().is_ok_and(|(seen, _)| seen.run.is_some());
         let (Seen { view, run, .. }, outcomes) = result.inspect_err(|_| {
@@ -339,7 +372,9 @@ impl Worker {
                         seen.view.retention / 1000
                     );
                 }
-                health.zone = self.session.zone();
+                health.site = self.session.site();
+                health.distance = self.pace.distance();
+                health.answered_at = Some(Instant::now());
                 health.waiting_since = None;
             }
             Err(error) => health.failure = Some(error.clone()),
@@ -350,6 +385,13 @@ impl Worker {
             (Err(error), previous) if previous.as_ref() != Some(error) => tracing::warn!("{error}"),
             _ => {}
         }
+    }
+}
+
+/// A timer would wait for its next tick, even for a time that has passed.
+async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
     }
 }
 

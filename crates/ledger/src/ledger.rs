@@ -9,21 +9,22 @@ use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::charter::SLOTS;
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
 use crate::shards::Shards;
-use crate::store::Op;
+use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
+/// Once its shard is this overdue, it has the others of that region tried.
+const PROBE_AFTER: Duration = Duration::from_millis(90);
 
 /// A process's handle on the ledger. Clones share one connection to each shard, and work from any Tokio runtime.
 #[derive(Clone)]
 pub struct Ledger {
     shards: Arc<Shards>,
-    zone: Option<Arc<str>>,
+    here: Site,
     /// The last count of doubts, unless it failed.
     doubts: Arc<Mutex<Option<u64>>>,
 }
@@ -38,7 +39,7 @@ impl Ledger {
         options.check()?;
         Ok(Self {
             shards: Arc::new(Shards::open(location, options).await?),
-            zone: None,
+            here: Site::default(),
             doubts: Arc::default(),
         })
     }
@@ -46,8 +47,16 @@ impl Ledger {
     /// Says which zone this process is in, for [`preferred_slots`](Self::preferred_slots). A PostgreSQL server names
     /// its own in the setting `larkwire.zone`.
     #[must_use]
-    pub fn in_zone(self, zone: Option<&str>) -> Self {
-        Self { zone: zone.map(Arc::from), ..self }
+    pub fn in_zone(mut self, zone: Option<&str>) -> Self {
+        self.here.zone = zone.map(Arc::from);
+        self
+    }
+
+    /// The same for its region, and `larkwire.region`.
+    #[must_use]
+    pub fn in_region(mut self, region: Option<&str>) -> Self {
+        self.here.region = region.map(Arc::from);
+        self
     }
 
     /// The stamp to announce. It is `None` until a store has been reached.
@@ -113,25 +122,15 @@ impl Ledger {
 
     /// Tells whether a slot would take a new key without delay. `None` unless the ledger is sharded.
     pub fn open_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
-        let (layout, ready) = self.shards.readiness()?;
-        Some(move |slot| layout.is_open(slot, &ready))
+        let steering = self.shards.steering(&self.here)?;
+        Some(move |slot| steering.is_open(slot))
     }
 
-    /// Tells whether new keys are best drawn from a slot: one that is [open](Self::open_slots), and led from
-    /// another zone than this process's if there are such.
-    ///
-    /// A payment that was sent to a lost edge may have run, so it cannot take another key. It would wait for a
-    /// failover if its shard's primary had been lost with that edge.
+    /// Tells whether new keys are best drawn from a slot: one that is [open](Self::open_slots), in this process's region
+    /// or else the nearest, and led from another zone than this process's if there are such.
     pub fn preferred_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
-        let (layout, ready) = self.shards.readiness()?;
-        let is_near = |driver: &Driver| self.zone.as_deref().is_some_and(|zone| driver.is_led_from(zone));
-        let apart: Vec<_> = ready
-            .iter()
-            .zip(&self.shards.drivers)
-            .map(|(&is_ready, driver)| is_ready && !is_near(driver))
-            .collect();
-        let preferred = if (0..SLOTS).any(|slot| layout.is_open(slot, &apart)) { apart } else { ready };
-        Some(move |slot| layout.is_open(slot, &preferred))
+        let steering = self.shards.steering(&self.here)?;
+        Some(move |slot| steering.is_preferred(slot))
     }
 
     /// Claims the attempt's key for `payment`, or says why not.
@@ -160,7 +159,7 @@ impl Ledger {
         });
         tokio::select! {
             biased;
-            error = self.is_shut_out(attempt), if origin == Origin::Steerable && self.shards.drivers.len() > 1 => Err(error),
+            refusal = self.steer(attempt), if origin == Origin::Steerable && self.shards.drivers.len() > 1 => refusal,
             decision = claim => decision,
         }
     }
@@ -202,12 +201,19 @@ impl Ledger {
     }
 
     /// Returns once another key would be taken sooner than the attempt's.
-    async fn is_shut_out(&self, attempt: &Attempt) -> Error {
+    async fn steer(&self, attempt: &Attempt) -> Result<Decision, Error> {
         let slot = attempt.key.bare().id().slot();
-        while !self.open_slots().is_some_and(|is_open| !is_open(slot) && (0..SLOTS).any(is_open)) {
-            sleep(STEERING_PERIOD).await;
+        let mut steering = self.shards.steering(&self.here);
+        if steering.as_ref().is_some_and(|steering| steering.is_remote(slot)) {
+            return Ok(Decision::Refused(Status::Remote));
         }
-        Error::Unavailable("the key's shard is slow or down".into())
+        let mut has_probed = false;
+        while !steering.is_some_and(|steering| steering.is_shut_out(slot)) {
+            sleep(STEERING_PERIOD).await;
+            has_probed = has_probed || self.shards.probe_neighbours(PROBE_AFTER);
+            steering = self.shards.steering(&self.here);
+        }
+        Err(Error::Unavailable("the key's shard is slow or down".into()))
     }
 }
 

@@ -50,6 +50,7 @@ mod memo;
 mod model;
 pub mod operator;
 mod options;
+mod pace;
 mod payment;
 mod random;
 mod record;

@@ -1,6 +1,6 @@
 //! The steps of one attempt: its address is read or claimed, and [`rules`] say what that comes to.
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
@@ -98,11 +98,15 @@ impl<'a> Lookup<'a> {
             }
         }
         self.shards.drivers[shard].check()?;
-        if self.scope == Scope::Shared {
-            self.shards.note_host(shard, known.identity, self.key.host()).await?;
-        }
+        let note = async {
+            match self.scope {
+                Scope::Shared => Ok(self.shards.note_host(shard, known.identity, self.key.host()).await?),
+                Scope::PerUser => Ok(()),
+            }
+        };
         let draft = self.bid(payment).draft(&self.shards.drivers[shard], known.version);
-        match self.write(shard, draft).await? {
+        let ((), written) = try_join(note, self.write(shard, draft)).await?;
+        match written {
             (view, Ok(draft)) => Ok(match self.judge_absence(shard, &view) {
                 status if status != Status::Absent && Safeguard::SameTransaction.holds() => {
                     Decision::Refused(status)
@@ -263,8 +267,8 @@ impl<'a> Lookup<'a> {
     }
 
     fn holders(&self, route: Slot) -> impl Iterator<Item = usize> + use<> {
-        let from = if Safeguard::LookBack.holds() { route.from } else { None };
-        from.into_iter().chain([route.home])
+        let route = if Safeguard::LookBack.holds() { route } else { Slot { from: None, ..route } };
+        route.holders()
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {

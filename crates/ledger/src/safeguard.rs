@@ -25,6 +25,8 @@ pub(crate) enum Safeguard {
     Token,
     /// A batch does nothing after a later one of its sender's.
     Sequence,
+    /// A batch that left before the last was answered does nothing unless the store has that one.
+    Chain,
     /// A store that lacks a confirmed batch changes its identity.
     Witness,
     /// A store takes a claim only under the charter that it has.

@@ -174,6 +174,13 @@ impl Config {
         self
     }
 
+    /// The same for its region.
+    #[must_use]
+    pub fn in_region(mut self, region: Option<String>) -> Self {
+        self.settings.region = region.or(self.settings.region);
+        self
+    }
+
     /// The names of the settings that differ in `new` and that a reload cannot apply.
     pub(crate) fn needing_restart(&self, new: &Self) -> Vec<&'static str> {
         let (a, b) = (&self.settings, &new.settings);
@@ -187,6 +194,7 @@ impl Config {
             ("qlog_dir", self.qlog_dir != new.qlog_dir),
             ("key_retention", a.key_retention != b.key_retention),
             ("zone", a.zone != b.zone),
+            ("region", a.region != b.region),
             ("admin", a.admin != b.admin),
             ("workers", a.workers != b.workers),
             ("edge_id", a.edge_id != b.edge_id),

@@ -293,6 +293,7 @@ impl Payments {
                 return Ok(redirect);
             }
             Status::Redirected(None) => Refusal::REDIRECTED,
+            Status::Remote => Refusal::DRAW_AGAIN,
             Status::Forgotten => Refusal::FORGOTTEN,
             Status::ShortKey => Refusal::BAD_KEY,
             Status::Unstored { .. } => Refusal::COMPLETED,

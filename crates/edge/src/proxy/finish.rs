@@ -77,7 +77,7 @@ fn refuse(refusal: Refusal, payments: &Payments, metrics: &Metrics) -> Response<
         && let Some(stamp) = payments.stamp()
     {
         response.headers_mut().insert(STAMP, stamp.into());
-    } else if refusal == Refusal::LEDGER_DOWN {
+    } else if refusal == Refusal::LEDGER_DOWN || refusal == Refusal::DRAW_AGAIN {
         payments.add_slots(response.headers_mut());
     }
     response

@@ -255,6 +255,7 @@ is_needed!(
     it_fails_if_a_silent_edge_counts_as_dead: DeadEdge,
     it_fails_without_tokens: Token,
     it_fails_without_sequence_numbers: Sequence,
+    it_fails_if_a_batch_can_skip_one_in_flight: Chain,
     it_fails_without_the_witness: Witness,
     it_fails_without_the_charters_version: CharterVersion,
     it_fails_without_looking_back: LookBack,

@@ -94,6 +94,7 @@ impl World {
                 0..=3 if !is_file && (plans[0] || plans[1]) => self.grow().await,
                 0..=3 if is_file && self.clone.borrow().is_none() => self.copy_file().await,
                 4 if plans[2] => self.restore().await,
+                5 if plans[3] && one_in(3) => self.roll_back_under_way().await,
                 5 if plans[3] => self.roll_back().await,
                 6 if plans[4] && !is_file => self.replace().await,
                 7 => self.accept_loss().await,
@@ -196,17 +197,42 @@ impl World {
         // A charter that goes back unannounced is a fork.
         if version(&backup) == version(&machine.back_up().unwrap()) {
             machine.restore(backup);
-            let mut is_noticed = false;
-            for edge in edges {
-                is_noticed |= edge.ledger.flush().await.is_ok();
-            }
-            let listed = self.listed.borrow().clone();
-            let announce = async |location: &str| Operator::after_restore(location, &[shard]).await.map(drop);
-            if !is_noticed && !self.insist(&listed, announce).await {
-                return;
-            }
+            return self.open_once_noticed(shard, edges).await;
         }
         self.is_closed.set(false);
+    }
+
+    /// The same with one busy edge, and so soon after the backup that batches from before it are still in flight.
+    async fn roll_back_under_way(self: &Rc<Self>) {
+        let (shard, machine) = self.any_shard();
+        self.close();
+        for (index, edge) in self.live_edges().iter().enumerate() {
+            if index > 0 || !edge.process.lists(&machine) {
+                edge.process.kill();
+            }
+        }
+        sleep(Duration::from_secs(4)).await;
+        for _ in 0..30 {
+            tokio::task::spawn_local(buy(self.clone(), "pay.example".into(), up_to(250)));
+        }
+        sleep(Duration::from_millis(120)).await;
+        let backup = machine.back_up().unwrap();
+        sleep(up_to(100)).await;
+        machine.restore(backup);
+        self.open_once_noticed(shard, self.live_edges()).await;
+    }
+
+    /// A rollback is announced after all, if no edge lives to notice it.
+    async fn open_once_noticed(&self, shard: usize, edges: Vec<Rc<Edge>>) {
+        let mut is_noticed = false;
+        for edge in edges {
+            is_noticed |= edge.ledger.flush().await.is_ok();
+        }
+        let listed = self.listed.borrow().clone();
+        let announce = async |location: &str| Operator::after_restore(location, &[shard]).await.map(drop);
+        if is_noticed || self.insist(&listed, announce).await {
+            self.is_closed.set(false);
+        }
     }
 
     /// The lost store stays up, and the edges that list it go on.

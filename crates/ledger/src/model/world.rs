@@ -62,6 +62,8 @@ struct Life {
     paused_until: Instant,
     /// A store that it cannot reach, and until when.
     cut_off: (usize, Instant),
+    /// One in another region, to which it has many batches in flight.
+    far_store: usize,
 }
 
 pub(super) fn below(limit: u64) -> u64 {
@@ -114,7 +116,9 @@ impl World {
     /// A process that lists `machines`, and lives for so many steps.
     pub(super) fn process(&self, machines: &[Machine], steps: u64) -> Process {
         let now = Instant::now();
-        let life = Arc::new(Mutex::new(Life { steps_left: steps, paused_until: now, cut_off: (0, now) }));
+        let far_store = below(6) as usize;
+        let life =
+            Arc::new(Mutex::new(Life { steps_left: steps, paused_until: now, cut_off: (0, now), far_store }));
         let way = |(store, machine): (usize, &Machine)| {
             let shared = (life.clone(), machine.down_until.clone(), self.failures, self.end);
             Way::new(
@@ -257,7 +261,8 @@ impl Life {
             return Trip::Failed { wait: up_to(100), arrives };
         }
         let pause = self.paused_until.saturating_duration_since(now);
+        let far = if store == self.far_store { Duration::from_millis(50) } else { Duration::ZERO };
         let delay = || if one_in(30) { up_to(300) } else { up_to(4) };
-        Trip::Answered { there: pause + delay(), back: delay() }
+        Trip::Answered { there: pause + far + delay(), spent: up_to(2), back: far + delay() }
     }
 }

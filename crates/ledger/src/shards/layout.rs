@@ -90,12 +90,6 @@ impl Layout {
         newest
     }
 
-    /// Whether all of the shards that a new key in `slot` needs are `ready`.
-    pub(crate) fn is_open(&self, slot: usize, ready: &[bool]) -> bool {
-        let Slot { home, from } = self.route(slot);
-        ready[home] && from.is_none_or(|from| ready[from])
-    }
-
     /// The latest of the shards' times.
     pub(crate) fn now(&self) -> i64 {
         (0..self.stores.len())

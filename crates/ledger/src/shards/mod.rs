@@ -6,9 +6,11 @@
 mod growth;
 mod layout;
 mod moves;
+mod steering;
 mod stores;
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{select_ok, try_join_all};
@@ -16,11 +18,12 @@ use parking_lot::Mutex;
 
 pub use self::growth::{Growth, Share, init};
 pub(crate) use self::layout::Layout;
+pub(crate) use self::steering::Steering;
 pub(crate) use self::stores::Stores;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::memo::Memo;
-use crate::store::{Day, KeyOp, Op, Session, shard_locations};
+use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
 use crate::{Error, Options};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
@@ -146,18 +149,29 @@ impl Shards {
         Ok(select_ok(self.drivers.iter().map(|driver| reach(driver).boxed())).await?.0)
     }
 
-    /// Whether each shard would take a new key without delay. `None` unless there are several.
-    pub(crate) fn readiness(&self) -> Option<(Layout, Vec<bool>)> {
+    /// Where an edge that is `here` should have new keys drawn. `None` unless there are several shards.
+    pub(crate) fn steering(&self, here: &Site) -> Option<Steering> {
         if self.drivers.len() == 1 {
             return None;
         }
-        let layout = self.layout().ok()?;
-        let is_ready = |(shard, driver): (usize, &Driver)| driver.is_prompt() && layout.view(shard).is_some();
-        let ready = self.drivers.iter().enumerate().map(is_ready).collect();
-        Some((layout, ready))
+        let reaches = Vec::from_iter(self.drivers.iter().map(Driver::reach));
+        Some(Steering::new(self.layout().ok()?, &reaches, here))
     }
 
-    /// Has the store with that `identity` note that a shared host has had a key, before it gets one.
+    /// Has a batch sent to each idle shard in the region of one that is `overdue`. If the region is cut off they are then
+    /// all found late together, and not each at the cost of a payment. Returns whether any is overdue.
+    pub(crate) fn probe_neighbours(&self, overdue: Duration) -> bool {
+        let reaches = || self.drivers.iter().filter_map(|driver| Some((driver, driver.reach()?)));
+        let slow = Vec::from_iter(reaches().filter(|(_, reach)| reach.overdue > overdue));
+        for (driver, reach) in reaches() {
+            if slow.iter().any(|(_, slow)| slow.site.region == reach.site.region) {
+                driver.probe();
+            }
+        }
+        !slow.is_empty()
+    }
+
+    /// Has the store with that `identity` note that a shared host has had a key. Work that is submitted later is applied later.
     pub(crate) async fn note_host(&self, shard: usize, identity: i64, host: &str) -> Result<(), Error> {
         let id = KeyId::of_host(host);
         if self.noted_hosts.contains(&(identity, id)) {

@@ -41,6 +41,8 @@ pub(crate) struct Header {
     pub(super) sequence: i64,
     /// The last batch that is known to be durable.
     pub(super) confirmed: i64,
+    /// The batch before it was still in flight. It may be confirmed by now, so this one must not hide its loss.
+    pub(super) follows: bool,
     /// The store's next identity, should it turn out to have lost that batch.
     pub(super) spare_identity: i64,
     /// That of the store's charter, as the sender last heard.

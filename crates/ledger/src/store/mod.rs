@@ -6,7 +6,7 @@
 //! - **Barrier.** The commit has to reach the disk and the replicas, behind everything that the batch
 //!   read. So no answer rests on a row that a failover can lose, and a deposed primary answers nothing.
 //! - **Fence.** A batch applies only if its sequence number is the highest yet. One that was given up
-//!   for lost cannot take effect after those that follow it.
+//!   for lost cannot take effect after those that follow it. Nor can one that is sent behind another skip that.
 //! - **Witness.** A row that is behind its sender's last confirmed batch shows that the store has lost
 //!   commits. The batch then changes the store's identity, and has it refuse undated keys.
 //! - **Heartbeat.** It tells running claims from those in doubt.
@@ -54,6 +54,13 @@ pub(crate) struct Seen {
     pub(crate) membership: Option<Arc<Membership>>,
     /// The sender's run, unless it has just ended with the store's former identity.
     pub(crate) run: Option<i64>,
+}
+
+/// Where an edge or a server says that it is.
+#[derive(Clone, Default)]
+pub(crate) struct Site {
+    pub(crate) zone: Option<Arc<str>>,
+    pub(crate) region: Option<Arc<str>>,
 }
 
 /// How a batch ended. It is for [`Session::conclude`].
@@ -112,19 +119,20 @@ impl Session {
         self.conclude(reply)
     }
 
-    /// The first half of [`commit`](Self::commit). It returns once another batch may follow, which is before
-    /// the reply only through a gatherer.
+    /// The first half of [`commit`](Self::commit). It returns once another batch may follow, which on
+    /// PostgreSQL is before the reply.
     pub(crate) async fn send(&mut self, ops: &[Op]) -> impl Future<Output = Reply> + Unpin + use<> {
         self.header.sequence += 1;
         self.header.spare_identity = random::identity();
         let header = self.header;
+        self.header.follows = true;
         let pending = match &mut self.store {
             Store::Sqlite(store) => ready(store.commit(&header, ops)).boxed(),
             Store::Postgres(store) => {
                 store.send(&header, ops).await.unwrap_or_else(|error| ready(Err(error)).boxed())
             }
             #[cfg(any(test, feature = "simulation"))]
-            Store::Simulated(link) => ready(link.commit(&header, ops).await).boxed(),
+            Store::Simulated(link) => link.send(header, ops.into()),
         };
         pending.map(move |answer| Reply { header, answer })
     }
@@ -135,6 +143,9 @@ impl Session {
         Reply { header, answer }: Reply,
     ) -> Result<(Seen, Vec<Outcome>), Error> {
         let result = answer.and_then(|answer| self.learn(&header, answer));
+        if result.is_err() || header.sequence == self.header.sequence {
+            self.header.follows = false;
+        }
         if let (Err(_), Store::Postgres(store)) = (&result, &mut self.store) {
             store.disconnect();
         }
@@ -159,7 +170,7 @@ impl Session {
         // A rollback brings back claims that this process is done with. They would look alive for as long as
         // it reported under the same name.
         if self.last.as_ref().is_some_and(|last| last.view.identity != view.identity) {
-            self.header = Header { run: random::identity(), confirmed: 0, ..self.header };
+            self.header = Header { run: random::identity(), confirmed: 0, follows: false, ..self.header };
         }
         let seen = Seen { view, membership, run: (header.run == self.header.run).then_some(header.run) };
         self.last = Some(seen.clone());
@@ -178,9 +189,19 @@ impl Session {
         }
     }
 
-    /// The zone that the store's primary is in, if it names one.
-    pub(crate) fn zone(&self) -> Option<Arc<str>> {
-        if let Store::Postgres(store) = &self.store { store.zone() } else { None }
+    /// Where the store's primary is.
+    pub(crate) fn site(&self) -> Site {
+        match &self.store {
+            Store::Sqlite(_) => Site::default(),
+            Store::Postgres(store) => store.site(),
+            #[cfg(any(test, feature = "simulation"))]
+            Store::Simulated(link) => link.site(),
+        }
+    }
+
+    /// Whether the next batch cannot follow those in flight: it is of a new run, or has a better route to take.
+    pub(crate) fn awaits_a_lull(&self) -> bool {
+        !self.header.follows || matches!(&self.store, Store::Postgres(store) if store.has_found_a_gatherer())
     }
 
     /// Whether the store is one that gets copied with its disk, so that its stamps name runs.

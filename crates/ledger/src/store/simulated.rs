@@ -7,14 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use tokio::sync::RwLock;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::location::{SIMULATED, join_locations};
 use super::sqlite::apply;
-use super::{Answer, Header, IfMissing, Op};
+use super::{Answer, Header, IfMissing, Op, Pending, Site};
 use crate::{Error, clock, random};
 
 /// The ways that have a location.
@@ -32,7 +33,7 @@ pub(crate) struct Disk {
     start: i64,
     made: Instant,
     pub(crate) is_file: bool,
-    stall: Arc<RwLock<()>>,
+    pub(crate) site: Mutex<Site>,
 }
 
 /// How a process reaches a store.
@@ -40,6 +41,7 @@ pub(crate) struct Way {
     pub(crate) location: String,
     pub(crate) disk: Arc<Disk>,
     next_trip: Box<dyn Fn() -> Trip + Send + Sync>,
+    stall: Arc<RwLock<()>>,
 }
 
 /// What becomes of one batch.
@@ -48,29 +50,45 @@ pub(crate) struct Way {
 pub(crate) enum Trip {
     Answered {
         there: Duration,
+        /// At the store, which takes one batch of a sender's at a time.
+        spent: Duration,
         back: Duration,
     },
     /// The sender gets an error after `wait`. The batch arrives at its own time, if at all.
-    Failed {
-        wait: Duration,
-        arrives: Option<Duration>,
-    },
+    Failed { wait: Duration, arrives: Option<Duration> },
     /// The sender is dead.
     Never,
 }
 
 /// A session's end of a [`Way`].
+#[derive(Clone)]
 pub(super) struct Link {
     way: Arc<Way>,
     if_missing: IfMissing,
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Simulated {
     /// Makes so many stores.
     pub fn new(stores: usize) -> Self {
-        let prompt = || Trip::Answered { there: Duration::ZERO, back: Duration::ZERO };
+        let prompt = || Trip::Answered { there: Duration::ZERO, spent: Duration::ZERO, back: Duration::ZERO };
         let disk = || Disk::new(clock::millis(clock::unix_time()), false);
         Self { ways: (0..stores).map(|_| Way::new(disk(), Box::new(prompt))).collect() }
+    }
+
+    /// The same stores at other locations, as from another place. Each has its own round trip, and a commit takes `spent`.
+    #[must_use]
+    pub fn from_afar(&self, round_trip: impl Fn(usize) -> Duration, spent: Duration) -> Self {
+        let way = |(store, way): (usize, &Arc<Way>)| {
+            let half = round_trip(store) / 2;
+            Way::new(way.disk.clone(), Box::new(move || Trip::Answered { there: half, spent, back: half }))
+        };
+        Self { ways: self.ways.iter().enumerate().map(way).collect() }
+    }
+
+    /// Has a store name its region and its zone.
+    pub fn place(&self, store: usize, region: &str, zone: &str) {
+        *self.ways[store].disk.site.lock() = Site { zone: Some(zone.into()), region: Some(region.into()) };
     }
 
     /// The location of them all, within this process.
@@ -88,15 +106,15 @@ impl Simulated {
         work(self.ways[store].disk.db.lock().as_mut().expect("the store has tables"))
     }
 
-    /// Keeps a store from answering until the result is dropped.
+    /// Keeps a store from answering at this location until the result is dropped.
     pub async fn stall(&self, store: usize) -> impl Sized + use<> {
-        self.ways[store].disk.stall.clone().write_owned().await
+        self.ways[store].stall.clone().write_owned().await
     }
 }
 
 impl Disk {
     pub(crate) fn new(start: i64, is_file: bool) -> Arc<Self> {
-        Arc::new(Self { db: Mutex::new(None), start, made: Instant::now(), is_file, stall: Arc::default() })
+        Arc::new(Self { db: Mutex::new(None), start, made: Instant::now(), is_file, site: Mutex::default() })
     }
 
     fn apply(&self, header: &Header, ops: &[Op], if_missing: IfMissing) -> Result<Answer, Error> {
@@ -121,6 +139,7 @@ impl Way {
             location: format!("{SIMULATED}{}", COUNT.fetch_add(1, Relaxed)),
             disk,
             next_trip,
+            stall: Arc::default(),
         });
         WAYS.lock().insert(way.location.clone(), Arc::downgrade(&way));
         way
@@ -135,35 +154,43 @@ impl Drop for Way {
 
 impl Link {
     pub(crate) fn find(location: &str, if_missing: IfMissing) -> Option<Self> {
-        Some(Self { way: WAYS.lock().get(location)?.upgrade()?, if_missing })
+        Some(Self { way: WAYS.lock().get(location)?.upgrade()?, if_missing, turn: Arc::default() })
     }
 
     pub(crate) fn is_file(&self) -> bool {
         self.way.disk.is_file
     }
 
-    pub(crate) async fn commit(&self, header: &Header, ops: &[Op]) -> Result<Answer, Error> {
-        let disk = self.way.disk.clone();
-        match (self.way.next_trip)() {
-            Trip::Answered { there, back } => {
-                sleep(there).await;
-                drop(disk.stall.read().await);
-                let answer = disk.apply(header, ops, self.if_missing);
-                sleep(back).await;
-                answer
+    pub(crate) fn site(&self) -> Site {
+        self.way.disk.site.lock().clone()
+    }
+
+    /// The batch is on its way at once, whether or not its sender waits for the answer.
+    pub(crate) fn send(&self, header: Header, ops: Vec<Op>) -> Pending {
+        let Self { way, if_missing, turn } = self.clone();
+        let sent = Instant::now();
+        match (way.next_trip)() {
+            Trip::Answered { there, spent, back } => {
+                let trip = tokio::spawn(async move {
+                    let turn = turn.lock().await;
+                    sleep_until(sent + there).await;
+                    drop(way.stall.read().await);
+                    sleep(spent).await;
+                    let mut answer = way.disk.apply(&header, &ops, if_missing)?;
+                    answer.view.spent = spent;
+                    drop(turn);
+                    sleep(back).await;
+                    Ok(answer)
+                });
+                trip.map(|answer| answer.unwrap_or(Err(Error::Damaged))).boxed()
             }
             Trip::Failed { wait, arrives } => {
                 if let Some(delay) = arrives {
-                    let batch = (*header, ops.to_vec(), self.if_missing);
-                    tokio::spawn(async move {
-                        sleep(delay).await;
-                        drop(disk.apply(&batch.0, &batch.1, batch.2));
-                    });
+                    tokio::spawn(sleep(delay).map(move |()| way.disk.apply(&header, &ops, if_missing)));
                 }
-                sleep(wait).await;
-                Err(Error::Unavailable("the connection was lost".into()))
+                sleep(wait).map(|()| Err(Error::Unavailable("the connection was lost".into()))).boxed()
             }
-            Trip::Never => std::future::pending().await,
+            Trip::Never => std::future::pending().boxed(),
         }
     }
 }

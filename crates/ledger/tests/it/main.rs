@@ -86,6 +86,7 @@ mod old_disks;
 mod operator;
 mod postgres;
 mod power_cut;
+mod regions;
 mod rejoining;
 mod replication;
 mod restores;

@@ -63,7 +63,8 @@ async fn pump(
         let count = |kind: &[u8]| data.windows(kind.len()).filter(|text| *text == kind).count();
         match fault {
             Some(Fault::LostRequest) if count(b"\0\0\0\x05claim") > 0 => {
-                data = data.strip_suffix(SYNC).unwrap();
+                let find = |text: &[u8], from| (from..read).find(|&at| data[at..].starts_with(text)).unwrap();
+                data = &data[..find(SYNC, find(b"\0\0\0\x05claim", 0))];
                 silent.store(true, Relaxed);
             }
             Some(Fault::UnreadAnswer) if count(b"\0\0\0\x04read") > 100 => silent.store(true, Relaxed),

@@ -1,5 +1,7 @@
 //! The arguments and results of `larkwire.apply_batches`.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
@@ -29,6 +31,7 @@ pub(super) async fn commit(
 ) -> Result<Vec<Answer>, Error> {
     let mut headers = Vec::from_iter(batches.iter().map(|(header, _)| header));
     headers.sort_by_key(|header| (header.run, header.sequence));
+    let follow = Vec::from_iter(headers.iter().map(|header| header.follows));
     let numbers = |it: &&Header| [it.run, it.sequence, it.confirmed, it.spare_identity, it.version];
     let headers = Vec::from_iter(headers.into_iter().flat_map(numbers));
 
@@ -46,9 +49,9 @@ pub(super) async fn commit(
 
     let Columns { kinds, keys, numbers, records } = &columns;
     let arguments: [&(dyn ToSql + Sync); _] =
-        [&connection.replicated, &headers, kinds, keys, numbers, records];
-    let rows = connection.commit(apply, &arguments).await?;
-    answers(batches, &order, &rows).ok_or(Error::Damaged)
+        [&connection.replicated, &headers, &follow, kinds, keys, numbers, records];
+    let (rows, ended) = connection.commit(apply, &arguments).await?;
+    answers(batches, &order, &rows, ended).ok_or(Error::Damaged)
 }
 
 /// Every transaction locks runs, then keys in this order, and the ledger's row last, so none can deadlock.
@@ -109,9 +112,10 @@ fn answers(
     batches: &[(&Header, &[Op])],
     order: &[(usize, usize)],
     rows: &[tokio_postgres::Row],
+    ended: SystemTime,
 ) -> Option<Vec<Answer>> {
     let (state, rows) = rows.split_last()?;
-    let view = view(state)?;
+    let view = view(state, ended)?;
     let charter = payload(state)?;
     let unanswered =
         |op: &Op| if let Op::Read(_) = op { Outcome::Rows(Vec::new()) } else { Outcome::Applied };
@@ -156,9 +160,19 @@ fn payload(row: &tokio_postgres::Row) -> Option<Option<Bytes>> {
     Some(row.try_get::<_, Option<Vec<u8>>>("payload").ok()?.map(Bytes::from))
 }
 
-fn view(row: &tokio_postgres::Row) -> Option<View> {
+fn view(row: &tokio_postgres::Row, ended: SystemTime) -> Option<View> {
     let [identity, now, ticked_at, horizon, wall, retention, is_lost, has_gaps, version] =
         row.try_get::<_, Vec<i64>>("said").ok()?.try_into().ok()?;
     let clock = Clock { now, ticked_at, horizon };
-    Some(View { identity, clock, wall, retention, is_lost: is_lost != 0, has_gaps: has_gaps != 0, version })
+    let spent = ended.duration_since(row.try_get("began").ok()?).unwrap_or_default();
+    Some(View {
+        identity,
+        clock,
+        wall,
+        retention,
+        is_lost: is_lost != 0,
+        has_gaps: has_gaps != 0,
+        version,
+        spent,
+    })
 }

@@ -5,8 +5,9 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use futures_util::TryFutureExt;
 use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, UnixStream};
@@ -24,7 +25,7 @@ use super::senders;
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
 use super::{LOCK_SCHEMA, SCHEMA};
-use crate::store::{FORMAT, IfMissing, check_format};
+use crate::store::{FORMAT, IfMissing, Site, check_format};
 use crate::{Error, random};
 
 /// What the ledger relies on, whatever the server's, the database's or the role's defaults are.
@@ -75,7 +76,7 @@ pub(super) struct Facts {
     pub(super) waits_for_standby: bool,
     /// Any one of [`senders::standbys`].
     pub(super) standby: Option<String>,
-    zone: Option<String>,
+    site: Site,
     version: i32,
     synchronous_commit: String,
 }
@@ -85,11 +86,12 @@ pub(super) struct Connection {
     pub(super) server: usize,
     /// Whether commits waited for a standby when it was opened. Every commit checks that this is still right.
     pub(super) replicated: bool,
-    /// The server's setting `larkwire.zone`.
-    pub(super) zone: Option<Arc<str>>,
+    /// The server's settings `larkwire.zone` and `larkwire.region`.
+    pub(super) site: Site,
     login: Login,
     sweep: Statement,
     next_sweep: Mutex<Instant>,
+    /// It gives that of the streams, which on a lone server is empty, and the time.
     fingerprint: Statement,
     /// The fingerprint of the server's streams when they were last found in order.
     checked_streams: Mutex<String>,
@@ -126,18 +128,20 @@ impl Login {
                 current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
                 current_setting('larkwire.zone', true),
                 current_setting('transaction_read_only')::boolean
-                    OR current_setting('larkwire.on_trial', true) IS NOT DISTINCT FROM 'on'",
+                    OR current_setting('larkwire.on_trial', true) IS NOT DISTINCT FROM 'on',
+                current_setting('larkwire.region', true)",
             senders::standbys()
         );
         let row =
             self.client.query_typed(&sql, &[]).await.map_err(query_error)?.pop().ok_or(Error::Damaged)?;
+        let name = |column: usize| row.get::<_, Option<&str>>(column).map(Arc::from);
         Ok(Facts {
             is_standby: row.get(0),
             waits_for_standby: row.get(1),
             standby: row.get(2),
             version: row.get(3),
             synchronous_commit: row.get(4),
-            zone: row.get(5),
+            site: Site { zone: name(5), region: name(7) },
             is_read_only: row.get(6),
         })
     }
@@ -154,17 +158,19 @@ impl Login {
         let replicated = facts.waits_for_standby;
         let client = &self.client;
         let sweep = end_stranded_batches();
-        let (sweep, fingerprint) =
-            tokio::try_join!(client.prepare(&sweep), client.prepare(senders::FINGERPRINT))
-                .map_err(query_error)?;
-        let checked_streams = if replicated { check_streams(client).await? } else { String::new() };
+        let streams = if replicated { senders::FINGERPRINT } else { "SELECT ''" };
+        let fingerprint = format!("{streams}, clock_timestamp()");
+        let (sweep, fingerprint, checked_streams) = tokio::try_join!(
+            client.prepare(&sweep).map_err(query_error),
+            client.prepare(&fingerprint).map_err(query_error),
+            async { if replicated { check_streams(client).await } else { Ok(String::new()) } },
+        )?;
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
-        let zone = facts.zone.as_deref().map(Arc::from);
         Ok(Connection {
             server: self.server,
             replicated,
-            zone,
+            site: facts.site.clone(),
             login: self,
             sweep,
             next_sweep: Instant::now().into(),
@@ -182,20 +188,22 @@ impl Connection {
             if self.replicated { "$1".into() } else { format!("$1 OR EXISTS ({})", senders::standbys()) };
         // `activity.rs` knows a batch by the function's name, and the server shows only the start of a statement.
         let sql = format!(
-            "SELECT *, {WAITS_FOR_STANDBY} AS replicated FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6)"
+            "SELECT *, {WAITS_FOR_STANDBY} AS replicated, now() AS began
+            FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6, $7)"
         );
-        with_timeout(&self.login.name, async { self.login.client.prepare(&sql).await.map_err(query_error) })
-            .await
+        self.within_timeout(async { self.login.client.prepare(&sql).await.map_err(query_error) }).await
     }
 
     /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
+    /// Call it only between commits: it forgets the warning that failed one.
     pub(super) async fn check(&self) -> Result<(), Error> {
         self.check_replication(
             &self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated"), &[]).await?,
         )?;
         if self.replicated {
-            with_timeout(&self.login.name, check_streams(&self.login.client)).await?;
+            self.within_timeout(check_streams(&self.login.client)).await?;
         }
+        self.login.warning.lock().take();
         Ok(())
     }
 
@@ -216,36 +224,40 @@ impl Connection {
         Ok(())
     }
 
-    /// Runs and commits a write. The rows arrive before the commit, but the client returns only after it.
+    /// Bounds the wait for `work`, and names the server in its errors.
+    pub(super) async fn within_timeout<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        with_timeout(&self.login.name, work).await
+    }
+
+    /// Runs and commits a write, behind any others that are in flight. Gives its rows, and the server's time after it.
     pub(super) async fn commit(
         &self,
         statement: &Statement,
         arguments: &[&(dyn ToSql + Sync)],
-    ) -> Result<Vec<Row>, Error> {
-        let commit = async {
-            // All three are sent at once, in this order. Whoever released the commit shows only after it.
-            let client = &self.login.client;
-            let (_, rows, streams) = join3(
-                OptionFuture::from(self.is_sweep_due().then(|| client.execute(&self.sweep, &[]))),
-                client.query(statement, arguments),
-                OptionFuture::from(self.replicated.then(|| client.query_one(&self.fingerprint, &[]))),
-            )
-            .await;
-            let rows = rows.map_err(query_error)?;
-            if let Some(streams) = streams.transpose().map_err(query_error)?
-                && *self.checked_streams.lock() != streams.get::<_, &str>(0)
-            {
-                self.commit_among_checked_streams().await?;
-            }
-            // That warning has no code of its own and its text is translated, so every warning counts.
-            match self.login.warning.lock().take() {
-                Some(warning) => {
-                    Err(Error::Unavailable(format!("a commit may not be replicated: {warning}")))
-                }
-                None => self.check_replication(&rows).map(|()| rows),
-            }
-        };
-        with_timeout(&self.login.name, commit).await
+    ) -> Result<(Vec<Row>, SystemTime), Error> {
+        // All three are sent at once, in this order. Whoever released the commit shows only after it.
+        let client = &self.login.client;
+        let (_, rows, after) = join3(
+            OptionFuture::from(self.is_sweep_due().then(|| client.execute(&self.sweep, &[]))),
+            client.query(statement, arguments),
+            client.query_one(&self.fingerprint, &[]),
+        )
+        .await;
+        let rows = rows.map_err(query_error)?;
+        let after = after.map_err(query_error)?;
+        if *self.checked_streams.lock() != after.get::<_, &str>(0) {
+            self.commit_among_checked_streams().await?;
+        }
+        // That warning has no code of its own and its text is translated, so every warning counts. Nothing shows which
+        // of the commits in flight it is about, so it fails them all.
+        if let Some(warning) = &*self.login.warning.lock() {
+            return Err(Error::Unavailable(format!("a commit may not be replicated: {warning}")));
+        }
+        self.check_replication(&rows)?;
+        Ok((rows, after.get(1)))
     }
 
     /// After a change of the streams, nothing shows who released a commit. So another follows it.
@@ -267,10 +279,8 @@ impl Connection {
         sql: &str,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        with_timeout(&self.login.name, async {
-            self.login.client.query(sql, arguments).await.map_err(query_error)
-        })
-        .await
+        self.within_timeout(async { self.login.client.query(sql, arguments).await.map_err(query_error) })
+            .await
     }
 
     /// Feeds one row to a binary `COPY FROM STDIN`.
@@ -285,7 +295,7 @@ impl Connection {
             writer.as_mut().write(row).await?;
             writer.finish().await.map(drop)
         };
-        with_timeout(&self.login.name, async { copy.await.map_err(query_error) }).await
+        self.within_timeout(async { copy.await.map_err(query_error) }).await
     }
 }
 

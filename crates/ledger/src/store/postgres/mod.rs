@@ -13,15 +13,15 @@ mod timeout;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use futures_util::future::ready;
 use tokio_postgres::{Row, Statement};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
-use super::{Header, IfMissing, Op, Pending};
+use super::{Header, IfMissing, Op, Pending, Site};
 use crate::Error;
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
@@ -55,28 +55,35 @@ impl Postgres {
     }
 
     pub(super) async fn send(&mut self, header: &Header, ops: &[Op]) -> Result<Pending, Error> {
-        let route = self.take_route().await?;
+        let route = match self.route.take() {
+            Some(route) if header.follows => route,
+            Some(route) => self.improve(route),
+            None => self.connect().await?,
+        };
+        let batch = Batch { header: *header, ops: ops.into() };
         let pending = match &route {
             Route::Direct { connection, apply, .. } => {
-                let answer = columns::commit(connection, apply, &[(header, ops)]).await?.pop();
-                ready(answer.ok_or(Error::Damaged)).boxed()
+                send_directly(connection.clone(), apply.clone(), batch)
             }
-            Route::Gathered(pipeline) => pipeline.send(Batch { header: *header, ops: ops.into() }),
+            Route::Gathered(pipeline) => pipeline.send(batch),
         };
         self.route = Some(route);
         Ok(pending)
     }
 
-    pub(super) fn zone(&self) -> Option<Arc<str>> {
-        self.servers.zone.clone()
+    pub(super) fn site(&self) -> Site {
+        self.servers.site.clone()
+    }
+
+    pub(super) fn has_found_a_gatherer(&self) -> bool {
+        matches!(&self.route, Some(Route::Direct { search: Some(search), .. }) if search.is_over())
     }
 
     pub(super) fn disconnect(&mut self) {
         self.route = None;
     }
 
-    async fn take_route(&mut self) -> Result<Route, Error> {
-        let Some(mut route) = self.route.take() else { return self.connect().await };
+    fn improve(&mut self, mut route: Route) -> Route {
         if let Route::Direct { search: Some(search), .. } = &mut route
             && let Some(link) = search.found()
         {
@@ -85,7 +92,7 @@ impl Postgres {
             self.has_used_a_gatherer = true;
             route = Route::Gathered(Pipeline::new(link));
         }
-        Ok(route)
+        route
     }
 
     async fn connect(&mut self) -> Result<Route, Error> {
@@ -97,6 +104,15 @@ impl Postgres {
         };
         Ok(Route::Direct { connection, apply, search })
     }
+}
+
+/// The batch goes behind those in flight on the connection. Its time runs only from when its answer is waited for.
+fn send_directly(connection: Arc<Connection>, apply: Statement, batch: Batch) -> Pending {
+    let own = connection.clone();
+    let commit = async move { columns::commit(&own, &apply, &[(&batch.header, &batch.ops)]).await };
+    let task = AbortOnDropHandle::new(tokio::spawn(commit));
+    let answer = async { task.await.map_err(|_| Error::Damaged)??.pop().ok_or(Error::Damaged) };
+    async move { connection.within_timeout(answer).await }.boxed()
 }
 
 /// A line to a ledger of any format, for statements that may be run twice. What they write is durable once a later

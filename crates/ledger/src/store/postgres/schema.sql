@@ -171,11 +171,11 @@ $page$;
 -- Any number of senders' batches are one statement, so they take one round trip, and an edge that is paused midway holds
 -- no lock. It needs READ COMMITTED: each statement in it must see what was committed before it began.
 --
--- A sender is five numbers of `headers`. Operation i is kinds[i], with records[i], two addresses from keys[2i - 1] and
+-- A sender is five numbers of `headers`, and one of `follows`. Operation i is kinds[i], with records[i], two addresses from keys[2i - 1] and
 -- four numbers from numbers[4i - 3]. The result has rows for each that was not simply applied, and then one for step 0,
 -- with the store's state as it stood after all of them.
 CREATE FUNCTION larkwire.apply_batches(
-    needs_standby boolean, headers bigint[], kinds text[], keys uuid[], numbers bigint[], records bytea[]
+    needs_standby boolean, headers bigint[], follows boolean[], kinds text[], keys uuid[], numbers bigint[], records bytea[]
 ) RETURNS TABLE (step integer, address uuid, said bigint[], payload bytea) LANGUAGE plpgsql AS $apply$
 DECLARE
     kind text;
@@ -207,8 +207,10 @@ BEGIN
         n := headers[5 * i + 1 : 5 * i + 5];
         known := known || n[5];
         UPDATE larkwire.runs SET sequence = n[2], heard = (SELECT now FROM larkwire.ledger)
-            WHERE id = n[1] AND sequence >= n[3] AND sequence < n[2];
-        IF NOT FOUND THEN
+            WHERE id = n[1] AND sequence >= n[3] AND sequence < n[2] AND (sequence = n[2] - 1 OR NOT follows[i + 1]);
+        IF NOT FOUND AND follows[i + 1] THEN
+            RAISE 'the batch before this one is missing';
+        ELSIF NOT FOUND THEN
             INSERT INTO larkwire.runs AS former SELECT n[1], n[2], now FROM larkwire.ledger
                 ON CONFLICT (id) DO UPDATE SET sequence = n[2], heard = excluded.heard WHERE former.sequence < n[2];
             IF NOT FOUND THEN

@@ -1,6 +1,5 @@
 //! Finds the primary among a ledger's servers.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -14,7 +13,7 @@ use super::standby::see_a_commit_wait;
 use super::target::Target;
 use super::timeout::with_timeout;
 use crate::Error;
-use crate::store::IfMissing;
+use crate::store::{IfMissing, Site};
 
 /// How long the other servers get to answer first, after one has failed a batch. A deposed primary may
 /// well go on accepting connections.
@@ -30,8 +29,8 @@ pub(super) struct Servers {
     if_missing: IfMissing,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
-    /// The zone of the primary that was found last.
-    pub(super) zone: Option<Arc<str>>,
+    /// Where the primary that was found last is.
+    pub(super) site: Site,
     /// While there is no primary, the logins at standbys are kept, and they outlast a promotion. A fleet that
     /// logged in afresh for every look would take cores from the other shards on those machines.
     standbys: Vec<Mutex<Option<Login>>>,
@@ -43,12 +42,20 @@ impl Servers {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
         let target = Target::parse(url)?;
         let standbys = target.servers.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { target, if_missing, suspect: None, zone: None, standbys, unsafe_standby: Mutex::default() })
+        Ok(Self {
+            target,
+            if_missing,
+            suspect: None,
+            site: Site::default(),
+            standbys,
+            unsafe_standby: Mutex::default(),
+        })
     }
 
     pub(super) async fn connect_to_primary(&mut self) -> Result<Connection, Error> {
         let connection = self.find_primary().await?;
-        (self.suspect, self.zone) = (Some(connection.server), connection.zone.clone());
+        self.suspect = Some(connection.server);
+        self.site = connection.site.clone();
         if connection.replicated {
             see_a_commit_wait(&connection, self.connect(connection.server)).await?;
         }

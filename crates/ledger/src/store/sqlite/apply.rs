@@ -22,7 +22,7 @@ pub(crate) fn create_tables(db: &Connection, identity: i64, wall: i64) -> Result
         .map(drop)
 }
 
-/// Gives nothing if a later batch has overtaken this one. `wall` reads the machine's clock.
+/// Gives nothing for a batch that is out of its turn. `wall` reads the machine's clock.
 pub(crate) fn commit(
     db: &mut Connection,
     header: &Header,
@@ -33,6 +33,9 @@ pub(crate) fn commit(
     let wall = wall();
     let last = number(&tx, "SELECT sequence FROM runs WHERE id = ?", [header.run])?.unwrap_or(0);
     if last >= header.sequence && Safeguard::Sequence.holds() {
+        return Ok(None);
+    }
+    if header.follows && last < header.sequence - 1 && Safeguard::Chain.holds() {
         return Ok(None);
     }
     if last < header.confirmed && Safeguard::Witness.holds() {
@@ -251,6 +254,7 @@ fn view(db: &Connection, wall: i64) -> Result<View> {
             is_lost: row.get(5)?,
             has_gaps: row.get(6)?,
             version: row.get(7)?,
+            ..View::default()
         })
     })
 }

@@ -31,7 +31,8 @@ impl Committer {
     pub(super) async fn carry(self, jobs: Vec<Job>) -> Result<Self, Error> {
         if !jobs.is_empty() {
             let batches = Vec::from_iter(jobs.iter().map(|job| (&job.batch.header, &job.batch.ops[..])));
-            match columns::commit(&self.connection, &self.apply, &batches).await {
+            let commit = columns::commit(&self.connection, &self.apply, &batches);
+            match self.connection.within_timeout(commit).await {
                 Ok(answers) => {
                     // An edge may have left.
                     jobs.into_iter().zip(answers).for_each(|(job, answer)| _ = job.reply.send(answer));

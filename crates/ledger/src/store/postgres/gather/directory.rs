@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
 use futures_util::future::select_ok;
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_postgres::types::Type;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::link::{Credential, Link};
 use crate::Error;
@@ -33,15 +34,14 @@ const TABLE_EXISTS: &str = "SELECT WHERE to_regclass('larkwire.gatherers') IS NO
 const PERIOD: Duration = Duration::from_secs(4);
 
 /// An edge's search for a gatherer. It runs in the background until it succeeds or is dropped.
-pub(in crate::store::postgres) struct Search(JoinSet<Link>);
+pub(in crate::store::postgres) struct Search(AbortOnDropHandle<Link>);
 
 impl Search {
     /// An edge that `has_left_one` pauses first, or a gatherer that kept failing would cost the primary a new
     /// connection for every batch.
     pub(in crate::store::postgres) fn start(primary: Arc<Connection>, has_left_one: bool) -> Self {
         let pause = || sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5)));
-        let mut task = JoinSet::new();
-        task.spawn(async move {
+        let task = tokio::spawn(async move {
             if has_left_one {
                 pause().await;
             }
@@ -58,11 +58,15 @@ impl Search {
                 pause().await;
             }
         });
-        Self(task)
+        Self(AbortOnDropHandle::new(task))
+    }
+
+    pub(in crate::store::postgres) fn is_over(&self) -> bool {
+        self.0.is_finished()
     }
 
     pub(in crate::store::postgres) fn found(&mut self) -> Option<Link> {
-        self.0.try_join_next()?.ok()
+        (&mut self.0).now_or_never()?.ok()
     }
 }
 

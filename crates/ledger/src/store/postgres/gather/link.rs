@@ -24,7 +24,7 @@ use crate::store::postgres::target::crypto_provider;
 use crate::store::postgres::timeout::with_timeout;
 
 /// Change it with the layout of any message. An edge and a gatherer that differ do without each other.
-const PROTOCOL: &[u8] = b"larkwire-gather/5";
+const PROTOCOL: &[u8] = b"larkwire-gather/6";
 const NAME: &str = "gatherer.invalid";
 
 pub(in crate::store::postgres) struct Link {

@@ -24,7 +24,7 @@ use futures_util::future::try_join_all;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 pub(super) use self::batch::Batch;
@@ -151,7 +151,10 @@ async fn serve_edge(
     loop {
         let (reply, answer) = oneshot::channel();
         let batch = timeout(IDLE_LIMIT, receive(&mut link.stream)).await??;
+        let began = Instant::now();
         jobs.send(Job { batch, reply }).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        timeout(IDLE_LIMIT, send(&mut link.stream, &answer.await.map_err(io::Error::other)?)).await??;
+        let mut answer = answer.await.map_err(io::Error::other)?;
+        answer.view.spent = began.elapsed();
+        timeout(IDLE_LIMIT, send(&mut link.stream, &answer)).await??;
     }
 }
