@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use larkwire_edge::{BackendUrl, Config, Edge, Flags};
+use larkwire_edge::{BackendUrl, Call, Config, Edge, Flags};
 use larkwire_ledger::operator::Claimant;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -66,6 +66,13 @@ pub(crate) struct Args {
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
     check: bool,
+    /// Takes the ports of the edge that runs on the same address, which finishes its connections and exits
+    #[arg(long)]
+    take_over: bool,
+    /// Has the edge that runs on the same address reload. If its program has changed, or a setting that no reload
+    /// applies, a new edge takes over in the background. Then it exits
+    #[arg(long, conflicts_with_all = ["check", "take_over"])]
+    reload: bool,
 }
 
 #[derive(Clone)]
@@ -86,6 +93,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         process::print("the configuration is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }
+    if args.reload {
+        return crate::reload::run(&config);
+    }
     raise_open_file_limit();
     process::runtime()?.block_on(serve(&args, config))
 }
@@ -93,13 +103,27 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     let mut stop = pin!(stop_signal()?);
     let mut hangup = signal(SignalKind::hangup())?;
-    let edge = Edge::start_with(config, allocator::prepare_worker).await?;
+    let own_launch = crate::reload::launch().ok();
+    let edge = if args.take_over {
+        tokio::select! {
+            edge = Edge::take_over(config, allocator::prepare_worker) => edge?,
+            () = &mut stop => anyhow::bail!("stopped before it had taken over"),
+        }
+    } else {
+        Edge::start_with(config, allocator::prepare_worker).await?
+    };
     process::announce(format_args!("{} admin {}", edge.local_addr(), edge.admin_addr()));
     tracing::info!("the ledger knows this edge as {:016x}", Claimant::this_process().id());
     loop {
         tokio::select! {
             () = &mut stop => break,
-            _ = hangup.recv() => reload(args, &edge),
+            _ = hangup.recv() => drop(reload(args, &edge)),
+            call = edge.next_call() => match call {
+                Call::Leave => break,
+                Call::Reload { launch, answer } => {
+                    _ = answer.send(if own_launch == Some(launch) { reload(args, &edge) } else { Ok(false) });
+                }
+            },
         }
     }
     let stop_now = stop_signal()?;
@@ -110,13 +134,16 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn reload(args: &Args, edge: &Edge) {
-    match args.load().inspect_err(|_| edge.note_failed_reload()).and_then(|config| Ok(edge.reload(&config)?))
-    {
+/// Says whether all of the new settings have taken effect.
+fn reload(args: &Args, edge: &Edge) -> Result<bool, String> {
+    let reloaded =
+        args.load().inspect_err(|_| edge.note_failed_reload()).and_then(|config| Ok(edge.reload(&config)?));
+    match &reloaded {
         Ok(pending) if pending.is_empty() => tracing::info!("reloaded"),
-        Ok(pending) => tracing::warn!(?pending, "reloaded, but some settings need a restart"),
+        Ok(pending) => tracing::warn!(?pending, "reloaded, but some settings need a restart or a take-over"),
         Err(error) => tracing::error!(%error, "not reloaded: the old settings stay"),
     }
+    reloaded.map(|pending| pending.is_empty()).map_err(|error| error.to_string())
 }
 
 impl Args {

@@ -12,6 +12,7 @@ mod link;
 mod logging;
 mod process;
 mod qpack;
+mod reload;
 mod request;
 mod scenario;
 mod sim;

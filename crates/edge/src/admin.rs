@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use http::header::CONTENT_TYPE;
+use http::header::{CONNECTION, CONTENT_TYPE};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -24,8 +24,12 @@ use crate::running::Running;
 const PURGE_FORM: &str =
     "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
 
-pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
-    let mut connections = JoinSet::new();
+/// Accepts until it is dropped. Its `connections` outlast it.
+pub(crate) async fn serve(
+    listener: &TcpListener,
+    edge: &Arc<Running>,
+    connections: &mut JoinSet<hyper::Result<()>>,
+) -> Infallible {
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Most likely the process is out of file descriptors, so trying again at once would spin.
@@ -47,7 +51,7 @@ async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Respo
         "/health" => (StatusCode::OK, "alive\n".into()),
         // The ledger and the backends take no part. Every edge shares them, so their outage would take
         // the whole fleet out of the load balancer, and with it the traffic that still works.
-        "/ready" if edge.draining.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
+        "/ready" if edge.is_stopping() => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
         "/ready" => (StatusCode::OK, "ready\n".into()),
         "/purge" if request.method() != Method::POST => (StatusCode::METHOD_NOT_ALLOWED, PURGE_FORM.into()),
         "/purge" => match purge_scope(request.uri().query().unwrap_or_default()) {
@@ -59,6 +63,9 @@ async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Respo
     let mut response = Response::new(text);
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(prometheus::TEXT_FORMAT));
+    if edge.has_heir.load(Relaxed) {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     Ok(response)
 }
 
@@ -88,7 +95,7 @@ async fn metrics(edge: &Running) -> String {
     }
     let lag = ledger.clock_lag().as_secs_f64();
     snapshot.gauge("larkwire_ledger_clock_lag_seconds", "How long the ledger's clock has stood still", lag);
-    snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
+    snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.is_stopping().into());
     if let Some(identity) = ledger.identity() {
         let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);
         info.with_label_values(&[format!("{identity:016x}")]).set(1);

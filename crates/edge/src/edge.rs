@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use larkwire::Server;
 use larkwire::payment::KeyRule;
-use larkwire::server::Listener;
+use larkwire::server::Builder;
 use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
-use crate::admin;
 use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
@@ -28,6 +29,10 @@ use crate::rate_limit::RateLimits;
 use crate::routes::Routes;
 use crate::running::Running;
 use crate::spool::{self, Disk, Spool};
+use crate::succession::{self, Call, Door, Elder, Inheritance, Kin};
+
+const NO_HAND_OVER: &str =
+    "Only an edge with the same `listen` address hands over, and one of 0.3.0 or earlier needs a restart";
 
 /// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
 ///
@@ -38,7 +43,16 @@ pub struct Edge {
     admin_addr: SocketAddr,
     started_with: Config,
     reloading: Mutex<()>,
+    kin: Arc<Kin>,
+    calls: tokio::sync::Mutex<mpsc::UnboundedReceiver<Call>>,
     _tasks: JoinSet<()>,
+}
+
+/// How an edge comes by its ports.
+#[derive(Clone, Copy)]
+enum Start {
+    Fresh,
+    TakingOver,
 }
 
 /// Why an edge could not start.
@@ -50,6 +64,12 @@ pub enum StartError {
     /// The admin address is taken or not allowed.
     #[error("cannot listen on the admin address {0}")]
     Admin(SocketAddr, #[source] io::Error),
+    /// The edge that runs on this address has not handed over, and goes on.
+    #[error("cannot take over from the edge on {0}")]
+    TakeOver(SocketAddr, #[source] io::Error),
+    /// The edge that runs on this address keeps its settings.
+    #[error("cannot reload the edge on {0}")]
+    Reload(SocketAddr, #[source] io::Error),
     /// No file can be made where long bodies are to be kept.
     #[error("cannot keep long bodies in {}: set `spool_dir` or TMPDIR to a folder that the edge may write in", .0.display())]
     Spool(PathBuf, #[source] io::Error),
@@ -69,6 +89,33 @@ impl Edge {
 
     /// The same, and calls `prepare` on each worker's thread, inside its runtime, before that serves.
     pub async fn start_with(config: Config, prepare: fn()) -> Result<Self, StartError> {
+        Self::launch(config, prepare, Start::Fresh).await
+    }
+
+    /// The same, with the ports and the cache of the edge that runs on the same `listen` address, if one does.
+    ///
+    /// That one finishes its connections and is then [called](Self::next_call) to leave. If this fails or is dropped, it goes on.
+    pub async fn take_over(config: Config, prepare: fn()) -> Result<Self, StartError> {
+        Self::launch(config, prepare, Start::TakingOver).await.map_err(|error| {
+            let explain = |error: io::Error| match error.kind() {
+                io::ErrorKind::AddrInUse => io::Error::new(error.kind(), format!("{error}. {NO_HAND_OVER}")),
+                _ => error,
+            };
+            match error {
+                StartError::Serve(error) => StartError::Serve(explain(error)),
+                other => other,
+            }
+        })
+    }
+
+    /// Has the edge on this `listen` address [called](Call::Reload) to reload, and says whether that was enough.
+    pub async fn ask_for_reload(config: &Config, launch: Vec<u8>) -> Result<bool, StartError> {
+        succession::ask_for_reload(config.listen, launch)
+            .await
+            .map_err(|error| StartError::Reload(config.listen, error))
+    }
+
+    async fn launch(config: Config, prepare: fn(), start: Start) -> Result<Self, StartError> {
         let settings = &config.settings;
         let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
@@ -78,10 +125,6 @@ impl Edge {
         let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
         let terms = Terms::new(ledger.clone(), &config)?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
-
-        let admin_failed = |error| StartError::Admin(settings.admin, error);
-        let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
-        let admin_addr = admin.local_addr().map_err(admin_failed)?;
 
         let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
@@ -104,9 +147,38 @@ impl Edge {
             }
         };
         let key_rules = key_rules(&config);
-        let server = (bind(&config, count, &backends, [payments.settings(), key_rules.clone()].concat()))
-            .and_then(|listener| listener.serve_each(make_proxy))
-            .map_err(StartError::Serve)?;
+        let builder =
+            configure_server(&config, count, &backends, [payments.settings(), key_rules.clone()].concat());
+
+        let refused = |error| StartError::TakeOver(config.listen, error);
+        let inheritance = match start {
+            Start::Fresh => None,
+            Start::TakingOver => Inheritance::ask(config.listen, count).await.map_err(refused)?,
+        };
+        let (listener, admin, ties, claim) = match inheritance {
+            None => (builder.bind(config.listen), None, Vec::new(), None),
+            Some(Inheritance { estate, admin, bequest, ties, claim }) => {
+                let cached_responses = cache.inherit(bequest).await;
+                claim.check(&payments, &backends).await.map_err(refused)?;
+                tracing::info!(cached_responses, "taking over");
+                (builder.inherit(estate), Some(admin), ties, Some(claim))
+            }
+        };
+        let listener = listener.map_err(StartError::Serve)?;
+        let admin_failed = |error| StartError::Admin(settings.admin, error);
+        let admin = admin_listener(settings.admin, admin).await.map_err(admin_failed)?;
+        let admin_addr = admin.local_addr().map_err(admin_failed)?;
+        let (kin, notes) = Kin::new(ties, &cache);
+        let server = listener.serve_each(make_proxy).map_err(StartError::Serve)?;
+        let door = match claim {
+            Some(claim) => Some(claim.press(&cache).await.map_err(refused)?),
+            None => Door::open(server.local_addr())
+                .inspect_err(
+                    |error| tracing::warn!(%error, "no edge will be able to take over from this one"),
+                )
+                .ok(),
+        };
+        server.take_charge();
 
         let running = Arc::new(Running {
             server,
@@ -119,12 +191,30 @@ impl Edge {
             metrics,
             key_rules: key_rules.into(),
             setup: Setup::new(&config.tls).into(),
-            draining: false.into(),
+            draining: CancellationToken::new(),
+            has_heir: false.into(),
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(admin::serve(admin, running.clone()));
+        let (caller, calls) = mpsc::unbounded_channel();
+        let grace = *settings.drain_timeout;
+        tasks.spawn(
+            Elder { edge: running.clone(), door, kin: kin.clone(), admin, grace, calls: caller }.run(),
+        );
+        tasks.spawn({
+            let edge = running.clone();
+            let kin = kin.clone();
+            async move { kin.attend_to_elders(notes, &edge.server, &edge.cache).await }
+        });
         tasks.spawn(follow_ledger(running.clone()));
-        Ok(Self { running, admin_addr, started_with: config, reloading: Mutex::default(), _tasks: tasks })
+        Ok(Self {
+            running,
+            admin_addr,
+            started_with: config,
+            reloading: Mutex::default(),
+            kin,
+            calls: calls.into(),
+            _tasks: tasks,
+        })
     }
 
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
@@ -178,13 +268,24 @@ impl Edge {
         self.running.setup.lock().has_reload_failed = true;
     }
 
+    /// Waits until another process wants something of the program that runs this edge.
+    pub async fn next_call(&self) -> Call {
+        self.calls.lock().await.recv().await.unwrap_or(Call::Leave)
+    }
+
     /// Sends clients elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits
     /// for every payment in flight, which `stream_timeout` bounds once its client has gone, and for the ledger.
     pub async fn drain(&self) {
-        let Running { server, payments, draining, .. } = &*self.running;
-        draining.store(true, Relaxed);
+        let Running { server, payments, draining, has_heir, .. } = &*self.running;
+        draining.cancel();
+        if self.running.is_stopping() {
+            self.kin.announce_stop();
+        }
         let deadline = tokio::time::Instant::now() + *self.started_with.settings.drain_timeout;
         server.drain(*self.started_with.settings.drain_timeout).await;
+        if has_heir.load(Relaxed) {
+            server.leave().await;
+        }
         payments.finish().await;
         if let Err(error) = payments.ledger.close().await {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
@@ -198,12 +299,12 @@ fn ledger_options(config: &Config) -> larkwire_ledger::Options {
     larkwire_ledger::Options { retention, max_response_bytes: MAX_STORED_BYTES, ..Default::default() }
 }
 
-fn bind(
+fn configure_server(
     config: &Config,
     workers: usize,
     backends: &Backends,
     announced: Vec<(u64, u64)>,
-) -> io::Result<Listener> {
+) -> Builder {
     let settings = &config.settings;
     #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
     let mut protocol = settings.http3.protocol();
@@ -227,7 +328,21 @@ fn bind(
     if let Some(id) = settings.edge_id {
         builder = builder.edge_id(id);
     }
-    builder.bind(config.listen)
+    builder
+}
+
+/// Keeps an elder's listener, unless the settings name another address.
+async fn admin_listener(
+    wanted: SocketAddr,
+    inherited: Option<std::net::TcpListener>,
+) -> io::Result<TcpListener> {
+    if let Some(listener) = inherited {
+        let held = listener.local_addr()?;
+        if held.ip() == wanted.ip() && [0, held.port()].contains(&wanted.port()) {
+            return TcpListener::from_std(listener);
+        }
+    }
+    TcpListener::bind(wanted).await
 }
 
 /// Gives each worker its own routes and connections, over backends that all of them share.

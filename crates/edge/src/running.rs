@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use larkwire::Server;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use crate::backend::Backends;
 use crate::cache::Cache;
@@ -26,10 +28,17 @@ pub(crate) struct Running {
     /// As HTTP/3 settings.
     pub(crate) key_rules: Mutex<Vec<(u64, u64)>>,
     pub(crate) setup: Mutex<Setup>,
-    pub(crate) draining: AtomicBool,
+    pub(crate) draining: CancellationToken,
+    /// Another edge has taken over.
+    pub(crate) has_heir: AtomicBool,
 }
 
 impl Running {
+    /// Whether it drains with no other edge to take its place.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.draining.is_cancelled() && !self.has_heir.load(Relaxed)
+    }
+
     /// Gives new connections today's stamp and rules in their SETTINGS.
     pub(crate) fn announce(&self) {
         let key_rules = self.key_rules.lock();

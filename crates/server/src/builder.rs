@@ -9,12 +9,12 @@ use bytes::Bytes;
 use http::{Request, Response};
 use larkwire_h3::Config;
 use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore};
-use larkwire_runtime::net::{Socket, UdpSocket};
+use larkwire_runtime::net::Socket;
 use larkwire_runtime::tls::ServerTls;
 use larkwire_runtime::{Body, BoxError};
 use parking_lot::Mutex;
 use tokio::runtime::LocalOptions;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
@@ -24,10 +24,13 @@ use super::admitted::Exchange;
 use super::ailments::Ailments;
 use super::batching::Batching;
 use super::cid::EdgeIds;
+use super::handover::Estate;
+use super::handover::inlet::{Elders, Inlet};
+use super::handover::tenure::Tenure;
 use super::heads::Mapped;
 use super::memory::{self, MemoryBudget};
 use super::proxy_protocol::Balancers;
-use super::sockets::{self, Sockets};
+use super::sockets;
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
 use super::{Common, Server, Settings, tcp};
@@ -60,7 +63,7 @@ pub struct Listener {
     builder: Builder,
     steering: Steering,
     addr: SocketAddr,
-    pub(super) sockets: Vec<Sockets>,
+    pub(super) estate: Estate,
 }
 
 impl Builder {
@@ -153,8 +156,31 @@ impl Builder {
     /// Takes the port. With port 0 the system picks one that is free for both UDP and TCP.
     pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
         let steering = Steering::new(self.workers.get());
-        let (addr, sockets) = sockets::bind(addr, self.workers.get(), self.tcp, &steering)?;
-        Ok(Listener { builder: self, steering, addr, sockets })
+        let estate = sockets::bind(addr, self.tcp, &steering)?;
+        Ok(Listener { builder: self, steering, addr: estate.udp[0].local_addr()?, estate })
+    }
+
+    /// Shares the port of the server that made this [offer](Server::offer), most often in another process.
+    ///
+    /// The new server does nothing until it is told to [take charge](Server::take_charge).
+    pub fn inherit(self, mut estate: Estate) -> io::Result<Listener> {
+        let workers = self.workers.get();
+        if estate.udp.len() < workers || estate.feeds.is_empty() || estate.feeds.iter().any(Vec::is_empty) {
+            return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
+        }
+        let addr = estate.udp[0].local_addr()?;
+        if !self.tcp {
+            estate.tcp.clear();
+        } else if estate.tcp.is_empty() {
+            estate.tcp = sockets::tcp_listeners(addr, workers)
+                .map_err(|error| sockets::cannot_listen(addr, &error))?;
+        }
+        Ok(Listener {
+            builder: self,
+            steering: Steering::with_key(estate.steering_key, workers),
+            addr,
+            estate,
+        })
     }
 
     /// Serves HTTP/3 alone on a socket of your own, known as `addr`, as tasks of the current runtime.
@@ -168,7 +194,7 @@ impl Builder {
             + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
-        let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
+        let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1), Estate::default())?;
         let parts = parts.remove(0);
         let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
         let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
@@ -177,7 +203,12 @@ impl Builder {
     }
 
     /// Makes the server's handle, and all that each worker needs but its socket.
-    fn assemble(self, addr: SocketAddr, steering: Steering) -> io::Result<(Server, Vec<Parts>)> {
+    fn assemble(
+        self,
+        addr: SocketAddr,
+        steering: Steering,
+        estate: Estate,
+    ) -> io::Result<(Server, Vec<Parts>)> {
         let secret = self.tls.secret();
         let name = self.edge_id.map_or_else(|| format!("{} {addr}", host_name()), |id| id.to_string());
         let [high, low, ..] = secret.derive("edge id", name.as_bytes());
@@ -201,6 +232,12 @@ impl Builder {
             ticket_bytes,
             ailments: self.ailments,
             balancers: self.balancers,
+            tenure: watch::Sender::new(if estate.feeds.is_empty() {
+                Tenure::Serving
+            } else {
+                Tenure::Waiting
+            }),
+            estate: Mutex::new(estate),
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),
@@ -264,13 +301,15 @@ impl Listener {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
     {
-        let (mut server, parts) = self.builder.assemble(self.addr, self.steering)?;
+        let elders = Elders::new(&self.estate, self.steering);
+        let (mut server, parts) = self.builder.assemble(self.addr, self.steering, self.estate)?;
         let make = Arc::new(make);
-        for (parts, sockets) in parts.into_iter().zip(self.sockets) {
+        for parts in parts {
+            let elders = elders.clone();
             let (make, (report, started)) = (make.clone(), std::sync::mpsc::channel());
             let thread = thread::Builder::new().name(format!("larkwire-{}", parts.index));
             server.threads.push(thread.spawn(move || {
-                if let Err(error) = work(parts, sockets, &*make, || drop(report.send(Ok(())))) {
+                if let Err(error) = work(parts, &elders, &*make, || drop(report.send(Ok(())))) {
                     let _ = report.send(Err(error));
                 }
             })?);
@@ -283,7 +322,7 @@ impl Listener {
 /// A worker's thread.
 fn work<S, B>(
     parts: Parts,
-    sockets: Sockets,
+    elders: &Arc<Elders>,
     make: &dyn Fn(usize) -> S,
     started: impl FnOnce(),
 ) -> io::Result<()>
@@ -298,13 +337,17 @@ where
         .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let service = make(parts.index);
-        if let Some(listener) = sockets.tcp {
+        let (inlet, listeners) = {
+            let estate = parts.common.estate.lock();
+            (Inlet::new(&estate, elders, parts.index)?, listeners_of(&estate, &parts)?)
+        };
+        for listener in listeners {
             let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
-            tokio::task::spawn_local(front.accept(tokio::net::TcpListener::from_std(listener)?));
+            tokio::task::spawn_local(front.accept(listener));
         }
         let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
         let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
-        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching), start);
+        let worker = Worker::new(parts, Box::new(inlet), Some(batching), start);
         started();
         // As a task the worker takes its turn with the service's tasks. The future in `block_on` would not.
         if let Err(failure) = tokio::task::spawn_local(worker.run()).await {
@@ -316,6 +359,17 @@ where
     });
     runtime.shutdown_background();
     result
+}
+
+/// Every listener has a worker and every worker a listener, whichever there are more of.
+fn listeners_of(estate: &Estate, parts: &Parts) -> io::Result<Vec<tokio::net::TcpListener>> {
+    let workers = parts.steering.workers();
+    let turns = estate.tcp.iter().cycle().take(workers.max(estate.tcp.len()));
+    turns
+        .skip(parts.index)
+        .step_by(workers)
+        .map(|it| tokio::net::TcpListener::from_std(it.try_clone()?))
+        .collect()
 }
 
 fn host_name() -> String {

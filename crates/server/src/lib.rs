@@ -30,6 +30,7 @@ mod dispatcher;
 mod early_data;
 mod exchange;
 mod extensions;
+mod handover;
 mod handshake_queue;
 mod heads;
 mod interim;
@@ -43,6 +44,8 @@ mod roster;
 mod sockets;
 mod stats;
 mod steering;
+#[cfg(unix)]
+mod succession;
 mod target;
 mod tasks;
 mod tcp;
@@ -58,6 +61,7 @@ use std::{fmt, thread};
 
 use larkwire_h3::Config;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -67,6 +71,8 @@ pub use self::allowance::{Allowance, ConnectionKey};
 pub use self::builder::{Builder, Listener};
 pub use self::early_data::EarlyData;
 pub use self::extensions::{Peer, Protocol, Rejected};
+use self::handover::tenure::Tenure;
+pub use self::handover::{Estate, Feeds};
 use self::heads::Mapped;
 pub use self::interim::Interim;
 pub use self::machine::machine_memory;
@@ -100,6 +106,9 @@ struct Common {
     ticket_bytes: usize,
     ailments: Ailments,
     balancers: proxy_protocol::Balancers,
+    /// The workers have copies of its sockets.
+    estate: Mutex<Estate>,
+    tenure: watch::Sender<Tenure>,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.
     closing: CancellationToken,
@@ -156,6 +165,7 @@ impl Server {
     /// spawned on them, run on until the server is dropped.
     pub async fn drain(&self, grace: Duration) {
         self.common.draining.cancel();
+        self.common.estate.lock().tcp.clear();
         self.common.serving.close();
         if tokio::time::timeout(grace, self.common.serving.wait()).await.is_err() {
             self.common.closing.cancel();
@@ -172,6 +182,7 @@ impl Drop for Server {
             // A worker's panic has already been printed.
             let _ = worker.join();
         }
+        *self.common.estate.lock() = Estate::default();
     }
 }
 

@@ -44,6 +44,10 @@ impl Roster {
         self.0.lock().remove(&Arc::as_ptr(member).addr());
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// A client that waits for an answer has nothing to say over TCP, so only one with no request is silent.
     ///
     /// A handshake costs a client nothing to begin, so no age would stop a flood of them. All that are unfinished count

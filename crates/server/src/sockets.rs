@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use socket2::{Domain, Socket, Type};
 
+use super::handover::Estate;
 use super::steering::Steering;
 
 /// Room for the packets that arrive while a worker is busy. The kernel takes it only as they do.
@@ -13,72 +14,58 @@ const TCP_BACKLOG: i32 = 4096;
 /// How many ports to try when any will do, since one that is free for UDP may be taken for TCP.
 const ATTEMPTS: usize = 16;
 
-/// One worker's sockets.
-#[derive(Debug)]
-pub(super) struct Sockets {
-    pub(super) udp: UdpSocket,
-    pub(super) tcp: Option<TcpListener>,
-}
-
-pub(super) fn bind(
-    addr: SocketAddr,
-    workers: usize,
-    tcp: bool,
-    steering: &Steering,
-) -> io::Result<(SocketAddr, Vec<Sockets>)> {
+pub(super) fn bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Estate> {
     let mut attempts_left = if addr.port() == 0 { ATTEMPTS } else { 1 };
     loop {
         attempts_left -= 1;
-        match try_bind(addr, workers, tcp, steering) {
+        match try_bind(addr, tcp, steering) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && attempts_left > 0 => {}
-            result => {
-                return result.map_err(|error| {
-                    io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}"))
-                });
-            }
+            result => return result.map_err(|error| cannot_listen(addr, &error)),
         }
     }
 }
 
-fn try_bind(
-    addr: SocketAddr,
-    workers: usize,
-    tcp: bool,
-    steering: &Steering,
-) -> io::Result<(SocketAddr, Vec<Sockets>)> {
+pub(super) fn cannot_listen(addr: SocketAddr, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}"))
+}
+
+fn try_bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Estate> {
     // The first socket is bound exclusively, and opened to its siblings only then. Otherwise a second server
     // could join this one's port unnoticed, and take a share of its packets.
     let first = UdpSocket::from(udp_socket(addr, |_| Ok(()))?);
-    let addr = first.local_addr()?;
-    let mut all = vec![Sockets { udp: first, tcp: tcp.then(|| tcp_listener(addr)).transpose()? }];
-    for _ in 1..workers {
-        all.push(sibling(&all[0], addr)?);
+    let tcp = if tcp { tcp_listeners(first.local_addr()?, steering.workers())? } else { Vec::new() };
+    let mut udp = vec![first];
+    grow(&mut udp, steering.workers(), steering)?;
+    Ok(Estate { udp, tcp, feeds: Vec::new(), steering_key: steering.key() })
+}
+
+/// Adds sockets to a port until it has `count`.
+pub(super) fn grow(udp: &mut Vec<UdpSocket>, count: usize, steering: &Steering) -> io::Result<()> {
+    while udp.len() < count {
+        udp.push(sibling(&udp[0])?);
+        // The second makes them a group, and only a group can be steered.
+        if udp.len() == 2 {
+            steering.attach_or_warn(&udp[0]);
+        }
     }
-    #[cfg(target_os = "linux")]
-    if workers > 1
-        && let Err(error) = steering.attach(&socket2::SockRef::from(&all[0].udp))
-    {
-        tracing::warn!(%error, "the kernel cannot steer packets, so workers will pass them to each other");
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = steering;
-    Ok((addr, all))
+    Ok(())
 }
 
 #[cfg(target_os = "linux")]
-fn sibling(first: &Sockets, addr: SocketAddr) -> io::Result<Sockets> {
-    socket2::SockRef::from(&first.udp).set_reuse_port(true)?;
-    let udp = udp_socket(addr, |socket| socket.set_reuse_port(true))?.into();
-    Ok(Sockets { udp, tcp: first.tcp.as_ref().map(|_| tcp_listener(addr)).transpose()? })
+fn sibling(first: &UdpSocket) -> io::Result<UdpSocket> {
+    socket2::SockRef::from(first).set_reuse_port(true)?;
+    Ok(udp_socket(first.local_addr()?, |socket| socket.set_reuse_port(true))?.into())
 }
 
 /// Only Linux spreads a port's traffic over its sockets. Elsewhere the workers take turns at one.
 #[cfg(not(target_os = "linux"))]
-fn sibling(first: &Sockets, _: SocketAddr) -> io::Result<Sockets> {
-    Ok(Sockets {
-        udp: first.udp.try_clone()?,
-        tcp: first.tcp.as_ref().map(TcpListener::try_clone).transpose()?,
-    })
+fn sibling(first: &UdpSocket) -> io::Result<UdpSocket> {
+    first.try_clone()
+}
+
+pub(super) fn tcp_listeners(addr: SocketAddr, workers: usize) -> io::Result<Vec<TcpListener>> {
+    let count = if cfg!(target_os = "linux") { workers } else { 1 };
+    (0..count).map(|_| tcp_listener(addr)).collect()
 }
 
 fn udp_socket(addr: SocketAddr, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<Socket> {

@@ -6,7 +6,7 @@
 
 use larkwire_runtime::net;
 
-/// The hash's key, which is new in each process, and the number of workers.
+/// The hash's key, which is new each time that the port is bound, and the number of workers.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Steering {
     key: [u32; 3],
@@ -15,7 +15,19 @@ pub(super) struct Steering {
 
 impl Steering {
     pub(super) fn new(workers: usize) -> Self {
-        Self { key: rand::random::<[u32; 3]>().map(|word| word | 1), workers: workers as u32 }
+        Self::with_key(rand::random(), workers)
+    }
+
+    pub(super) fn with_key(key: [u32; 3], workers: usize) -> Self {
+        Self { key: key.map(|word| word | 1), workers: workers as u32 }
+    }
+
+    pub(super) fn key(&self) -> [u32; 3] {
+        self.key
+    }
+
+    pub(super) fn workers(&self) -> usize {
+        self.workers as usize
     }
 
     /// A packet too short to hold an ID goes to worker 0, as it does in the kernel.
@@ -30,10 +42,20 @@ impl Steering {
     }
 
     /// Has the kernel steer among the sockets that share `socket`'s port, in the order that they were bound.
-    ///
+    pub(super) fn attach_or_warn(&self, socket: &std::net::UdpSocket) {
+        #[cfg(target_os = "linux")]
+        if socket2::SockRef::from(socket).reuse_port().is_ok_and(|is_shared| is_shared)
+            && let Err(error) = self.attach(socket)
+        {
+            tracing::warn!(%error, "the kernel cannot steer packets, so workers will pass them to each other");
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = socket;
+    }
+
     /// Classic BPF needs no privilege and no compiler.
     #[cfg(target_os = "linux")]
-    pub(super) fn attach(&self, socket: &socket2::Socket) -> std::io::Result<()> {
+    fn attach(&self, socket: &std::net::UdpSocket) -> std::io::Result<()> {
         use nix::libc::{
             BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_IMM, BPF_IND, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM,
             BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X, BPF_XOR,
@@ -84,7 +106,7 @@ mod tests {
         let tls = ServerTls::from_pem(certificate.as_bytes(), key.as_bytes()).unwrap();
         let mut listener = Server::builder(tls).workers(2).bind(([127, 0, 0, 1], 0).into()).unwrap();
         // The kernel goes on steering by the order in which they were bound.
-        listener.sockets.reverse();
+        listener.estate.udp.reverse();
         let echo = async |request: Request<Body>| {
             Ok::<_, larkwire_runtime::Error>(Response::new(request.into_body()))
         };

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use larkwire_h3::quic::{ConnectionHandle, Endpoint, Incoming};
 use larkwire_runtime::driver::{self, Driver, Router};
-use larkwire_runtime::net::{Datagram, Socket};
+use larkwire_runtime::net::{Datagram, Origin, Socket};
 use larkwire_runtime::probe::{self, Load};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::coop::unconstrained;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -21,6 +23,8 @@ use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
 use super::dispatcher::Dispatcher;
+use super::handover::inlet::Inlet;
+use super::handover::tenure::{Farewell, Tenure};
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::LoadGauge;
 use super::memory::{self, Account, Holder, Level, Transport};
@@ -35,6 +39,8 @@ const STRAINED_TIMER_GAP: Duration = Duration::from_millis(80);
 /// What a connection that has been busy keeps while it is idle, as a counting allocator sees it.
 const CONNECTION_BYTES: usize = 48 * 1024;
 const SWEEP_GAP: Duration = Duration::from_millis(500);
+/// How often a retiring worker looks for clients to send away.
+const FAREWELL_GAP: Duration = Duration::from_millis(20);
 
 /// What a worker is built from.
 pub(super) struct Parts {
@@ -66,6 +72,10 @@ pub(super) struct Worker<S, F> {
     /// Dropped once a drain has left no connection.
     serving: Option<TaskTrackerToken>,
     draining: bool,
+    /// Dropped once the worker has left its port.
+    tenure: Option<watch::Receiver<Tenure>>,
+    /// Present while an heir takes the new connections.
+    farewell: Option<Farewell>,
     /// The TLS configuration that the endpoint has.
     tls: Arc<rustls::ServerConfig>,
     handshakes: HandshakeQueue,
@@ -88,6 +98,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             load: LoadGauge::new(driver::now(), batching.is_some()),
             dispatcher: Dispatcher::new(resources.clone(), batching, start),
             handshakes: HandshakeQueue::new(resources.budget.limit()),
+            tenure: Some(common.tenure.subscribe()),
+            farewell: None,
             common,
             resources,
             steering,
@@ -108,6 +120,13 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         let (draining, closing) = (self.common.draining.child_token(), self.common.closing.child_token());
         let stopping = self.common.stopping.child_token();
         let life = async {
+            if let Some(tenure) = &mut self.tenure {
+                let begun = tenure.wait_for(|tenure| !matches!(tenure, Tenure::Waiting));
+                if draining.run_until_cancelled(begun).await.is_none() {
+                    self.leave();
+                }
+            }
+            self.follow_tenure();
             self.serve_until(draining.cancelled()).await;
             self.draining = true;
             for connection in self.dispatcher.connections() {
@@ -127,6 +146,77 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     }
 
     async fn serve_until(&mut self, until: impl Future<Output = ()>) {
+        let mut until = pin!(until);
+        while let Some(mut tenure) = self.tenure.clone() {
+            let is_retiring = self.farewell.is_some();
+            let mut is_over = false;
+            // Its future is polled only when that itself is woken, and not at every turn.
+            let mut news = FuturesUnordered::from_iter([async {
+                tokio::select! {
+                    biased;
+                    () = &mut until => is_over = true,
+                    _ = tenure.changed() => {}
+                    () = tokio::time::sleep(FAREWELL_GAP), if is_retiring => {}
+                }
+            }]);
+            self.take_turns_until(news.next().map(drop)).await;
+            drop(news);
+            if is_over {
+                return;
+            }
+            if self.tenure.as_ref().is_some_and(|tenure| matches!(tenure.has_changed(), Ok(true))) {
+                self.follow_tenure();
+            }
+            self.send_clients_away();
+        }
+        self.take_turns_until(until).await;
+    }
+
+    fn follow_tenure(&mut self) {
+        let Some(tenure) = self.tenure.as_mut().map(|tenure| tenure.borrow_and_update().clone()) else {
+            return;
+        };
+        match tenure {
+            Tenure::Waiting | Tenure::Serving => self.farewell = None,
+            Tenure::Retiring(retirement) => {
+                let farewell = Farewell::new(retirement, self.index, self.dispatcher.connections().count());
+                self.farewell = farewell
+                    .inspect_err(|error| tracing::error!(%error, "a worker cannot pass packets to the heir"))
+                    .ok();
+            }
+            Tenure::Left => self.leave(),
+        }
+    }
+
+    fn leave(&mut self) {
+        self.driver.replace_socket(Box::new(Inlet::default()));
+        self.farewell = None;
+        self.tenure = None;
+    }
+
+    /// A client in its handshake is told only afterwards, when its first requests are under way.
+    fn send_clients_away(&mut self) {
+        let Some(farewell) = &mut self.farewell else { return };
+        let now = driver::now();
+        for connection in self.dispatcher.connections() {
+            if connection.handshaking || connection.session.lock().h3.is_going_away() {
+                continue;
+            }
+            if !farewell.take_turn(now) {
+                break;
+            }
+            connection.session.update(|state, now| state.h3.go_away_patiently(now));
+        }
+        // A connection that has closed counts until it is forgotten, or the heir would answer its last packets with resets.
+        if self.dispatcher.connections().next().is_none()
+            && self.handshakes.is_empty()
+            && self.resources.roster.is_empty()
+        {
+            farewell.on_empty(now);
+        }
+    }
+
+    async fn take_turns_until(&mut self, until: impl Future<Output = ()>) {
         let mut until = pin!(until);
         poll_fn(|cx| {
             if until.as_mut().poll(cx).is_ready() {
@@ -148,6 +238,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         self.driver.timer_gap = if strained { STRAINED_TIMER_GAP } else { Duration::ZERO };
         self.driver.begin(cx, now);
         self.receive(cx);
+        if let Some(farewell) = &mut self.farewell {
+            farewell.outlet.flush(cx);
+        }
         self.shake_hands(cx);
         self.dispatcher.run_requests();
         self.driver.end(cx, &mut self.dispatcher);
@@ -167,6 +260,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             let now = driver::now();
             let mut count = self.driver.receive(cx, |router, origin, payload| {
                 if let Some(ids) = probe::read_request(payload) {
+                    if let Some(farewell) = &mut self.farewell {
+                        return farewell.outlet.pass(origin, payload);
+                    }
                     let load = if self.draining {
                         Load::DRAINING
                     } else if self.common.ailments.any() {
@@ -179,7 +275,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 // Here, another worker's packet would be answered with a valid reset.
                 let owner = self.steering.worker_of(payload);
                 if owner == self.index {
-                    self.arrivals.extend(router.route(now, origin, payload));
+                    self.arrivals.extend(route(router, &mut self.farewell, now, origin, payload));
                 } else {
                     self.resources.tally.count(|stats| stats.stray_packets += 1);
                     let _ = self.siblings[owner].try_send(origin.datagram(payload));
@@ -188,7 +284,14 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             while count < driver::DATAGRAMS_PER_TURN
                 && let Poll::Ready(Some(mut stray)) = self.strays.poll_recv(cx)
             {
-                self.arrivals.extend(self.driver.router.route(now, stray.origin(), &mut stray.payload));
+                let router = &mut self.driver.router;
+                self.arrivals.extend(route(
+                    router,
+                    &mut self.farewell,
+                    now,
+                    stray.origin(),
+                    &mut stray.payload,
+                ));
                 count += 1;
             }
             for incoming in std::mem::take(&mut self.arrivals) {
@@ -353,4 +456,21 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             }
         }
     }
+}
+
+/// Gives a datagram to its connection or to the heir, or returns the attempt to start a connection.
+fn route(
+    router: &mut Router,
+    farewell: &mut Option<Farewell>,
+    now: Instant,
+    origin: Origin,
+    payload: &mut [u8],
+) -> Option<Incoming> {
+    if let Some(farewell) = farewell
+        && (farewell.is_finished() || !router.endpoint.knows(origin.remote, payload))
+    {
+        farewell.outlet.pass(origin, payload);
+        return None;
+    }
+    router.route(now, origin, payload)
 }

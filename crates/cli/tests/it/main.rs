@@ -21,6 +21,8 @@ mod postgres;
 mod qpack;
 mod request;
 mod stores;
+#[cfg(target_os = "linux")]
+mod take_over;
 mod usage;
 
 use larkwire_lab::stage::Stage;

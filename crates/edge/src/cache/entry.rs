@@ -1,7 +1,7 @@
 //! A stored response, and the answers that are made of it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http::header::{
@@ -12,7 +12,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use larkwire::{Body, semantics};
 use tokio::time::Instant;
 
-use super::policy::{Ground, Policy, date};
+use super::policy::{Arrival, Ground, Policy, date};
+use super::record::Record;
 use super::room::{Charge, Full, Room};
 use super::wish::{Extent, Wish};
 use crate::head::Head;
@@ -80,6 +81,36 @@ impl SharedHead {
 }
 
 impl Entry {
+    /// `None` if this edge would not have stored it, or has no room.
+    pub(super) fn from_record(record: &Record, body: &[u8], room: &Arc<Room>) -> Option<Self> {
+        let (status, fields) = record.head()?;
+        let arrival =
+            Arrival { time: SystemTime::now().checked_sub(record.stored_for())?, delay: Duration::ZERO };
+        let policy = Policy::of(status, &fields, arrival)?
+            .at_least_as_old_as(Duration::from_micros(record.initial_age_us));
+        let mut head = SharedHead::new(status, &fields, policy, room).ok()?;
+        head.arrived = head.arrived.checked_sub(record.stored_for())?;
+        let mut kept = room.keep(body.len()).ok()?;
+        kept.push(body, body.len()).ok()?;
+        Some(head.with_body(kept.into_bytes()))
+    }
+
+    /// All of its record but the key.
+    pub(super) fn record(&self) -> Record {
+        Record {
+            status: self.head.status.as_u16().into(),
+            fields: self.head.fields.iter().map(Into::into).collect(),
+            stored_for_us: self.head.arrived.elapsed().as_micros() as u64,
+            initial_age_us: self.policy().age_after(Duration::ZERO).as_micros() as u64,
+            body_bytes: self.body.len() as u32,
+            ..Record::default()
+        }
+    }
+
+    pub(super) fn body(&self) -> &[u8] {
+        &self.body
+    }
+
     pub(super) fn policy(&self) -> &Policy {
         &self.head.policy
     }

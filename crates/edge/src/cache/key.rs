@@ -38,6 +38,25 @@ impl Key {
         Self { resource_bytes: text.len(), text }
     }
 
+    /// The key of a resource whose [text](Self::parts) another edge has given.
+    pub(super) fn of_resource(text: Vec<u8>) -> Self {
+        Self { resource_bytes: text.len(), text }
+    }
+
+    /// The text of its resource, and that of the fields that chose its variant.
+    pub(super) fn parts(&self) -> (&[u8], &[u8]) {
+        let (resource, variant) = self.text.split_at(self.resource_bytes);
+        (resource, variant.get(size_of::<u64>()..).unwrap_or_default())
+    }
+
+    /// The variant whose [text](Self::parts) is `choice`.
+    pub(super) fn with_choice(mut self, vary: &Vary, choice: &[u8]) -> Self {
+        debug_assert_eq!(self.text.len(), self.resource_bytes);
+        self.text.extend(vary.id.to_le_bytes());
+        self.text.extend_from_slice(choice);
+        self
+    }
+
     /// The key that all variants of this resource share.
     pub(super) fn resource(&self) -> Self {
         Self { text: self.text[..self.resource_bytes].to_vec(), resource_bytes: self.resource_bytes }

@@ -8,6 +8,7 @@
 //!
 //! `journal/cache.md` has the reasons for the rest.
 
+mod bequest;
 mod directives;
 mod entry;
 mod fetch;
@@ -15,6 +16,7 @@ mod fill;
 mod key;
 mod outcome;
 mod policy;
+mod record;
 mod room;
 mod store;
 mod wish;

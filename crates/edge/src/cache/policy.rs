@@ -66,6 +66,11 @@ impl Policy {
         is_of_use.then_some(policy)
     }
 
+    /// Another edge knew how long the response had been on its way.
+    pub(super) fn at_least_as_old_as(self, age: Duration) -> Self {
+        Self { initial_age: self.initial_age.max(age), ..self }
+    }
+
     pub(super) fn vary(&self) -> &[HeaderName] {
         &self.vary
     }

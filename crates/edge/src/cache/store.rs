@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::hash::RandomState;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use super::entry::Entry;
 use super::key::{Key, Scope, Vary};
+use super::record::{Removal, Removed};
 use super::room::Room;
 use crate::head::Head;
 
@@ -30,7 +31,10 @@ pub(super) struct Store {
     slots: Cache<Key, Slot, Scales, RandomState>,
     fetches: Mutex<Fetches>,
     room: Arc<Room>,
+    watcher: OnceLock<Watcher>,
 }
+
+pub(super) type Watcher = Box<dyn Fn(Removal) + Send + Sync>;
 
 #[derive(Clone)]
 enum Slot {
@@ -97,6 +101,7 @@ impl Store {
             slots: Cache::with_options(options, Scales, RandomState::new(), DefaultLifecycle::default()),
             fetches: Mutex::default(),
             room: Room::new(budget),
+            watcher: OnceLock::new(),
         })
     }
 
@@ -152,6 +157,12 @@ impl Store {
 
     /// Removes every variant of a resource, from every pool.
     pub(super) fn invalidate(&self, resource: &Key) {
+        self.forget(resource);
+        self.report(Removed::Resource(resource.parts().0.into()), None);
+    }
+
+    /// The same, unseen by the watcher.
+    pub(super) fn forget(&self, resource: &Key) {
         let fetches = &mut *self.fetches.lock();
         for pool in &fetches.pools {
             let key = resource.in_pool(pool);
@@ -162,9 +173,68 @@ impl Store {
 
     /// Returns how many responses it removed. It reads every key, and holds no lock for long.
     pub(super) fn purge(&self, scope: &Scope) -> usize {
+        let count = self.forget_all(scope);
+        self.report(Removed::Prefix(scope.prefix.clone()), scope.host.clone());
+        count
+    }
+
+    /// The same, unseen by the watcher.
+    pub(super) fn forget_all(&self, scope: &Scope) -> usize {
         self.fetches.lock().by_resource.retain(|key, _| !key.is_in(scope));
         let in_scope = self.slots.iter().filter(|(key, _)| key.is_in(scope));
         in_scope.filter(|(key, _)| matches!(self.slots.remove(key), Some((_, Slot::Response(_))))).count()
+    }
+
+    pub(super) fn watch(&self, watcher: Watcher) {
+        let is_first = self.watcher.set(watcher).is_ok();
+        debug_assert!(is_first);
+    }
+
+    /// All that a request could find. The variants of a resource that was removed stay in their slots, and are left out.
+    pub(super) fn responses(&self) -> impl Iterator<Item = (Key, Arc<Entry>)> {
+        self.slots.iter().filter_map(|(key, slot)| {
+            let Slot::Response(entry) = slot else { return None };
+            let is_reachable = match self.slots.peek(&key.resource())? {
+                Slot::Varies(vary) => key.resource().with_choice(&vary, key.parts().1) == key,
+                _ => key.resource() == key,
+            };
+            is_reachable.then_some((key, entry))
+        })
+    }
+
+    /// Stores one of another edge's [responses](Self::responses).
+    pub(super) fn adopt(&self, resource: Key, choice: &[u8], entry: Arc<Entry>) {
+        let mut fetches = self.fetches.lock();
+        fetches.note_pool(&resource);
+        self.insert(&mut fetches, resource, entry, |key, vary| key.with_choice(vary, choice));
+    }
+
+    fn insert(
+        &self,
+        fetches: &mut Fetches,
+        mut key: Key,
+        entry: Arc<Entry>,
+        variant: impl FnOnce(Key, &Vary) -> Key,
+    ) {
+        let names = entry.policy().vary();
+        if !names.is_empty() {
+            let vary = match self.slots.peek(&key) {
+                Some(Slot::Varies(vary)) if vary.names == names => vary,
+                _ => {
+                    let vary = Arc::new(Vary { id: fetches.new_id(), names: names.to_vec() });
+                    self.slots.insert(key.clone(), Slot::Varies(vary.clone()));
+                    vary
+                }
+            };
+            key = variant(key, &vary);
+        }
+        self.slots.insert(key, Slot::Response(entry));
+    }
+
+    fn report(&self, removed: Removed, host: Option<String>) {
+        if let Some(watcher) = self.watcher.get() {
+            watcher(Removal { removed: Some(removed), host });
+        }
     }
 
     fn ticket(self: &Arc<Self>, round: &mut Round, key: &Key, resource: Key) -> Ticket {
@@ -180,10 +250,14 @@ impl Store {
 }
 
 impl Fetches {
-    fn round(&mut self, resource: &Key) -> &mut Round {
+    fn note_pool(&mut self, resource: &Key) {
         if !self.pools.contains(resource.pool()) {
             self.pools.insert(resource.pool().into());
         }
+    }
+
+    fn round(&mut self, resource: &Key) -> &mut Round {
+        self.note_pool(resource);
         let id = self.new_id();
         self.by_resource.entry(resource.clone()).or_insert_with(|| Round {
             id,
@@ -226,25 +300,11 @@ impl Ticket {
 
     /// Stores the response to `request`, which is the head that the backend was sent.
     pub(super) fn put(&self, request: &Head, entry: Arc<Entry>) {
-        let slots = &self.store.slots;
         let mut fetches = self.store.fetches.lock();
-        if fetches.round_of(self).is_none() {
-            return;
+        if fetches.round_of(self).is_some() {
+            self.store
+                .insert(&mut fetches, self.resource.clone(), entry, |key, vary| key.variant(vary, request));
         }
-        let mut key = self.resource.clone();
-        let names = entry.policy().vary();
-        if !names.is_empty() {
-            let vary = match slots.peek(&key) {
-                Some(Slot::Varies(vary)) if vary.names == names => vary,
-                _ => {
-                    let vary = Arc::new(Vary { id: fetches.new_id(), names: names.to_vec() });
-                    slots.insert(key.clone(), Slot::Varies(vary.clone()));
-                    vary
-                }
-            };
-            key = key.variant(&vary, request);
-        }
-        slots.insert(key, Slot::Response(entry));
     }
 
     /// Notes that the response could not be stored, and drops the older one.

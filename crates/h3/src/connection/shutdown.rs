@@ -27,9 +27,14 @@ const DELIVERY_PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Shutdown {
     Open,
+    /// A GOAWAY is on its way, and all requests are served for as long as it is.
+    Announcing {
+        next_look: Instant,
+    },
     /// The client has been told to stop. Requests already on their way are still served.
     Announced {
         until: Instant,
+        patience: Patience,
     },
     /// The server has sent GOAWAY, and requests may still be open.
     Told {
@@ -40,12 +45,30 @@ pub(super) enum Shutdown {
     Draining {
         first_refused: u64,
         linger: Instant,
-        /// Until when it also waits for its GOAWAY to be acknowledged.
+        /// Until when it also waits for its GOAWAY to be acknowledged, if its patience is brief.
         tell_until: Instant,
+        patience: Patience,
     },
 }
 
+/// How long a peer that has gone silent is waited for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Patience {
+    Brief,
+    /// Until the silence limit.
+    Full,
+}
+
 impl Shutdown {
+    fn of_client(now: Instant, linger: Instant) -> Self {
+        Self::Draining {
+            first_refused: NO_REQUEST_REFUSED,
+            linger,
+            tell_until: now,
+            patience: Patience::Brief,
+        }
+    }
+
     pub(super) fn admits(self, id: StreamId) -> bool {
         !matches!(self, Self::Draining { first_refused, .. } if u64::from(id) >= first_refused)
     }
@@ -54,15 +77,28 @@ impl Shutdown {
 impl Connection {
     /// Takes no more requests, lets the open ones finish, and then closes.
     pub fn go_away(&mut self, now: Instant) {
-        if self.is_going_away() {
-            return;
+        let announced = Shutdown::Announced { until: now + self.step(), patience: Patience::Brief };
+        let is_server = self.is_server();
+        match &mut self.shutdown {
+            Shutdown::Open if is_server => {
+                self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
+                self.shutdown = announced;
+            }
+            Shutdown::Open => self.shutdown = Shutdown::of_client(now, now),
+            Shutdown::Announcing { .. } => self.shutdown = announced,
+            Shutdown::Announced { patience, .. } | Shutdown::Draining { patience, .. } => {
+                *patience = Patience::Brief
+            }
+            Shutdown::Told { .. } => {}
         }
-        self.shutdown = if self.is_server() {
+    }
+
+    /// As [`go_away`](Self::go_away), for a server whose end nobody waits for: a client in a tunnel loses nothing.
+    pub fn go_away_patiently(&mut self, now: Instant) {
+        if self.is_server() && !self.is_going_away() {
             self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
-            Shutdown::Announced { until: now + self.step() }
-        } else {
-            Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger: now, tell_until: now }
-        };
+            self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP };
+        }
     }
 
     /// Whether either end has begun to drain the connection.
@@ -108,7 +144,7 @@ impl Connection {
     pub(super) fn shutdown_due(&self) -> Option<Instant> {
         match self.shutdown {
             Shutdown::Open => None,
-            Shutdown::Announced { until } => Some(until),
+            Shutdown::Announcing { next_look: due } | Shutdown::Announced { until: due, .. } => Some(due),
             Shutdown::Told { at: due } | Shutdown::Draining { linger: due, .. } => {
                 self.requests.is_empty().then_some(due)
             }
@@ -119,38 +155,53 @@ impl Connection {
         if self.closed.is_some() || self.shutdown_due().is_none_or(|due| due > now) {
             return;
         }
-        if let Shutdown::Told { .. } = self.shutdown {
-            // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
-            // were lost, nobody would be left to answer the server, which would wait out its whole drain.
-            let linger = now + self.config.silence_limit.min(LONGEST_LINGER);
-            self.shutdown = Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger, tell_until: now };
-        } else if let Shutdown::Draining { first_refused, tell_until, .. } = self.shutdown {
-            // Closing would discard responses, or uploads that were answered early, that are still on their way.
-            // Only the last GOAWAY proves to a client that what it sends next has not run.
-            let silence = self
-                .quic
-                .unanswered_since()
-                .map_or(Duration::ZERO, |since| now.saturating_duration_since(since));
-            let patience = if self.answered_writes.iter().any(|id| self.quic.is_delivering(*id)) {
-                self.config.silence_limit
-            } else {
-                self.config.silence_limit.min(DELIVERY_PATIENCE)
-            };
-            let is_delivering = self.quic.sending_streams() > self.ours.open_streams() && silence < patience;
-            let is_telling = now < tell_until && !self.ours.is_control_acknowledged(&self.quic);
-            if is_delivering || is_telling {
-                self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP, tell_until };
-            } else {
-                self.close(now);
+        match self.shutdown {
+            Shutdown::Open => {}
+            Shutdown::Told { .. } => {
+                // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
+                // were lost, nobody would be left to answer the server, which would wait out its whole drain.
+                self.shutdown = Shutdown::of_client(now, now + self.config.silence_limit.min(LONGEST_LINGER));
             }
-        } else {
-            self.ours.send_goaway(&mut self.quic, self.next_request);
-            self.shutdown = Shutdown::Draining {
-                first_refused: self.next_request,
-                linger: now + self.step(),
-                tell_until: now + GOAWAY_PATIENCE,
-            };
+            Shutdown::Announcing { .. } if self.ours.is_control_acknowledged(&self.quic) => {
+                self.shutdown = Shutdown::Announced { until: now + self.step(), patience: Patience::Full };
+            }
+            Shutdown::Announcing { .. } => {
+                self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP }
+            }
+            Shutdown::Announced { patience, .. } => {
+                self.ours.send_goaway(&mut self.quic, self.next_request);
+                self.shutdown = Shutdown::Draining {
+                    first_refused: self.next_request,
+                    linger: now + self.step(),
+                    tell_until: now + GOAWAY_PATIENCE,
+                    patience,
+                };
+            }
+            Shutdown::Draining { first_refused, tell_until, patience, .. } => {
+                // Only the last GOAWAY proves to a client that what it sends next has not run.
+                let may_tell = now < tell_until || patience == Patience::Full;
+                let is_telling = may_tell && !self.ours.is_control_acknowledged(&self.quic);
+                if is_telling || self.is_delivering(now, patience) {
+                    let linger = now + SHORTEST_STEP;
+                    self.shutdown = Shutdown::Draining { first_refused, linger, tell_until, patience };
+                } else {
+                    self.close(now);
+                }
+            }
         }
+    }
+
+    /// Whether closing would discard responses, or uploads that were answered early, that may yet arrive.
+    fn is_delivering(&self, now: Instant, patience: Patience) -> bool {
+        let silence =
+            self.quic.unanswered_since().map_or(Duration::ZERO, |since| now.saturating_duration_since(since));
+        let has_answered_a_write = self.answered_writes.iter().any(|id| self.quic.is_delivering(*id));
+        let limit = if has_answered_a_write || patience == Patience::Full {
+            self.config.silence_limit
+        } else {
+            self.config.silence_limit.min(DELIVERY_PATIENCE)
+        };
+        self.quic.sending_streams() > self.ours.open_streams() && silence < limit
     }
 
     /// Ends the connection, and with it every request that can no longer finish.

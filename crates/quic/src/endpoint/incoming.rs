@@ -138,6 +138,7 @@ impl Endpoint {
         let (start, source, client) = (out.len(), self.new_id().into(), incoming.path.remote);
         let retry = RetryState { port: client.port(), original_destination: incoming.destination, source };
         let token = Token { retry: Some(retry), ..self.new_token(now, client) };
+        self.last_retry = Some(token.issued);
         packet::put_long_header(0x30, VERSION, &incoming.source, &source, out);
         out.extend(self.token_key.seal(&token));
         out.extend_from_slice(packet::retry_tag(&incoming.destination, &out[start..]).as_ref());

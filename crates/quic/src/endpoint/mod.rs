@@ -50,6 +50,8 @@ pub struct Endpoint {
     reset_key: hmac::Key,
     token_key: TokenKey,
     used_tokens: TokenLog,
+    /// When it last sent a Retry, since 1970.
+    last_retry: Option<Duration>,
     token_cache: Option<TokenCache>,
     /// A moment, and the time since 1970 at it.
     epoch: Option<(Instant, Duration)>,
@@ -113,6 +115,7 @@ impl Endpoint {
             reset_key: hmac::Key::new(hmac::HMAC_SHA256, &options.reset_key.unwrap_or_else(|| rng.random())),
             token_key: TokenKey::new(&options.token_key.unwrap_or_else(|| rng.random())),
             used_tokens: TokenLog::default(),
+            last_retry: None,
             token_cache: options.token_cache,
             epoch: options.epoch.map(|(instant, time)| (instant, since_1970(time))),
             rng,
@@ -146,6 +149,29 @@ impl Endpoint {
             Some(Route::Live(handle)) => Some(DatagramEvent::Connection(handle)),
             Some(Route::Retired(until)) if now < until => None,
             _ => self.handle_stray(now, from, ecn, header, datagram, out),
+        }
+    }
+
+    /// Whether a datagram is for one of its connections, or goes on with an attempt to connect that it has taken up.
+    pub fn knows(&self, from: SocketAddr, datagram: &[u8]) -> bool {
+        if self.routes.find_reset(from, datagram).is_some() {
+            return true;
+        }
+        let Some(Header { kind, destination, .. }) = Header::parse(datagram) else { return false };
+        let is_ours = self.routes.find(destination).is_some();
+        let has_begun = || {
+            ConnectionId::new(destination)
+                .is_some_and(|id| self.routes.find_first(&id).is_some() || self.waiting.contains_key(&id))
+        };
+        let answers_our_retry = |token| {
+            let token = self.last_retry.and_then(|_| self.token_key.open(token));
+            token.is_some_and(|token| token.retry.is_some() && Some(token.issued) <= self.last_retry)
+        };
+        match kind {
+            Kind::OtherVersion => false,
+            Kind::Initial { token } => is_ours || has_begun() || answers_our_retry(token),
+            Kind::ZeroRtt => is_ours || has_begun(),
+            _ => is_ours,
         }
     }
 

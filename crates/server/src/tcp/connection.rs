@@ -16,13 +16,14 @@ use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
 use larkwire_runtime::{Body, BoxError, driver, semantics};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
 
 use super::front::Front;
 use super::rewrite;
 use super::socket::Limits;
 use crate::admission::Quota;
+use crate::handover::tenure::Tenure;
 use crate::memory::Hold;
 use crate::request_queue::Class;
 use crate::roster::Member;
@@ -149,7 +150,24 @@ impl<S> TcpConnection<S> {
     }
 
     pub(super) fn is_draining(&self) -> bool {
-        self.front.common.draining.is_cancelled()
+        let common = &self.front.common;
+        common.draining.is_cancelled() || matches!(*common.tenure.borrow(), Tenure::Retiring(_))
+    }
+
+    /// Returns once the server drains, or retires and this client's turn to go has come.
+    pub(super) async fn dismissed(&self) {
+        let mut tenure = self.front.common.tenure.subscribe();
+        loop {
+            let turn = match &*tenure.borrow_and_update() {
+                Tenure::Retiring(retirement) => Some(retirement.draw_moment()),
+                _ => None,
+            };
+            tokio::select! {
+                () = self.draining() => return,
+                () = sleep_until(turn.unwrap_or_else(driver::now).into()), if turn.is_some() => return,
+                _ = tenure.changed() => {}
+            }
+        }
     }
 
     /// Returns once the server drains.

@@ -67,7 +67,7 @@ where
     // Requests come with the preface, so a drain must wait for it too.
     let mut connection = timeout(client.config.quic.idle_timeout, handshake).await??;
     client.limits.linger.set(Some(client.config.silence_limit));
-    let (mut draining, mut closing) = (pin!(client.draining()), pin!(client.member.closing.cancelled()));
+    let (mut draining, mut closing) = (pin!(client.dismissed()), pin!(client.member.closing.cancelled()));
     let mut idle = pin!(client.idle_for(client.config.quic.idle_timeout));
     let mut unheeded = pin!(client.idle_for(client.config.handshake_limit));
     let (mut is_draining, mut is_announced, mut is_final, mut tasks) = (false, false, false, JoinSet::new());

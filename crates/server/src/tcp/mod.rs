@@ -29,6 +29,7 @@ use tower_service::Service;
 use self::connection::TcpConnection;
 pub(super) use self::front::Front;
 use self::socket::Socket;
+use super::handover::tenure::Tenure;
 use super::roster::{Member, Roster};
 use super::{Peer, Protocol, proxy_protocol};
 use larkwire_runtime::{Body, BoxError};
@@ -54,12 +55,25 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    /// Accepts connections until the server drains.
+    /// Accepts connections whenever the server is in charge of its port, until it drains.
     pub(super) async fn accept(self, listener: TcpListener) {
         let front = Rc::new(self);
-        while let Some(accepted) = front.common.draining.run_until_cancelled(listener.accept()).await {
-            match accepted {
-                Ok((stream, addr)) => drop(tokio::task::spawn_local(front.clone().connection(stream, addr))),
+        let mut tenure = front.common.tenure.subscribe();
+        loop {
+            let is_in_charge = matches!(*tenure.borrow_and_update(), Tenure::Serving);
+            tokio::select! {
+                biased;
+                () = front.common.draining.cancelled() => return,
+                _ = tenure.changed() => {}
+                () = front.accept_all(&listener), if is_in_charge => {}
+            }
+        }
+    }
+
+    async fn accept_all(self: &Rc<Self>, listener: &TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, addr)) => drop(tokio::task::spawn_local(self.clone().connection(stream, addr))),
                 Err(error) => {
                     // Most often there are no file descriptors left, which takes time to mend.
                     tracing::warn!(%error, "cannot accept a TCP connection");

@@ -1,0 +1,289 @@
+//! `larkwire edge --take-over` and `--reload`.
+
+mod site;
+
+use std::cell::Cell;
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use http::Method;
+use larkwire::Client;
+use larkwire_lab::stage::Process;
+use nix::sys::signal::Signal;
+use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr};
+use tokio::time::sleep;
+
+use self::site::{Site, fetch, payment, request, until};
+use crate::text;
+
+/// Dials the edge as an heir would, and says `hello`.
+fn knock(site: &Site, hello: &[u8]) -> UnixStream {
+    let line =
+        socket::socket(AddressFamily::Unix, SockType::SeqPacket, SockFlag::SOCK_CLOEXEC, None).unwrap();
+    let door = UnixAddr::new_abstract(format!("larkwire-edge/{}", site.address).as_bytes()).unwrap();
+    socket::connect(std::os::fd::AsRawFd::as_raw_fd(&line), &door).unwrap();
+    let mut line = UnixStream::from(line);
+    line.write_all(hello).unwrap();
+    line
+}
+
+fn next_note(mut line: &UnixStream) -> Vec<u8> {
+    let mut note = vec![0; 4096];
+    let length = line.read(&mut note).unwrap();
+    note[..length].into()
+}
+
+/// New connections of both kinds, enough to reach every worker.
+async fn assert_serves(site: &Site) {
+    for _ in 0..12 {
+        fetch(&site.connect().await, request(Method::POST, "/ride")).await;
+    }
+    site.curl(&["--http1.1", "-H", "connection: close", &format!("https://{}/[1-12]", site.address)]).await;
+    assert_eq!(site.curl(&[&format!("http://{}/ready", site.admin)]).await, "ready\n");
+}
+
+#[tokio::test]
+async fn four_edges_with_other_settings_each_finish_their_own_payment_in_any_order() {
+    let (site, first) = Site::new("workers = 1").await;
+    fs::write(site.stage.file("secret"), [7; 40]).unwrap();
+    let mut edges = vec![first];
+    let mut held = Vec::new();
+    for (number, settings) in
+        ["workers = 4", "workers = 2\nsecret_file = 'secret'", "workers = 3", "workers = 5"]
+            .iter()
+            .enumerate()
+    {
+        // The third has no request, so it leaves from the middle of the line.
+        if number != 2 {
+            held.push((number, site.hold(payment(&format!("/held/{number}"))).await));
+        }
+        edges.push(site.take_over(&format!("heir{number}"), settings).await.unwrap());
+        assert_eq!(edges[number + 1].addresses(), [site.address, site.admin]);
+    }
+    assert!(edges.remove(2).wait().await.unwrap().success());
+    assert_serves(&site).await;
+
+    for (_, (connection, _)) in &held {
+        connection.going_away().await;
+        connection.rebind().unwrap();
+    }
+    site.backend.release.cancel();
+    for (number, (_connection, answer)) in held {
+        assert_eq!(answer.await.unwrap(), "1");
+        assert_eq!(fetch(&site.connect().await, payment(&format!("/held/{number}"))).await, "1");
+    }
+    let _last = edges.pop();
+    for mut edge in edges {
+        assert!(edge.wait().await.unwrap().success());
+    }
+    assert_serves(&site).await;
+    let metrics = site.curl(&[&format!("http://{}/metrics", site.admin)]).await;
+    assert!(metrics.contains("larkwire_draining 0"), "{metrics}");
+}
+
+#[tokio::test]
+async fn no_write_fails_or_runs_twice_on_any_protocol() {
+    let (site, mut edge) = Site::new("").await;
+    let is_over = Cell::new(false);
+    let rounds: [Cell<usize>; 4] = Default::default();
+    let phone = async {
+        let root = fs::read(site.stage.root()).unwrap();
+        let builder = Client::builder().edge(site.address).server_name("localhost").root_pem(root);
+        let client = builder.tcp_fallback(false).build().unwrap();
+        while !is_over.get() {
+            let path = format!("/h3/{}", rounds[0].replace(rounds[0].get() + 1));
+            let response = client.send(request(Method::POST, &path)).await.unwrap();
+            assert_eq!(response.into_body().bytes(1024).await.unwrap(), "1");
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    let curl = async |protocol: &str, rounds: &Cell<usize>| {
+        while !is_over.get() {
+            let url =
+                format!("https://{}/{protocol}/{}/[1-10]", site.address, rounds.replace(rounds.get() + 1));
+            assert_eq!(site.curl(&[protocol, "-d", "x", &url]).await, "1".repeat(10));
+        }
+    };
+    let balancer = async {
+        while !is_over.get() {
+            site.curl(&[&format!("http://{}/ready", site.admin)]).await;
+            rounds[3].update(|rounds| rounds + 1);
+        }
+    };
+    let releases = async {
+        for settings in ["workers = 3", "workers = 1", "workers = 2"] {
+            let before = rounds.clone();
+            until("traffic", || rounds.iter().zip(&before).all(|(now, then)| now.get() > then.get() + 1))
+                .await;
+            let heir = site.take_over("heir", settings).await.unwrap();
+            assert!(std::mem::replace(&mut edge, heir).wait().await.unwrap().success());
+        }
+        is_over.set(true);
+    };
+    tokio::join!(phone, curl("--http2", &rounds[1]), curl("--http1.1", &rounds[2]), balancer, releases);
+}
+
+#[tokio::test]
+async fn an_edge_that_cannot_start_says_why_and_the_old_one_goes_on() {
+    let (site, _edge) = Site::new("workers = 1").await;
+    let phone = site.connect().await;
+    let taken = std::net::TcpListener::bind(crate::ANY_PORT).unwrap();
+    for (settings, cause) in [
+        ("cert = 'missing.pem'", "missing.pem"),
+        ("ledger = 'another.db'", "a payment could run on both"),
+        (&format!("workers = 6\nadmin = '{}'", taken.local_addr().unwrap()), "admin address"),
+        (&format!("ledger = 'postgres://ann@{}/ledger'", taken.local_addr().unwrap()), "this edge cannot"),
+    ] {
+        let error = site.take_over("heir", settings).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+        fetch(&phone, request(Method::POST, "/ride")).await;
+        assert_serves(&site).await;
+    }
+}
+
+#[tokio::test]
+async fn an_heir_may_hang_up_after_any_note_and_one_of_another_version_is_told_so() {
+    let (site, mut edge) = Site::new("").await;
+    let phone = site.connect().await;
+    let hello = |version| [0x0a, 5, 0x0a, 1, version, 0x10, 3];
+    assert!(text(&next_note(&knock(&site, &hello(9)))).contains("by version 1, and the new one by [9]"));
+    assert_eq!(next_note(&knock(&site, b"\xff"))[0], 0x1a, "a refusal");
+    // The offer, four single sockets, three for UDP, two for TCP and two feeds.
+    for notes in 0..=12 {
+        let line = knock(&site, &hello(1));
+        for number in 0..notes {
+            assert_eq!(next_note(&line)[0], if number == 0 { 0x12 } else { 0x22 });
+        }
+        fetch(&phone, request(Method::POST, "/ride")).await;
+    }
+    assert_serves(&site).await;
+    let _heir = site.take_over("heir", "").await.unwrap();
+    assert!(edge.wait().await.unwrap().success());
+    assert_serves(&site).await;
+}
+
+#[tokio::test]
+async fn whichever_edge_is_killed_another_goes_on() {
+    let (site, mut first) = Site::new("").await;
+    let (_connection, answer) = site.hold(payment("/held")).await;
+    site.take_over("second", "workers = 4").await.unwrap().kill().await.unwrap();
+    site.logged("first", "takes new connections again").await;
+    assert_serves(&site).await;
+
+    let _third = site.take_over("third", "workers = 3").await.unwrap();
+    assert!(!answer.is_finished());
+    answer.abort();
+    first.kill().await.unwrap();
+    assert_serves(&site).await;
+}
+
+#[tokio::test]
+async fn an_old_edge_that_hangs_is_left_behind() {
+    let (site, mut first) = Site::new("").await;
+    let connection = site.connect().await;
+    let _held = tokio::spawn(async move { connection.send(request(Method::GET, "/held")).await.is_ok() });
+    until("the request", || site.backend.count("/held") > 0).await;
+    let _second = site.take_over("second", "").await.unwrap();
+    first.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    assert_serves(&site).await;
+    first.signal(Signal::SIGCONT).unwrap();
+    first.wait().await.unwrap();
+    assert_serves(&site).await;
+}
+
+#[tokio::test]
+async fn of_several_that_start_at_once_one_is_left() {
+    let (site, first) = Site::new("").await;
+    let heirs = ["a", "b", "c"].map(|name| site.take_over(name, ""));
+    let mut edges = futures_util::future::try_join_all(heirs).await.unwrap();
+    edges.push(first);
+    while edges.len() > 1 {
+        let waits = edges.iter_mut().map(|edge| Box::pin(edge.wait()));
+        let (status, index, _) = futures_util::future::select_all(waits).await;
+        assert!(status.unwrap().success());
+        edges.remove(index);
+    }
+    assert_serves(&site).await;
+}
+
+#[tokio::test]
+async fn stopping_the_new_edge_stops_the_old_one_gently_too() {
+    let (site, mut first) = Site::new("").await;
+    let (_connection, answer) = site.hold(payment("/held")).await;
+    assert!(site.take_over("second", "").await.unwrap().terminate().await.unwrap().success());
+    site.logged("first", "draining").await;
+    site.backend.release.cancel();
+    assert_eq!(answer.await.unwrap(), "1");
+    assert!(first.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn the_new_edge_has_the_cache_but_nothing_that_either_has_removed() {
+    let (site, mut first) = Site::new("").await;
+    let tile = async |path: &str, style: &str| {
+        let mut request = request(Method::GET, path);
+        request.headers_mut().insert("x-style", style.parse().unwrap());
+        fetch(&site.connect().await, request).await
+    };
+    assert_eq!([tile("/tiles/kept", "day").await, tile("/tiles/kept", "night").await], ["1", "2"]);
+    assert_eq!(tile("/tiles/written", "day").await, "1");
+    fetch(&site.connect().await, request(Method::PUT, "/tiles/written")).await;
+    assert_eq!(tile("/tiles/written", "night").await, "3");
+    assert_eq!(tile("/tiles/held", "day").await, "1");
+    let (_connection, write) = site.hold(request(Method::PUT, "/tiles/held")).await;
+
+    let _second = site.take_over("second", "").await.unwrap();
+    assert_eq!([tile("/tiles/kept", "night").await, tile("/tiles/kept", "day").await], ["2", "1"]);
+    assert_eq!(tile("/tiles/kept", "dusk").await, "3");
+    assert_eq!([tile("/tiles/written", "night").await, tile("/tiles/written", "day").await], ["3", "4"]);
+    assert_eq!(tile("/tiles/held", "day").await, "1");
+    site.backend.release.cancel();
+    assert_eq!(write.await.unwrap(), "2");
+    assert!(first.wait().await.unwrap().success());
+    assert_eq!(tile("/tiles/held", "day").await, "3");
+}
+
+#[tokio::test]
+async fn a_reload_starts_a_new_edge_only_for_a_setting_that_needs_one() {
+    let (site, mut first) = Site::new("").await;
+    let mut edge = site.take_over("edge", "").await.unwrap();
+    first.wait().await.unwrap();
+    let reload = async |settings| {
+        let mut command = site.command("edge", settings);
+        command.arg("--reload").stdout(std::process::Stdio::piped()).stderr(std::process::Stdio::null());
+        // An edge that it starts lives as long as this value, whose standard input it shares.
+        let mut process = Process::start(&mut command).unwrap();
+        let said = process.rest_of_output().await.unwrap();
+        (process.wait().await.unwrap().success(), said, process)
+    };
+    let phone = site.connect().await;
+    assert!(matches!(reload("access_log = true").await, (true, said, _) if said == "reloaded\n"));
+    fetch(&phone, request(Method::GET, "/logged")).await;
+    site.logged("edge", "/logged").await;
+    assert!(!reload("workers = 0").await.0);
+    assert!(!reload("ledger = 'another.db'").await.0);
+    fetch(&phone, request(Method::GET, "/")).await;
+
+    let (has_worked, said, _tether) = reload("workers = 3").await;
+    assert!(has_worked && said.contains("has taken over"), "{said}");
+    assert!(edge.wait().await.unwrap().success());
+    assert_serves(&site).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, to be another user"]
+async fn another_user_gets_no_socket() {
+    let (site, _edge) = Site::new("").await;
+    let script = format!(
+        "import socket\nline = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)\n\
+         line.connect('\\0larkwire-edge/{}')\nprint(socket.recv_fds(line, 999, 1)[:2], line.recv(999))",
+        site.address
+    );
+    let mut stranger = tokio::process::Command::new("/usr/bin/python3");
+    let output = stranger.args(["-c", &script]).uid(65534).current_dir("/").output().await.unwrap();
+    assert!(text(&output.stdout).ends_with("both edges must run as one user', []) b''\n"), "{output:?}");
+    assert_serves(&site).await;
+}

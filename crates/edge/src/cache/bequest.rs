@@ -1,0 +1,106 @@
+//! Copies the cache to the edge that takes over, and keeps the two from serving what the other has removed.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use tokio::task::spawn_blocking;
+
+use super::Cache;
+use super::entry::Entry;
+use super::key::{Key, Scope};
+use super::record::{Record, Removal, Removed};
+use super::store::Store;
+
+/// What has not been copied by then is left behind.
+const COPY_LIMIT: Duration = Duration::from_secs(10);
+const BUFFER_BYTES: usize = 128 << 10;
+const MOST_REMOVAL_BYTES: usize = 128 << 10;
+
+impl Cache {
+    /// Writes every response to `heir` in the background, until that hangs up.
+    pub(crate) fn bequeath(&self, heir: UnixStream) {
+        let store = self.store.clone();
+        _ = std::thread::Builder::new()
+            .name("larkwire-bequest".into())
+            .spawn(move || write_all(&store, heir));
+    }
+
+    /// Stores what an elder [bequeaths](Self::bequeath), by this edge's own rules and budget. Returns how many it took.
+    pub(crate) async fn inherit(&self, elder: UnixStream) -> usize {
+        let store = self.store.clone();
+        let read = move || {
+            let mut count = 0;
+            _ = read_all(&store, elder, &mut count);
+            count
+        };
+        spawn_blocking(read).await.expect("reading does not panic")
+    }
+
+    /// Has `watcher` told of each write's and purge's removal, once it is done. There can be one.
+    pub(crate) fn watch_removals(&self, watcher: impl Fn(Vec<u8>) + Send + Sync + 'static) {
+        self.store.watch(Box::new(move |removal| {
+            let removal =
+                if removal.encoded_len() <= MOST_REMOVAL_BYTES { removal } else { Removal::default() };
+            watcher(removal.encode_to_vec());
+        }));
+    }
+
+    /// Removes what another edge has. If it cannot tell what that was, it removes everything.
+    pub(crate) async fn repeat_removal(&self, removal: &[u8]) {
+        let Removal { removed, host } = Removal::decode(removal).unwrap_or_default();
+        let prefix = match removed {
+            Some(Removed::Resource(text)) => return self.store.forget(&Key::of_resource(text)),
+            Some(Removed::Prefix(prefix)) => prefix,
+            None => b"/".into(),
+        };
+        let store = self.store.clone();
+        spawn_blocking(move || store.forget_all(&Scope { host, prefix }))
+            .await
+            .expect("a purge does not panic");
+    }
+}
+
+fn write_all(store: &Store, heir: UnixStream) -> io::Result<()> {
+    heir.set_write_timeout(Some(COPY_LIMIT))?;
+    let mut heir = BufWriter::with_capacity(BUFFER_BYTES, heir);
+    for (key, entry) in store.responses() {
+        let (resource, choice) = key.parts();
+        let record = Record { resource: resource.into(), choice: choice.into(), ..entry.record() };
+        heir.write_all(&(record.encoded_len() as u32).to_be_bytes())?;
+        heir.write_all(&record.encode_to_vec())?;
+        heir.write_all(entry.body())?;
+    }
+    heir.flush()
+}
+
+fn read_all(store: &Store, elder: UnixStream, count: &mut usize) -> io::Result<()> {
+    let limit = Instant::now() + COPY_LIMIT;
+    elder.set_read_timeout(Some(COPY_LIMIT))?;
+    let mut elder = BufReader::with_capacity(BUFFER_BYTES, elder);
+    let mut bytes = Vec::new();
+    while Instant::now() < limit {
+        let mut length = [0; 4];
+        elder.read_exact(&mut length)?;
+        read_exactly(&mut elder, u32::from_be_bytes(length), &mut bytes)?;
+        let record = Record::decode(&bytes[..])?;
+        read_exactly(&mut elder, record.body_bytes, &mut bytes)?;
+        if bytes.len() <= store.most_body_bytes()
+            && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
+        {
+            store.adopt(Key::of_resource(record.resource), &record.choice, Arc::new(entry));
+            *count += 1;
+        }
+    }
+    Ok(())
+}
+
+fn read_exactly(source: &mut impl Read, length: u32, bytes: &mut Vec<u8>) -> io::Result<()> {
+    bytes.clear();
+    if source.take(length.into()).read_to_end(bytes)? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(())
+}
