@@ -10,6 +10,7 @@ mod closing;
 mod connection;
 mod delivery;
 mod descriptors;
+mod dial_gate;
 mod discovery;
 mod early;
 mod endpoint;
