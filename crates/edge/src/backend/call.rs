@@ -227,7 +227,7 @@ impl Call<'_> {
         let takes = if before != Before::Nothing || is_alone {
             Takes::New
         } else {
-            terms.takes(backend.probing.may_clear())
+            terms.takes(backend.probing.skips_bodies())
         };
         let sharing = match is_alone {
             true => Sharing::Never,

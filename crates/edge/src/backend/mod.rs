@@ -10,7 +10,6 @@ mod closing;
 mod connection;
 mod delivery;
 mod descriptors;
-mod dial_gate;
 mod discovery;
 mod early;
 mod endpoint;

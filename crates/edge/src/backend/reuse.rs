@@ -78,14 +78,14 @@ impl Leftover {
 
 impl Terms {
     /// A write takes a kept connection only if it is likely to give it back.
-    pub(super) fn takes(self, probe_may_clear: bool) -> Takes {
+    pub(super) fn takes(self, backend_skips_bodies: bool) -> Takes {
         match (self.delivery, self.expect, self.leftover) {
             (Delivery::Repeatable(_), ..) => Takes::Any,
             // While its body is held, no close leaves a doubt.
             (_, Expect::Hold(_), _) => Takes::Recent,
             (Delivery::Keyed, ..) | (_, _, Leftover::Anything) => Takes::New,
             (_, _, Leftover::Nothing) => Takes::Recent,
-            (_, _, Leftover::Garbage) if self.reads_body_first || probe_may_clear => Takes::Recent,
+            (_, _, Leftover::Garbage) if self.reads_body_first || backend_skips_bodies => Takes::Recent,
             (_, _, Leftover::Garbage) => Takes::New,
         }
     }

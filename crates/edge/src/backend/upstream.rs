@@ -17,7 +17,6 @@ use tokio::time::timeout;
 
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
-use super::dial_gate::{DialGate, Turn};
 use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
@@ -32,8 +31,6 @@ use crate::metrics::Counts;
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
 /// A NAT may have forgotten an HTTP/1.1 connection that has rested. A read on one is sent again after this long with no ACK.
 const ACK_LIMIT: Duration = Duration::from_secs(1);
-/// How long a write waits for a probe on such a connection, before it dials.
-const WAKE_LIMIT: Duration = Duration::from_millis(500);
 
 /// Only its worker touches an upstream, apart from the monitor's looks, so its locks are free.
 #[repr(align(128))]
@@ -50,7 +47,6 @@ pub(crate) struct Upstream {
     books: Mutex<Books>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
-    gate: DialGate,
     lanes: Mutex<Lanes>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one for its lane.
     dialing: [tokio::sync::Mutex<()>; 4],
@@ -115,7 +111,6 @@ impl Upstream {
             open: AtomicUsize::new(0),
             books: Mutex::default(),
             idle: Mutex::default(),
-            gate: DialGate::new(),
             lanes: Mutex::default(),
             dialing: Default::default(),
         }
@@ -203,7 +198,12 @@ impl Upstream {
     fn take_idle(&self, takes: Takes, company: &Company) -> Option<Box<Http1>> {
         let mut idle = self.idle.lock();
         let rested = idle.last()?.1.elapsed();
-        let (mut connection, _) = idle.pop_if(|_| takes.allows(rested))?;
+        let taken = idle.pop_if(|_| takes.allows(rested));
+        // The new one takes the place of the oldest, or rare writes would each leave one behind.
+        if taken.is_none() && takes == Takes::Recent {
+            idle.remove(0);
+        }
+        let (mut connection, _) = taken?;
         // A large body may go unacknowledged because the backend is slow to read it.
         if !Takes::Recent.allows(rested) && company.upload.is_none() {
             connection.set_ack_limit(Some(ACK_LIMIT));
@@ -211,25 +211,9 @@ impl Upstream {
         Some(connection)
     }
 
-    /// One that has rested too long for a write. It is woken or closed, or rare writes would each leave one behind.
-    fn take_rested(&self, takes: Takes) -> Option<Box<Http1>> {
-        self.idle.lock().pop_if(|_| takes == Takes::Recent).map(|(connection, _)| connection)
-    }
-
-    /// A probe restarts the backend's idle timer, for far less than a TLS handshake. Without TLS a dial is as cheap.
-    async fn wake(&self, mut connection: Box<Http1>) -> Option<Box<Http1>> {
-        if !connection.is_tls() || !self.backend.probing.skips_bodies() || std::env::var_os("WAKE").is_none() {
-            return None;
-        }
-        let probe = self.backend.probe_head(None);
-        let is_clear = timeout(WAKE_LIMIT, self.backend.probing.clear(&mut connection, &probe)).await.ok()?;
-        is_clear.then_some(connection)
-    }
-
     fn keep(&self, mut connection: Box<Http1>) {
         connection.set_ack_limit(None);
         self.idle.lock().push((connection, Instant::now()));
-        self.gate.on_freed();
     }
 
     /// Keeps a connection if it can take another request. Otherwise it stays open while the backend may have yet to read
@@ -341,7 +325,6 @@ impl Slot {
             if self.backend().dialer.minds_resets.load(Relaxed) { company.kept_apart() } else { None };
         let company = apart.as_ref().unwrap_or(company);
         let mut rested = None;
-        let mut _dialling = None;
         if self.upstream.backend.is_http2() {
             rested = self.upstream.share(company, Takes::Any);
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
@@ -349,15 +332,6 @@ impl Slot {
             }
         } else if let Some(connection) = self.upstream.take_idle(takes, company) {
             return Ok(Connection::Http1(connection));
-        } else if let Some(rested) = self.upstream.take_rested(takes)
-            && let Some(connection) = Box::pin(self.upstream.wake(rested)).await
-        {
-            return Ok(Connection::Http1(connection));
-        } else if takes != Takes::New && std::env::var_os("GATE").is_some() {
-            match Box::pin(self.upstream.gate.wait(|| self.upstream.take_idle(takes, company))).await {
-                Turn::Freed(connection) => return Ok(Connection::Http1(connection)),
-                Turn::Dial(permit) => _dialling = permit,
-            }
         }
         // Boxed, or every request would carry the room for a TLS handshake.
         Box::pin(self.upstream.confirm_or_dial(rested, takes, company)).await
