@@ -42,7 +42,7 @@ debug build. The two ran in turn. Waits are in ms.
 
 We took that tail for the cold start, when every other connection was closed while one made the check. So now all make it until one has passed. In four more
 pairs the worst wait fell from 250, 281, 333 and 139 to 67, 208, 261 and 83. The p99 did not: 15, 11, 25 and 9 became 13, 13, 16 and 22. So the guess explains only a part.
-**Writes match reads in failures and at the median, but their p99 is two to three times as long.** The probe doubles what the backend serves.
+The rest of that tail is [the cold start too](#the-writes-tail). The probe doubles what the backend serves.
 `backend_reads_body_first` leaves it out.
 
 | A Node backend that tiles nearly saturate | p50 | p99 |
@@ -66,3 +66,21 @@ We had expected more failed writes, as in the prototype. These runs show no diff
 and a longer round trip widens the race of a kept connection. Payments keep their new connection, and their doubts did not rise.
 
 A backend whose idle timeout is under a second will also fail some writes. None of the usual servers has so short a default.
+
+## The writes' tail
+
+We had two more guesses, and built both (e06d68e8). One was that every write with no idle connection dials, and that the handshakes put Node further behind: so with four dials
+under way, a request waited up to 100 ms for a freed connection. The other was that spare connections rest for over a second and are lost to writes: so a probe woke them.
+
+| 3,000 a second for 10 s, in turn, in ms | p99 | Worst |
+| --- | --- | --- |
+| Reads | 6, 10, 7 | 51, 102, 71 |
+| Writes | 8, 23, 11 | 138, 323, 109 |
+| With waking | 10, 20, 14 | 222, 225, 256 |
+| With the gate on dials | 26, 25, 28 | 55, 43, 53 |
+| With both | 41, 24, 41 | 76, 52, 72 |
+| Reads after the first 2 s, in a release build | 6, 7, 7 | 8, 13, 12 |
+| Writes there, with neither | 7, 6, 6 | 30, 18, 33 |
+
+We should have looked first at when the slow writes came. The load steps from nothing to 3,000 a second at a Node that has compiled nothing, and 100 ms are 1% of the run.
+**After that, writes do as well as reads.** Neither design was kept. The gate shortens the worst wait, but doubles the p99, and with three busy loops on the backend's cores it did not prevent a collapse (p99 of 7.6 and 10.3 s, against 15.5 and 16.6).

@@ -27,6 +27,7 @@ HERE = Path(__file__).parent
 Json = dict[str, Any]
 Process = subprocess.Popen[str]
 # The fleet's phones connect for this long before its workload starts.
+COLD_S = 2
 WARM_UP_S = 5
 SERVERS = {
     "node": "node {here}/app.js {port} {keys}",
@@ -95,6 +96,8 @@ class Site:
             for name, counter in counters.items()
         }
         waits = {name: round(report["interactive_ms"][name]) for name in ["p50", "p99", "max"]}
+        if report["other_ms"]["count"]:
+            waits["others_p99"] = round(report["other_ms"]["p99"])
         return {name: report[name] for name in ["requests", "failed", "wrong"]} | waits | totals
 
 
@@ -127,8 +130,10 @@ def payments(rate: int, seconds: int) -> Iterator[Json]:
 
 
 def rides(method: str, rate: int, seconds: int) -> Iterator[Json]:
+    """Those of the first seconds meet a cold backend with no connections, and are reported apart."""
     for n in range(rate * seconds):
-        yield request(n % 200, n * 1000 / rate, method, f"/rides/{n % 200}", "ride")
+        kind = "other" if n < COLD_S * rate else "ride"
+        yield request(n % 200, n * 1000 / rate, method, f"/rides/{n % 200}", kind)
 
 
 def lose_one_of_two(site: Site, fault: str) -> Json:

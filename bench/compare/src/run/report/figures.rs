@@ -37,7 +37,11 @@ impl Measure {
         Self {
             name,
             of,
-            text: |share| if share == 0.0 { "0".into() } else { format!("{:.2}%", share * 100.0) },
+            text: |share| match share {
+                0.0 => "0".into(),
+                _ if share.is_nan() => "not counted".into(),
+                _ => format!("{:.2}%", share * 100.0),
+            },
         }
     }
 }

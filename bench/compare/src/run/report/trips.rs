@@ -28,7 +28,9 @@ pub(super) const OPENINGS: [Measure; 12] = [
 /// The share of returns and restarts that sent requests in their first flight, and had them accepted.
 pub(super) const EARLY: Measure = Measure::share("0-RTT", |r| {
     let comebacks = trips(r).return_.first_answer_ms.count + trips(r).restart.first_answer_ms.count;
-    r.counters.get("connections_with_early_data").map_or(0.0, |&early| early as f64 / comebacks.max(1) as f64)
+    r.counters
+        .get("connections_with_early_data")
+        .map_or(f64::NAN, |&early| early as f64 / comebacks.max(1) as f64)
 });
 
 /// The share of link bytes that crossed the second network.
