@@ -128,8 +128,8 @@ import json, sys
 runs = [json.load(open(path)) for path in sys.argv[1:]]
 print("\nIn all:", sum(len(run["faults"]) for run in runs), "faults,",
       sum(run["findings"]["payments"]["sent"] for run in runs), "payments,",
-      sum(sum(run["in_doubt"].values()) for run in runs), "left in doubt,",
-      sum(len(run["findings"]["violations"]) + len(run["problems"]) for run in runs), "violations")
+      sum(toll["doubts"] for run in runs for toll in run["findings"]["tolls"]), "left in doubt,",
+      sum(len(run["findings"]["violations"]) for run in runs), "violations")
 END
 printf '\n%d passed, %d failed\n' $((${#parts[@]} - failed)) $failed
 [ $failed = 0 ]

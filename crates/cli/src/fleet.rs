@@ -13,8 +13,9 @@ use anyhow::Context;
 use larkwire::tls::ClientTls;
 use larkwire_lab::fleet::{self, Fleet, Observation, Observer, Options, Progress, Target};
 use larkwire_lab::history;
+use larkwire_lab::map::Map;
 use larkwire_lab::report::{Floor, Report, grouped};
-use larkwire_lab::workload::WARM_UP;
+use larkwire_lab::workload::{Class, WARM_UP};
 
 use crate::process;
 use crate::scenario::{Output, Scenario};
@@ -35,8 +36,11 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 )]
 pub(crate) struct Args {
     /// The servers, of which each phone picks one
-    #[arg(long, value_name = "ADDR", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "ADDR", value_delimiter = ',', required_unless_present = "map")]
     edge: Vec<String>,
+    /// Put the phones in the cities of this map, as `drill` writes it. With no --edge, each starts from two of its edges
+    #[arg(long, value_name = "JSON")]
+    map: Option<PathBuf>,
     /// The certificates to trust
     #[arg(long, value_name = "PEM")]
     ca: PathBuf,
@@ -64,9 +68,9 @@ pub(crate) struct Args {
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
-    /// Send each POST and PATCH as a payment, under a key that the client draws and can steer to a shard that works
-    #[arg(long)]
-    client_keys: bool,
+    /// Send these as payments, under keys that the client draws and can steer to a shard that works
+    #[arg(long, value_name = "REQUESTS", num_args = 0..=1, require_equals = true, default_missing_value = "posts")]
+    client_keys: Option<ClientKeys>,
     /// How many threads run the phones [default: one for every 150, up to half of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -78,6 +82,14 @@ pub(crate) struct Args {
     progress: bool,
     #[command(flatten)]
     scenario: Scenario,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ClientKeys {
+    /// Each POST and PATCH
+    Posts,
+    /// Those of the class `payment`
+    Payments,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -127,7 +139,12 @@ impl Args {
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },
             audit: self.audit,
-            client_keys: if self.client_keys { |_| true } else { |_| false },
+            client_keys: match self.client_keys {
+                None => |_| false,
+                Some(ClientKeys::Posts) => |_| true,
+                Some(ClientKeys::Payments) => |request| request.class == Class::Payment,
+            },
+            map: self.map.as_deref().map(Map::read).transpose()?.map(Arc::new),
             history: history.transpose()?.map(Arc::new),
             observer: self.waits.as_deref().map(record_waits).transpose()?,
             threads,
@@ -161,7 +178,9 @@ fn record_waits(path: &Path) -> anyhow::Result<Arc<Observer>> {
 async fn watch(options: Options, show_progress: bool) -> anyhow::Result<Report> {
     let mut interrupt = pin!(process::stop_signal()?);
     let mut interrupted = false;
-    let (mut workload, link) = (options.workload.clone(), options.link.clone());
+    let mut workload = options.workload.clone();
+    // A floor knows no distances.
+    let link = if options.map.is_none() { options.link.clone() } else { None };
     let mut fleet = Fleet::start(options)?;
     let mut ticks = tokio::time::interval_at((fleet.epoch() + PROGRESS_PERIOD).into(), PROGRESS_PERIOD);
     loop {

@@ -4,6 +4,7 @@ mod allocator;
 mod backend;
 mod check;
 mod demo;
+mod drill;
 mod edge;
 mod faults;
 mod fleet;
@@ -18,6 +19,7 @@ mod scenario;
 mod sim;
 mod trace;
 mod values;
+mod wire;
 
 use std::process::ExitCode;
 
@@ -48,6 +50,8 @@ enum Command {
     Backend(backend::Args),
     /// Relay UDP, giving each client its own emulated link
     Link(link::Args),
+    /// Relay TCP, with the delay of a distance
+    Wire(wire::Args),
     /// Print a generated cellular link, in the format of recorded ones
     Trace(trace::Args),
     /// Run many phones in one process, and check every response
@@ -58,6 +62,8 @@ enum Command {
     Check(check::Args),
     /// Kill, freeze and cut off edges, backends and the ledger under load, and check the histories
     Faults(faults::Args),
+    /// Run a whole fleet on this machine through a release and a lost zone, and check the histories
+    Drill(drill::Args),
     /// Encode or decode the QPACK offline interop format
     Qpack(qpack::Args),
 }
@@ -73,11 +79,13 @@ fn main() -> ExitCode {
         Command::Ledger(args) => ledger::run(args),
         Command::Backend(args) => backend::run(args),
         Command::Link(args) => link::run(args),
+        Command::Wire(args) => wire::run(args),
         Command::Trace(args) => trace::run(args),
         Command::Fleet(args) => fleet::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Check(args) => check::run(args),
         Command::Faults(args) => faults::run(args),
+        Command::Drill(args) => drill::run(args),
         Command::Qpack(args) => qpack::run(args),
     };
     logging::finish(result.as_ref().err());

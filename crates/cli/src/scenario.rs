@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use larkwire_lab::link::{LinkArgs, LinkSpec, SecondLinkUse};
 use larkwire_lab::report::Report;
-use larkwire_lab::workload::{Apps, Generator, Kind, Workload};
+use larkwire_lab::workload::{Apps, Generator, Kind, Share, Workload};
 
 use crate::{process, values};
 
@@ -26,6 +26,9 @@ pub(crate) struct Scenario {
     /// How many phones [default: 100, or all of a file's]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     phones: Option<u32>,
+    /// Run only this share of those phones, such as 1/4. Give every share the same --seed
+    #[arg(long, value_name = "I/N")]
+    share: Option<Share>,
     /// For how long they start requests [default: 40, 120 for trips, or all of a file]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     seconds: Option<u32>,
@@ -35,6 +38,9 @@ pub(crate) struct Scenario {
     /// Scale its tiles
     #[arg(long, value_name = "PERCENT", default_value = "100", conflicts_with = "workload")]
     tile_percent: u16,
+    /// Ask for only this share of the tiles
+    #[arg(long, value_name = "PERCENT", default_value = "100", value_parser = clap::value_parser!(u8).range(..=100))]
+    tiles_kept_percent: u8,
     /// The mean time between one phone's payments in rush hour
     #[arg(long, value_name = "MS", default_value = "30000", conflicts_with = "workload")]
     payment_gap_ms: NonZeroU32,
@@ -114,6 +120,8 @@ impl Scenario {
                 all_mark_priority: self.priority,
             }),
         };
+        let workload =
+            workload.share(self.share.unwrap_or(Share::ALL)).with_fewer_tiles(self.tiles_kept_percent);
         Ok(if self.no_priority { workload.without_priority() } else { workload })
     }
 }

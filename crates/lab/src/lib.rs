@@ -6,6 +6,7 @@ pub mod certificate;
 pub mod fleet;
 pub mod history;
 pub mod link;
+pub mod map;
 pub mod report;
 pub mod sim;
 pub mod stage;

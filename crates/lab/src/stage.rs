@@ -181,6 +181,11 @@ impl Process {
         Ok(text)
     }
 
+    /// How it ended, if it has.
+    pub fn status(&mut self) -> anyhow::Result<Option<ExitStatus>> {
+        Ok(self.child.try_wait()?)
+    }
+
     /// Waits until it has exited.
     pub async fn wait(&mut self) -> anyhow::Result<ExitStatus> {
         Ok(self.child.wait().await?)

@@ -32,6 +32,7 @@ FAULTS: dict[str, tuple[str, Callable[[Node], object]]] = {
     "kill": ("SIGKILL the node's Patronis and PostgreSQL servers", lambda node: node.patronis().kill()),
     "pause": ("SIGSTOP them", lambda node: node.patronis().pause()),
     "resume": ("SIGCONT them", lambda node: node.patronis().resume()),
+    "power-off": ("SIGKILL them and the node's etcd", lambda node: node.services().kill()),
     "cut": ("cut the node off from edges, replicas and etcd", lambda node: node.cut_mark.touch()),
     "heal": ("end the cut", lambda node: node.cut_mark.unlink(missing_ok=True)),
     "wipe": ("empty a killed node's disk", Node.wipe),
@@ -65,6 +66,7 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--direct", action="store_true", help="no relay on loopback: faster, but no `cut`")
     start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size a shard (needs root)")
     start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
+    start.add_argument("--zones", help="the three nodes' `larkwire.zone`, with commas")
     start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
     start.add_argument("--release", type=Path, metavar="FOLDER", help="begin on an earlier bin/ and patroni.yml")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
@@ -79,6 +81,8 @@ def parser() -> argparse.ArgumentParser:
         verbs.add_parser(name, help=description).add_argument("--shard", type=int)
     healthy = verbs.add_parser("healthy", help="succeed if any one node could be lost, and primaries are spread")
     healthy.add_argument("--wait", type=float, default=0, metavar="SECONDS")
+    listing = verbs.add_parser("processes", help="print the IDs of a node's processes, or of every node's")
+    listing.add_argument("node", type=int, choices=range(3), nargs="?")
     verbs.add_parser("reset", help="break all connections and end every cut, dropping what was held back")
     verbs.add_parser("forget", help="delete one of the first shard's keys from etcd").add_argument("key")
     upgrade_verb = verbs.add_parser("upgrade", help="upgrade each shard from --release; it can be run again")
@@ -111,6 +115,9 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             print(synchronous(chosen_shard(cluster, args))[0].node.index)
         case "healthy":
             retry(lambda: check_health(cluster), args.wait)
+        case "processes":
+            for node in cluster.local_nodes() if args.node is None else [Node(cluster, args.node)]:
+                print(*node.services().processes())
         case "reset":
             Service(cluster.folder / "relay").kill()
             for node in cluster.local_nodes():
@@ -154,6 +161,9 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
         raise ClusterError("LARKWIRE_CLUSTER_PASSWORD may hold only letters and digits")
     if not all("=" in setting for setting in args.set + args.tag):
         raise ClusterError("--set and --tag take NAME=VALUE")
+    zones = args.zones.split(",") if args.zones else []
+    if len(zones) not in (0, 3):
+        raise ClusterError("--zones needs three names")
     folder.mkdir(parents=True, exist_ok=True)
     if USER:
         folder.chmod(folder.stat().st_mode | 0o011)
@@ -163,7 +173,7 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     parameters, tags = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag))
     password = password or secrets.token_hex(12)
     release = str(args.release.resolve()) if args.release else None
-    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release)
+    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release, zones)
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster

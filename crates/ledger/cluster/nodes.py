@@ -53,6 +53,8 @@ class Settings:
     tags: dict[str, str] = field(default_factory=dict)
     # The folder with the patroni.yml, and any bin/, of the earlier release that the cluster began on.
     release: str | None = None
+    # Each node's, if they are named.
+    zones: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -135,6 +137,9 @@ class Node:
 
     def patronis(self) -> Group:
         return Group([member.patroni for member in self.members()])
+
+    def services(self) -> Group:
+        return Group([*self.patronis().services, self.etcd])
 
     def listen(self, port: int) -> str:
         return f"{self.host}:{port + BEHIND_RELAY * self.cluster.settings.relayed}"
@@ -310,6 +315,7 @@ class Member:
         parameters = {"unix_socket_directories": "", "dynamic_shared_memory_type": "mmap"}
         if settings.disk_mb:
             parameters |= {"max_wal_size": f"{settings.disk_mb // 4}MB"}
+        zone = {"larkwire.zone": settings.zones[node.index]} if settings.zones else {}
         # One shard is as well off on any machine.
         preferred = settings.shards > 1 and self == Shard(node.cluster, self.shard).preferred()
         return {
@@ -330,7 +336,7 @@ class Member:
                     "replication": {"username": "replicator", **account},
                 },
                 "pg_hba": [f"host {database} all all scram-sha-256" for database in ("all", "replication")],
-                "parameters": parameters | settings.parameters,
+                "parameters": parameters | zone | settings.parameters,
             },
         }
 

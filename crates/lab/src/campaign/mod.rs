@@ -2,13 +2,13 @@
 //!
 //! Each fault is played as a *scene*. A scene hurts the *rig*, may follow single *probe* payments through the harm, and
 //! checks what must hold for them. The rig is then mended, and the next scene begins once every edge takes payments.
-//! Meanwhile a fleet keeps up the load, and what it saw is set against the times of the faults at the end.
+//! Meanwhile a fleet keeps up the load, and the checker sets its history against the faults' at the end.
 
+pub mod drill;
 mod fault;
 mod gate;
 mod options;
 mod probe;
-mod relay;
 mod rig;
 mod scenes;
 mod store;
@@ -17,10 +17,9 @@ mod timeline;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use larkwire_ledger::operator::{State, Unsettled};
+use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -30,12 +29,13 @@ pub use self::options::Options;
 use self::probe::{Probe, Probes};
 use self::rig::Rig;
 pub use self::store::Ledger;
-pub use self::summary::{Summary, Timing};
-use self::timeline::{Blow, Timeline};
+pub use self::summary::Summary;
+use self::timeline::Timeline;
 use self::waiting::{eventually, within};
 use crate::fleet::{self, Fleet};
-use crate::history::{self, Purpose, Writer};
+use crate::history::{self, Blow, Event, Purpose, Reach, Role, Waits, Writer, millis, unix_ms};
 use crate::link::LinkSpec;
+use crate::report::Marker;
 use crate::workload::{Generator, Kind, Workload};
 
 /// The load runs alone for this long before the first fault, to show that nothing is left in doubt without one.
@@ -69,6 +69,9 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     let path = rig.stage.file("phones.jsonl");
     let history = Arc::new(Writer::create(&path, fleet::history_role(larkwire::Timeouts::default()))?);
     rig.histories.push(path);
+    let path = rig.stage.file("conductor.jsonl");
+    let conductor = Writer::create(&path, Role::Conductor)?;
+    rig.histories.push(path);
     let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
     let (timeline, played, blows, confirmed, recoveries) = Default::default();
     let mut campaign = Campaign { rig, probes, timeline, rng, played, blows, confirmed, recoveries };
@@ -76,25 +79,41 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
 
     let mut load = campaign.start_load(options, history)?;
     tokio::time::sleep_until((load.epoch() + CALM).into()).await;
-    let mut problems = Vec::new();
+    let epoch_ms = unix_ms() - millis(load.epoch().elapsed());
+    let calm = Blow::now("calm", Reach::Calm, Vec::new());
+    conductor.record(&Event::Blow(Blow { struck_ms: epoch_ms, mended_ms: unix_ms(), ..calm }));
     for (index, &fault) in deck.iter().enumerate() {
         announce(index + 1, deck.len(), fault);
         if let Err(problem) = campaign.play(fault).await {
             tracing::error!(%fault, "{problem:#}");
-            problems.push(format!("fault {} ({fault}): {problem:#}", index + 1));
+            conductor.record(&Event::Mishap(format!("fault {} ({fault}): {problem:#}", index + 1)));
         }
         campaign.mend().await.with_context(|| format!("no recovery from fault {} ({fault})", index + 1))?;
         tokio::time::sleep(options.rest).await;
     }
 
     load.stop();
-    let report = load.report().await?;
+    let mut report = load.report().await?;
     for probe in std::mem::take(&mut campaign.confirmed) {
         campaign.probes.restart(&probe, None)?.send(Purpose::Audit, None).await;
     }
-    let in_doubt = campaign.claims_in_doubt().await?;
-    let findings = history::check_files(&campaign.rig.histories)?;
-    Ok(Summary::new(&campaign, load.epoch(), &in_doubt, report, findings, problems))
+    // Scenes judge their own probes.
+    for doubt in
+        store::doubts(&campaign.rig.store.location(), |request| !request.contains(gate::PREFIX)).await?
+    {
+        conductor.record(&Event::Doubt(doubt));
+    }
+    for blow in campaign.blows {
+        report.markers.push(Marker { at_ms: blow.struck_ms - epoch_ms, label: blow.fault.clone() });
+        conductor.record(&Event::Blow(blow));
+    }
+    conductor.verify()?;
+    Ok(Summary {
+        faults: campaign.played,
+        findings: history::check_files(&campaign.rig.histories)?,
+        recoveries: Waits::of(campaign.recoveries.into_iter().map(millis)),
+        load: report,
+    })
 }
 
 impl Campaign {
@@ -105,7 +124,7 @@ impl Campaign {
         Fleet::start(fleet::Options {
             link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
             audit: true,
-            client_keys: |phone| phone % 2 == 0,
+            client_keys: |request| request.phone % 2 == 0,
             marks_puts: |phone| phone % 4 < 2,
             history: Some(history),
             threads: (options.phones as usize).div_ceil(fleet::PHONES_PER_THREAD),
@@ -126,17 +145,8 @@ impl Campaign {
             let probe = self.probes.payment(Some(edge.node.address), Hold::Nowhere).await?;
             probe.confirm().await.with_context(|| format!("at {}", edge.node.address))?;
         }
-        let now = Instant::now();
-        self.blows.iter_mut().for_each(|blow| _ = blow.mended.get_or_insert(now));
+        let now_ms = unix_ms();
+        self.blows.iter_mut().for_each(|blow| blow.mended_ms = blow.mended_ms.min(now_ms));
         Ok(())
-    }
-
-    async fn claims_in_doubt(&self) -> anyhow::Result<Vec<Unsettled>> {
-        let list = async || {
-            let claims = self.rig.store.operator().await?.list().await?;
-            ensure!(claims.iter().all(|claim| claim.state != State::Running), "a claim is still running");
-            Ok(claims)
-        };
-        eventually("the last payments to end", list).await
     }
 }

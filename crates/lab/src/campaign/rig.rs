@@ -12,13 +12,12 @@ use tokio::process::Command;
 
 use super::Options;
 use super::gate::{self, Gatehouse};
-use super::relay::Relay;
 use super::store::Store;
 use super::waiting::within;
 use crate::backend::Backend;
 use crate::fleet::{Cuts, Target};
 use crate::history::{Role, Writer};
-use crate::link::Direction;
+use crate::link::{Direction, Wire};
 use crate::stage::{Process, Stage};
 use crate::workload::SERVER_NAME;
 
@@ -52,7 +51,7 @@ pub(super) struct Node {
 pub(super) struct Edge {
     pub(super) node: Node,
     /// Its way to the ledger.
-    pub(super) relay: Relay,
+    pub(super) relay: Wire,
     /// How far off its clock is when it next starts.
     pub(super) clock_hours: i32,
 }
@@ -63,7 +62,7 @@ impl Rig {
         let store = Store::start(&options.ledger, &options.folder, will_grow).await?;
         let mut edges = Vec::new();
         for index in 0..EDGES {
-            edges.push(Edge { node: Node::new(index), relay: Relay::default(), clock_hours: 0 });
+            edges.push(Edge { node: Node::new(index), relay: Wire::start(), clock_hours: 0 });
         }
         let history = stage.file("gatehouse.jsonl");
         let mut rig = Self {

@@ -1,15 +1,18 @@
 //! The ledger under test: a SQLite file, or sharded PostgreSQL behind its launcher.
 
 use std::fs::{self, File};
-use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Context, ensure};
-use larkwire_ledger::operator::Operator;
+use larkwire_ledger::operator::{Operator, State};
 use tokio::process::Command;
 
-use super::relay::Relay;
 use super::waiting::{STUCK_AFTER, eventually};
+use crate::history::Doubt;
+use crate::link::{Direction, Wire};
 
 /// The largest file system that a campaign will fill.
 const MAX_DISK_BYTES: u64 = 1 << 30;
@@ -42,9 +45,18 @@ pub(super) enum Store {
 pub(super) struct Cluster {
     launcher: PathBuf,
     folder: PathBuf,
-    urls: Vec<String>,
+    urls: Vec<ShardUrl>,
     /// How many of the shards an edge is told of when it starts.
     in_use: usize,
+}
+
+/// A shard's `ACCOUNT@SERVERS/DATABASE`.
+#[derive(Clone)]
+pub(super) struct ShardUrl {
+    pub(super) account: String,
+    /// Each node's.
+    pub(super) servers: Vec<SocketAddr>,
+    pub(super) database: String,
 }
 
 /// Keeps one edge from writing to the ledger until it is dropped.
@@ -53,7 +65,7 @@ pub(super) enum Stall {
     Lock {
         _holder: rusqlite::Connection,
     },
-    Network(Relay),
+    Network(Wire),
 }
 
 /// Keeps a SQLite ledger's disk full until it is dropped.
@@ -66,17 +78,10 @@ impl Store {
                 Ok(Self::Sqlite(small_disk.as_deref().unwrap_or(folder).join("ledger.db")))
             }
             Ledger::Cluster { launcher } => {
-                let mut cluster = Cluster {
-                    launcher: launcher.clone(),
-                    folder: folder.join("cluster"),
-                    urls: Vec::new(),
-                    in_use: 1,
-                };
-                let owner = std::process::id().to_string();
-                let urls = cluster.run(&["up", "--disk-mb", NODE_DISK_MB, "--owner", &owner]).await?;
-                cluster.urls = urls.split(' ').map(str::to_owned).collect();
-                if !will_grow {
-                    cluster.use_every_shard();
+                let mut cluster =
+                    Cluster::start(launcher, folder.join("cluster"), &["--disk-mb", NODE_DISK_MB]).await?;
+                if will_grow {
+                    cluster.in_use = 1;
                 }
                 let store = Self::Cluster(cluster);
                 let init = async || Ok(larkwire_ledger::init(&store.location(), &[]).await?);
@@ -89,22 +94,20 @@ impl Store {
     pub(super) fn location(&self) -> String {
         match self {
             Self::Sqlite(path) => path.display().to_string(),
-            Self::Cluster(cluster) => cluster.urls[..cluster.in_use].join(" "),
+            Self::Cluster(cluster) => cluster.location(),
         }
     }
 
     /// The location for an edge whose connections, if it makes any, go through `relay`.
-    pub(super) async fn location_through(&self, relay: &Relay) -> anyhow::Result<String> {
+    pub(super) async fn location_through(&self, relay: &Wire) -> anyhow::Result<String> {
         let Self::Cluster(cluster) = self else { return Ok(self.location()) };
         let mut shards = Vec::new();
-        for url in &cluster.urls[..cluster.in_use] {
-            let parts = url.split_once('@').and_then(|(user, rest)| Some((user, rest.split_once('/')?)));
-            let (user, (nodes, database)) = parts.context("the launcher's URL is not USER@HOSTS/DATABASE")?;
-            let mut relayed = Vec::new();
-            for node in nodes.split(',') {
-                relayed.push(relay.to(node).await?.to_string());
+        for mut url in cluster.urls().iter().cloned() {
+            for server in &mut url.servers {
+                *server =
+                    relay.relay((Ipv4Addr::LOCALHOST, 0).into(), &server.to_string(), Duration::ZERO).await?;
             }
-            shards.push(format!("{user}@{}/{database}", relayed.join(",")));
+            shards.push(url.to_string());
         }
         Ok(shards.join(" "))
     }
@@ -115,9 +118,9 @@ impl Store {
     }
 
     /// Stalls the edge whose connections go through `relay`.
-    pub(super) fn stall(&self, relay: &Relay) -> anyhow::Result<Stall> {
+    pub(super) fn stall(&self, relay: &Wire) -> anyhow::Result<Stall> {
         let Self::Sqlite(path) = self else {
-            relay.set_cut(&[crate::link::Direction::Up]);
+            relay.set_cut(&[Direction::Up]);
             return Ok(Stall::Network(relay.clone()));
         };
         let connection = rusqlite::Connection::open(path)?;
@@ -135,6 +138,34 @@ impl Store {
 }
 
 impl Cluster {
+    /// Starts the nodes, with these flags for the launcher's `up`. They hold no ledger yet.
+    pub(super) async fn start(launcher: &Path, folder: PathBuf, flags: &[&str]) -> anyhow::Result<Self> {
+        let mut cluster = Self { launcher: launcher.to_owned(), folder, urls: Vec::new(), in_use: 0 };
+        let owner = std::process::id().to_string();
+        let urls = cluster.run(&[&["up", "--owner", &owner], flags].concat()).await?;
+        cluster.urls = urls.split(' ').map(ShardUrl::parse).collect::<anyhow::Result<_>>()?;
+        cluster.use_every_shard();
+        Ok(cluster)
+    }
+
+    /// Those of the shards that are in use.
+    pub(super) fn urls(&self) -> &[ShardUrl] {
+        &self.urls[..self.in_use]
+    }
+
+    pub(super) fn location(&self) -> String {
+        self.urls().iter().map(ShardUrl::to_string).collect::<Vec<_>>().join(" ")
+    }
+
+    /// The IDs of one node's processes, or of every node's.
+    pub(super) async fn processes(&self, node: Option<usize>) -> anyhow::Result<Vec<u32>> {
+        let ids = match node {
+            Some(node) => self.run(&["processes", &node.to_string()]).await?,
+            None => self.run(&["processes"]).await?,
+        };
+        Ok(ids.split_whitespace().map(str::parse).collect::<Result<_, _>>()?)
+    }
+
     /// Does `verb` to one node.
     pub(super) async fn node(&self, verb: &str, node: usize) -> anyhow::Result<()> {
         self.run(&[verb, &node.to_string()]).await.map(drop)
@@ -165,6 +196,37 @@ impl Cluster {
         ensure!(output.status.success(), "the launcher's `{}` failed: {}", args.join(" "), complaint.trim());
         Ok(String::from_utf8(output.stdout)?.trim().to_owned())
     }
+}
+
+impl ShardUrl {
+    fn parse(url: &str) -> anyhow::Result<Self> {
+        let parts = url.split_once('@').and_then(|(account, rest)| Some((account, rest.split_once('/')?)));
+        let (account, (servers, database)) =
+            parts.context("the launcher's URL is not USER@HOSTS/DATABASE")?;
+        let servers = servers.split(',').map(str::parse).collect::<Result<_, _>>()?;
+        Ok(Self { account: account.to_owned(), servers, database: database.to_owned() })
+    }
+}
+
+impl fmt::Display for ShardUrl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let servers: Vec<_> = self.servers.iter().map(SocketAddr::to_string).collect();
+        write!(f, "{}@{}/{}", self.account, servers.join(","), self.database)
+    }
+}
+
+/// Waits until no claim is running, and lists those in doubt whose method and path are wanted.
+pub(super) async fn doubts(location: &str, is_wanted: fn(&str) -> bool) -> anyhow::Result<Vec<Doubt>> {
+    let list = async || {
+        let claims = Operator::open(location).await?.list().await?;
+        ensure!(claims.iter().all(|claim| claim.state != State::Running), "a claim is still running");
+        Ok(claims)
+    };
+    let claims = eventually("the last payments to end", list).await?;
+    let wanted = claims.iter().filter(|claim| is_wanted(&claim.request));
+    Ok(wanted
+        .map(|claim| Doubt { key: claim.key.text().escape_ascii().to_string(), pid: claim.claimant.pid })
+        .collect())
 }
 
 impl Ballast {

@@ -3,6 +3,7 @@
 //! The phones are dealt out among threads. A thread has its own runtime, [`Tower`] and tally, so threads share nothing
 //! but the history file.
 
+mod backbone;
 mod options;
 mod phone;
 mod rider;
@@ -47,7 +48,10 @@ impl Fleet {
     pub fn start(options: Options) -> anyhow::Result<Self> {
         let phones = options.workload.phones();
         ensure!(!phones.is_empty(), "there is no phone to run");
-        options.target.phone(0, options.target.client(), None)?;
+        options.target.phone(0, options.client(0), None)?;
+        if let (None, Some(history)) = (&options.link, &options.history) {
+            history.record(&history::Event::Wired);
+        }
         let swapper = options.mint_ids.then(|| options.workload.id_swapper());
         let threads = options.threads.clamp(1, phones.len());
         let warm_up = if options.workload.has_stays() { Duration::ZERO } else { options.warm_up };

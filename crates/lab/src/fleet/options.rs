@@ -12,6 +12,7 @@ use larkwire::tls::ClientTls;
 use super::{Cuts, Finished, Phone};
 use crate::history::{self};
 use crate::link::{LinkSpec, SecondLinkUse};
+use crate::map::Map;
 use crate::workload::WARM_UP;
 use crate::workload::{Request, Workload};
 
@@ -62,6 +63,8 @@ pub struct Options {
     pub link: Option<Arc<LinkSpec>>,
     /// What phones do with a second network, if they have one. Without a link it is only another source address.
     pub second_link: Option<SecondLinkUse>,
+    /// Puts the phones in cities, whose distance from each edge adds to their links' delay.
+    pub map: Option<Arc<Map>>,
     /// Keep to standard HTTP/3.
     pub standard: bool,
     /// Swap the workload's request and trace IDs for minted ones.
@@ -70,8 +73,8 @@ pub struct Options {
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
-    /// The phones that send each POST and PATCH as a payment, under a key that the client draws and can steer.
-    pub client_keys: fn(u32) -> bool,
+    /// Which POSTs and PATCHes are sent as payments, under a key that the client draws and can steer.
+    pub client_keys: fn(&Request) -> bool,
     /// The phones that mark each PUT as safe to run late.
     pub marks_puts: fn(u32) -> bool,
     /// Where to record every call. Start it with [`history_role`](super::history_role).
@@ -94,6 +97,7 @@ impl Options {
             workload,
             link: None,
             second_link: None,
+            map: None,
             standard: false,
             mint_ids: false,
             warm_up: WARM_UP,
@@ -105,6 +109,18 @@ impl Options {
             sockets: 512,
             cuts: Arc::default(),
             observer: None,
+        }
+    }
+
+    /// On a map, a phone whose target names no edge starts from two of the map's.
+    pub(super) fn client(&self, phone: u32) -> client::Builder {
+        let Some(map) = &self.map else { return self.target.client() };
+        // TCP would pass by both the link and the distance.
+        let builder = self.target.client().tcp_fallback(false);
+        if self.target.edges.is_empty() {
+            map.seeds(phone).iter().fold(builder, client::Builder::edge)
+        } else {
+            builder
         }
     }
 }

@@ -14,9 +14,15 @@ use larkwire::payment::{self, Handle, Verdict};
 use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
 
 use crate::backend::{EXECUTION, RECEIVED, SHAREABLE};
-use crate::history::{self, Drawn, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
+use crate::history::{
+    self, Drawn, Ended, Event, Fingerprint, Moment, Outcome, Purpose, Repeat, Response, Seen, Writer, millis,
+};
 use crate::report::Ending;
 use crate::workload::Request;
+
+/// A request that starts this long after it was due shows that the fleet itself is short of CPU.
+pub(super) const LATE: Duration = Duration::from_millis(50);
+const SMALL_RESPONSE_BYTES: u64 = 3_000;
 
 /// A client, and the name under which a history knows it.
 #[derive(Clone, Debug)]
@@ -59,6 +65,13 @@ pub struct Finished {
     pub handle: Option<Handle>,
 }
 
+/// A request's place in its workload.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub(super) due: Instant,
+    pub(super) moment: Option<Moment>,
+}
+
 /// The longest waits of one call.
 struct Stopwatch {
     last: Instant,
@@ -69,6 +82,18 @@ struct Stopwatch {
 impl Phone {
     /// Sends `request` and reads its whole response, unless its time to be cancelled comes first.
     pub async fn call(&self, request: &Request, handling: Handling<'_>) -> Finished {
+        self.call_in_turn(request, handling, None).await
+    }
+
+    /// The same. With a turn, the history also has when and where it ran.
+    pub(super) async fn call_in_turn(
+        &self,
+        request: &Request,
+        handling: Handling<'_>,
+        turn: Option<Turn>,
+    ) -> Finished {
+        let begun =
+            self.history.as_ref().and(turn).map(|turn| (turn.due, self.begin(request, handling, turn)));
         let mut message = self.message(request);
         if matches!(handling, Handling::Keyed) {
             message.extensions_mut().insert(Keyed);
@@ -115,6 +140,7 @@ impl Phone {
             Some(after) => tokio::time::timeout(after, exchange).await.ok(),
             None => Some(exchange.await),
         };
+        let cut = watch.head.is_some() && matches!(ended, Some(Err(_)));
         finished.outcome = match ended {
             None => Outcome::Cancelled,
             Some(Ok(response)) => Outcome::Response(response),
@@ -139,9 +165,37 @@ impl Phone {
                 stall_ms,
                 outcome: finished.outcome.clone(),
                 drawn,
+                seen: begun.map(|(due, seen)| Seen {
+                    wait_ms: millis(due.elapsed()),
+                    cut,
+                    to: self.edge(),
+                    ..seen
+                }),
             }));
         }
         finished
+    }
+
+    fn begin(&self, request: &Request, handling: Handling<'_>, turn: Turn) -> Seen {
+        let delay = turn.due.elapsed();
+        let is_marked = request.header(history::SAFE_TO_RUN_LATE).is_some();
+        Seen {
+            due_ms: history::unix_ms().saturating_sub(millis(delay)),
+            wait_ms: 0,
+            class: request.class,
+            repeat: match handling {
+                Handling::Keyed => Repeat::DrawnKey,
+                _ if request.header(payment::KEY.as_str()).is_some() => Repeat::OwnKey,
+                _ if history::may_run_twice(&request.method, is_marked) => Repeat::Free,
+                _ => Repeat::Never,
+            },
+            large: request.response_bytes > SMALL_RESPONSE_BYTES,
+            late: delay > LATE,
+            cut: false,
+            from: self.edge(),
+            to: None,
+            moment: turn.moment,
+        }
     }
 
     /// The edge that it is connected to.

@@ -18,6 +18,8 @@ use crate::workload::{Request, Start};
 
 /// How many payments one phone audits at once.
 const AUDIT_WIDTH: usize = 2;
+/// The same if it has no link to fill.
+const WIRED_AUDIT_WIDTH: usize = 16;
 
 pub(super) struct Rider {
     pub(super) number: u32,
@@ -65,7 +67,8 @@ impl Rider {
             Process::Ended(saved) => std::mem::take(saved),
         };
         let Options { target, standard, history, second_link, .. } = &*self.options;
-        let client = target.client().standard(*standard).network(self.network.clone()).restore(saved);
+        let client =
+            self.options.client(self.number).standard(*standard).network(self.network.clone()).restore(saved);
         let second_path = second_link.and_then(SecondLinkUse::second_path).unwrap_or_default();
         let phone = target.phone(self.number, client.second_path(second_path), history.clone());
         let phone = phone.expect("the fleet has built a client from this target before it started");
@@ -111,6 +114,7 @@ impl Rider {
         let again = |(request, handle, purpose)| async move {
             phone.call(&request, Handling::Again(&handle, purpose)).await;
         };
-        stream::iter(receipts).for_each_concurrent(AUDIT_WIDTH, again).await;
+        let width = if self.options.link.is_some() { AUDIT_WIDTH } else { WIRED_AUDIT_WIDTH };
+        stream::iter(receipts).for_each_concurrent(width, again).await;
     }
 }

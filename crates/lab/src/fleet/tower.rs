@@ -22,7 +22,9 @@ use larkwire::net::{self, Datagram, Network, Socket, Transmit, UdpSocket};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
+use super::backbone::Backbone;
 use crate::link::{Access, Direction, Link, LinkSpec, SECOND_SOURCE, Wakefulness};
+use crate::map::Map;
 use crate::report::LinkBytes;
 
 /// Asked of the kernel for each socket, so that a busy thread adds no loss of its own.
@@ -52,6 +54,7 @@ struct State {
     schedule: BinaryHeap<Reverse<(Instant, u32)>>,
     /// Packets that have crossed their link and wait for the real socket.
     outbox: VecDeque<Outgoing>,
+    backbone: Option<Backbone<Leg>>,
     pump: Option<Waker>,
     bytes: LinkBytes,
 }
@@ -68,8 +71,18 @@ type Route = (SocketId, SocketAddr);
 
 type Outgoing = (Route, Bytes);
 
+/// A packet between cities.
+enum Leg {
+    Up(Outgoing),
+    /// To the phone with this index.
+    Down(u32, Route, Datagram),
+}
+
 #[derive(Default)]
 struct Phone {
+    number: u32,
+    /// All UDP payload from it and to it.
+    bytes: u64,
     links: Option<Links>,
     /// The network that its next socket is on.
     access: Access,
@@ -120,6 +133,7 @@ impl Tower {
             indexes: FxHashMap::default(),
             schedule: BinaryHeap::new(),
             outbox: VecDeque::new(),
+            backbone: None,
             pump: None,
             bytes: LinkBytes::default(),
         })));
@@ -136,9 +150,19 @@ impl Tower {
         });
         let mut state = self.0.lock();
         let index = state.phones.len() as u32;
-        state.phones.push(Phone { links, ..Phone::default() });
+        state.phones.push(Phone { number, links, ..Phone::default() });
         state.indexes.insert(number, index);
         Arc::new(Radio { tower: self.clone(), index, number, access: None })
+    }
+
+    pub(super) fn put_on(&self, map: Arc<Map>) {
+        self.0.lock().backbone = Some(Backbone::new(map));
+    }
+
+    /// One phone's part of [`Tower::link_bytes`].
+    pub(super) fn bytes_of(&self, number: u32) -> u64 {
+        let state = self.0.lock();
+        state.phones[state.indexes[&number] as usize].bytes
     }
 
     /// A phone's two networks, as its app would hand them to the client.
@@ -189,7 +213,7 @@ impl Tower {
             state.advance(Instant::now());
             state.flush(cx);
             state.pump = Some(cx.waker().clone());
-            if let Some(&Reverse((due, _))) = state.schedule.peek() {
+            if let Some(due) = state.next_at() {
                 timer.as_mut().reset(due.into());
                 ready!(timer.as_mut().poll(cx));
                 cx.waker().wake_by_ref();
@@ -245,16 +269,42 @@ impl State {
     fn send(&mut self, index: u32, packet: Outgoing) {
         let ((SocketId { access, .. }, _), _) = packet;
         self.count(Direction::Up, access, packet.1.len());
-        self.phones[index as usize].on_packet(access);
+        self.phones[index as usize].on_packet(access, packet.1.len());
         match &mut self.phones[index as usize].links {
             Some(links) => {
                 links.up.push_over(access, Instant::now(), packet.1.len(), packet);
                 self.reschedule(index);
             }
             None => {
-                self.outbox.push_back(packet);
+                self.travel(Instant::now(), index, Leg::Up(packet));
                 wake(&mut self.pump);
             }
+        }
+    }
+
+    fn next_at(&self) -> Option<Instant> {
+        let on_a_link = self.schedule.peek().map(|&Reverse((due, _))| due);
+        on_a_link.into_iter().chain(self.backbone.as_ref().and_then(Backbone::next_at)).min()
+    }
+
+    /// Takes a packet between its edge and the city of the phone with this index.
+    fn travel(&mut self, now: Instant, index: u32, leg: Leg) {
+        let (Leg::Up(((_, edge), _)) | Leg::Down(_, (_, edge), _)) = leg;
+        let Some(backbone) = &mut self.backbone else { return self.arrive(now, leg) };
+        let delay = backbone.delay(self.phones[index as usize].number, edge);
+        if delay.is_zero() {
+            return self.arrive(now, leg);
+        }
+        if backbone.next_at().is_none_or(|first| now + delay < first) {
+            wake(&mut self.pump);
+        }
+        backbone.push(now + delay, leg);
+    }
+
+    fn arrive(&mut self, now: Instant, leg: Leg) {
+        match leg {
+            Leg::Up(packet) => self.outbox.push_back(packet),
+            Leg::Down(index, route, datagram) => self.pass_down(now, index, route, datagram),
         }
     }
 
@@ -265,12 +315,12 @@ impl State {
             return;
         }
         match net::tag_of(&datagram.payload).and_then(|number| self.indexes.get(&number).copied()) {
-            Some(index) => self.pass_down(now, index, route, datagram),
+            Some(index) => self.travel(now, index, Leg::Down(index, route, datagram)),
             // A stateless reset names no connection, so every phone that it may be for gets it.
             None => {
                 for index in 0..self.phones.len() {
                     if self.phones[index].inboxes.iter().any(|inbox| inbox.route == route) {
-                        self.pass_down(now, index as u32, route, datagram.clone());
+                        self.travel(now, index as u32, Leg::Down(index as u32, route, datagram.clone()));
                     }
                 }
             }
@@ -279,7 +329,7 @@ impl State {
 
     fn pass_down(&mut self, now: Instant, index: u32, route: Route, datagram: Datagram) {
         let phone = &mut self.phones[index as usize];
-        phone.on_packet(route.0.access);
+        phone.on_packet(route.0.access, datagram.payload.len());
         match &mut phone.links {
             Some(links) => {
                 links.down.push_over(route.0.access, now, datagram.payload.len(), (route, datagram));
@@ -301,15 +351,22 @@ impl State {
     }
 
     fn advance(&mut self, now: Instant) {
+        while let Some(leg) = self.backbone.as_mut().and_then(|backbone| backbone.pop(now)) {
+            self.arrive(now, leg);
+        }
         while let Some(&Reverse((due, index))) = self.schedule.peek().filter(|entry| entry.0.0 <= now) {
             self.schedule.pop();
             let phone = &mut self.phones[index as usize];
             let Some(links) = phone.links.as_mut().filter(|_| phone.due == Some(due)) else { continue };
-            self.outbox.extend(std::iter::from_fn(|| links.up.pop(now)));
             while let Some((route, datagram)) = links.down.pop(now) {
                 deliver(&mut phone.inboxes, route, datagram);
             }
             phone.due = None;
+            while let Some(packet) =
+                self.phones[index as usize].links.as_mut().and_then(|links| links.up.pop(now))
+            {
+                self.travel(now, index, Leg::Up(packet));
+            }
             self.reschedule(index);
         }
     }
@@ -328,7 +385,8 @@ impl State {
 }
 
 impl Phone {
-    fn on_packet(&mut self, access: Access) {
+    fn on_packet(&mut self, access: Access, bytes: usize) {
+        self.bytes += bytes as u64;
         if let (Access::Second, Some(radio)) = (access, &mut self.second_radio) {
             radio.on_packet(Instant::now());
         }

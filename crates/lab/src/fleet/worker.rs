@@ -14,21 +14,24 @@ use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::phone::{LATE, Turn};
 use super::rider::Rider;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
-use crate::history::{Outcome, Purpose};
+use crate::history::{Moment, Outcome, Purpose};
 use crate::link::{Access, SecondLinkUse, Wakefulness, handovers};
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
 use crate::workload::{IdSwapper, Request, Start};
 
-/// A request that starts this long after it was due shows that the fleet itself is short of CPU.
-const LATE: Duration = Duration::from_millis(50);
 /// Phones dial during this share of the warm-up. The rest is for the last handshakes to finish.
 const DIALLING_SHARE: f64 = 0.7;
 /// The slowest transfer that the end of a run waits for.
 const CRAWL_BYTES_PER_SECOND: u64 = 8_000;
 /// The audit begins evenly over this time, so that it is no burst.
 const AUDIT_RAMP: Duration = Duration::from_secs(2);
+/// It takes longer if a thread's phones would begin closer together than this.
+const AUDIT_SPACING: Duration = Duration::from_millis(3);
+/// The time that a phone has to find its city. On a map, no stay's connection is closed sooner.
+const SETTLING: Duration = Duration::from_secs(5);
 
 pub(super) struct Worker {
     pub(super) options: Arc<Options>,
@@ -51,6 +54,14 @@ pub(super) struct Tally {
     blocked_streams_peak: u64,
     decoder_bytes_peak: u64,
     counters: BTreeMap<&'static str, u64>,
+}
+
+/// A stay, until its first request after [`SETTLING`].
+struct Arrival {
+    start: Start,
+    at: Instant,
+    requests: u32,
+    bytes_before: u64,
 }
 
 /// A request that has started. It counts as unfinished unless it is given another ending before it is dropped.
@@ -79,6 +90,9 @@ impl Worker {
             (self.options.sockets / self.options.threads / networks).try_into()?,
             self.options.cuts.clone(),
         );
+        if let Some(map) = &self.options.map {
+            tower.put_on(map.clone());
+        }
         let (timetables, requests) = (TaskTracker::new(), TaskTracker::new());
         let end = self.options.workload.duration();
         let mut riders = Vec::with_capacity(self.phones.len());
@@ -99,7 +113,7 @@ impl Worker {
             if !self.options.warm_up.is_zero() {
                 tokio::spawn(self.clone().warm_up(rider.clone(), self.place(index)));
             }
-            timetables.spawn(self.clone().follow_timetable(rider.clone(), requests.clone()));
+            timetables.spawn(self.clone().follow_timetable(rider.clone(), tower.clone(), requests.clone()));
             riders.push(rider);
         }
 
@@ -113,9 +127,10 @@ impl Worker {
         self.tally.lock().read_meters(&tower, &riders);
 
         let audits = TaskTracker::new();
+        let ramp = AUDIT_RAMP.max(AUDIT_SPACING * riders.len() as u32);
         for (index, rider) in riders.iter().enumerate().filter(|(_, rider)| !rider.receipts.lock().is_empty())
         {
-            audits.spawn(rider.clone().audit(AUDIT_RAMP.mul_f64(self.place(index))));
+            audits.spawn(rider.clone().audit(ramp.mul_f64(self.place(index))));
         }
         audits.close();
         audits.wait().await;
@@ -151,7 +166,8 @@ impl Worker {
         }
     }
 
-    async fn follow_timetable(self: Arc<Self>, rider: Arc<Rider>, requests: TaskTracker) {
+    async fn follow_timetable(self: Arc<Self>, rider: Arc<Rider>, tower: Tower, requests: TaskTracker) {
+        let mut arrival: Option<Arrival> = None;
         let mut swapper = self.swapper.clone();
         let timetable = async {
             for mut request in self.options.workload.requests(rider.number) {
@@ -159,15 +175,26 @@ impl Worker {
                 if let Some(start) = request.start
                     && rider.falls_idle_by(due).await
                 {
+                    if let Some(arrival) = arrival.take() {
+                        sleep_until(due.min(arrival.at + SETTLING).into()).await;
+                    }
                     // Boxed, so that a phone pays for a close only while it is in one.
                     Box::pin(self.end_stay(&rider, start, due)).await;
                     self.tally.lock().recorder.began(rider.number, start, request.at);
+                    if self.options.map.is_some() {
+                        arrival = Some(Arrival { start, at: due, requests: 0, bytes_before: 0 });
+                    }
                 }
                 sleep_until(due.into()).await;
+                let moment =
+                    arrival.as_mut().and_then(|arrival| arrival.note(due, tower.bytes_of(rider.number)));
+                if matches!(moment, Some(Moment::Settled { .. })) {
+                    arrival = None;
+                }
                 if let Some(swapper) = &mut swapper {
                     swapper.mint_into(&mut request, rider.phone().client.minter());
                 }
-                requests.spawn(rider.open.track_future(self.clone().send(rider.clone(), request)));
+                requests.spawn(rider.open.track_future(self.clone().send(rider.clone(), request, moment)));
             }
         };
         self.stop.run_until_cancelled(timetable).await;
@@ -182,10 +209,10 @@ impl Worker {
         }
     }
 
-    async fn send(self: Arc<Self>, rider: Arc<Rider>, mut request: Request) {
+    async fn send(self: Arc<Self>, rider: Arc<Rider>, mut request: Request, moment: Option<Moment>) {
         let due = self.epoch + request.at;
-        let client_keys = (self.options.client_keys)(request.phone)
-            && [Method::POST, Method::PATCH].contains(&request.method);
+        let client_keys =
+            (self.options.client_keys)(&request) && [Method::POST, Method::PATCH].contains(&request.method);
         request.headers.retain(|(name, _)| !client_keys || name != payment::KEY.as_str());
         if request.method == Method::PUT && (self.options.marks_puts)(request.phone) {
             request.headers.push((crate::history::SAFE_TO_RUN_LATE.into(), "?1".into()));
@@ -204,7 +231,7 @@ impl Worker {
         };
         let phone = rider.phone();
         let first_edge = self.options.observer.as_ref().and_then(|_| phone.edge());
-        let finished = phone.call(&request, handling).await;
+        let finished = phone.call_in_turn(&request, handling, Some(Turn { due, moment })).await;
         open.ending = finished.ending(due.elapsed());
         self.tally.lock().finish(&request, key, &finished, &open.ending);
         if let Some(observer) = &self.options.observer {
@@ -223,6 +250,20 @@ impl Worker {
         {
             rider.receipts.lock().push((request, handle, purpose));
         }
+    }
+}
+
+impl Arrival {
+    /// Takes a request, and the bytes that its phone's link has carried so far.
+    fn note(&mut self, due: Instant, link_bytes: u64) -> Option<Moment> {
+        let Self { start, requests, .. } = *self;
+        self.requests += 1;
+        if requests == 0 {
+            self.bytes_before = link_bytes;
+            return Some(Moment::Opening(start));
+        }
+        let bytes = u32::try_from(link_bytes - self.bytes_before).unwrap_or(u32::MAX);
+        (due >= self.at + SETTLING).then_some(Moment::Settled { start, requests, bytes })
     }
 }
 

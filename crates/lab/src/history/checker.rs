@@ -11,11 +11,12 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use anyhow::{Context, bail, ensure};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::account::Account;
 use super::{
-    Drawn, Ended, Event, Executed, Findings, Fingerprint, Outcome, Purpose, Response, Role, Rule, Sent,
-    VERSION, Violation,
+    Drawn, Ended, Event, Executed, Findings, Fingerprint, Knocks, Outcome, Peak, Purpose, Repeat, Response,
+    Role, Rule, Sent, VERSION, Violation, aims, tolls,
 };
 
 /// How late a deadline may fire. It allows for a busy process, not for the network.
@@ -35,12 +36,18 @@ pub fn check_files(paths: &[PathBuf]) -> anyhow::Result<Findings> {
     Ok(checker.finish())
 }
 
-/// Takes histories one by one. It keeps a few dozen bytes for each request, and a few hundred for each key.
+/// Takes histories one by one. It keeps about a hundred bytes for each request, and a few hundred for each key.
 #[derive(Default)]
 pub struct Checker {
     findings: Findings,
     has_phones: bool,
     has_backend: bool,
+    has_conductor: bool,
+    has_peaks: bool,
+    has_knocks: bool,
+    account: Account,
+    /// Payments whose outcome is unknown, and that came with no handle.
+    unresumable: Vec<Place>,
     requests: FxHashMap<Fingerprint, Fate>,
     not_processed: Vec<(Place, Fingerprint)>,
     /// Successes that did not say what the backend received, which only another backend may do.
@@ -85,6 +92,7 @@ impl Checker {
     pub fn read(&mut self, name: &str, history: impl BufRead) -> anyhow::Result<()> {
         let file = Rc::<str>::from(name);
         let mut role = None;
+        let mut is_wired = false;
         let mut open = BTreeMap::new();
         for (text, line) in history.lines().zip(1..) {
             let place = Place { file: file.clone(), line };
@@ -98,7 +106,8 @@ impl Checker {
                 (None, Event::Begin { version, writer }) => {
                     ensure!(version == VERSION, "{place}: this build reads version {VERSION}, not {version}");
                     self.has_backend |= writer == Role::Backend;
-                    self.has_phones |= writer != Role::Backend;
+                    self.has_conductor |= writer == Role::Conductor;
+                    self.has_phones |= matches!(writer, Role::Phones { .. });
                     role = Some(writer);
                 }
                 (Some(Role::Phones { .. }), Event::Sent(sent)) => {
@@ -112,12 +121,23 @@ impl Checker {
                     self.check_deadlines(&place, &ended, head_limit_ms, stall_limit_ms);
                     match open.remove(&ended.id) {
                         Some((_, sent)) => {
+                            self.add_sighting(&place, &sent, &ended, is_wired);
                             self.add_call(Call { place, sent, outcome: ended.outcome }, ended.drawn)
                         }
                         None => self.violate(Rule::EndsOnce, &place, "ends a request that is not open"),
                     }
                 }
                 (Some(Role::Backend), Event::Executed(executed)) => self.add_execution(place, executed),
+                (Some(Role::Phones { .. }), Event::Wired) => is_wired = true,
+                (Some(Role::Conductor), Event::Map(map)) => {
+                    self.account.map =
+                        Some(map.checked().with_context(|| format!("cannot use the map at {place}"))?);
+                }
+                (Some(Role::Conductor), Event::Blow(blow)) => self.account.blows.push(blow),
+                (Some(Role::Conductor), Event::Doubt(doubt)) => self.account.doubts.push(doubt),
+                (Some(Role::Conductor), Event::Peak(peak)) => self.check_peak(&place, &peak),
+                (Some(Role::Conductor), Event::Knocks(knocks)) => self.check_knocks(&place, &knocks),
+                (Some(Role::Conductor), Event::Mishap(what)) => self.violate(Rule::Recovers, &place, what),
                 _ => {
                     bail!("{place} is out of place: a history is one `begin` line, then that writer's events")
                 }
@@ -149,6 +169,9 @@ impl Checker {
                 );
             }
         }
+        if self.account.map.is_some() {
+            self.check_resumable();
+        }
         let mut audited = false;
         for (name, key) in std::mem::take(&mut self.keys) {
             audited |= key.calls.iter().any(|call| call.sent.purpose == Purpose::Audit);
@@ -159,11 +182,68 @@ impl Checker {
         let is_checked = |rule| match rule {
             Rule::AtMostOnce => self.has_backend,
             Rule::ConfirmedRan | Rule::NotProcessed => self.has_backend && self.has_phones,
-            Rule::Replayable => audited,
+            Rule::Replayable | Rule::Resumable => audited,
             Rule::EndsOnce | Rule::Exact | Rule::Agreement | Rule::Private => self.has_phones,
+            Rule::DoubtHasCause | Rule::FailureHasCause => !self.account.sightings.is_empty(),
+            Rule::Recovers => true,
+            Rule::NoneRefused => self.has_knocks,
+            Rule::Bounded => self.has_peaks,
         };
-        self.findings.unchecked = Rule::ALL.into_iter().filter(|&rule| !is_checked(rule)).collect();
-        self.findings
+        let mut rules = Rule::OF_CALLS.to_vec();
+        if self.has_conductor {
+            rules.extend(Rule::OF_FAULTS);
+        }
+        if self.account.map.is_some() {
+            rules.extend(Rule::OF_FLEETS);
+        }
+        let unchecked = rules.iter().copied().filter(|&rule| !is_checked(rule)).collect();
+        self.findings.violations.extend(self.account.violations());
+        let tolls = tolls::tolls(&self.account);
+        Findings { aims: aims::aims(&self.account, &tolls), tolls, rules, unchecked, ..self.findings }
+    }
+
+    fn add_sighting(&mut self, place: &Place, sent: &Sent, ended: &Ended, is_wired: bool) {
+        let Some(seen) = &ended.seen else { return };
+        let key = sent.key.as_deref().or(ended.drawn.as_ref().map(|drawn| drawn.key.as_str()));
+        if seen.repeat == Repeat::DrawnKey && key.is_none() && matches!(ended.outcome, Outcome::Unknown(_)) {
+            self.unresumable.push(place.clone());
+        }
+        self.account.see(seen, sent.phone, is_wired, key, &ended.outcome);
+    }
+
+    /// A fleet's phones resume every payment at the end. One that ran, or may have, must by then be answered or listed.
+    fn check_resumable(&mut self) {
+        for place in std::mem::take(&mut self.unresumable) {
+            self.violate(Rule::Resumable, &place, "the outcome is unknown, and there is no handle");
+        }
+        let listed: FxHashSet<_> = self.account.doubts.iter().map(|doubt| &doubt.key).collect();
+        let mut lost = Vec::new();
+        for (name, key) in self.keys.iter().filter(|(name, _)| !listed.contains(name)) {
+            if key.calls.iter().all(|call| call.confirmation().is_none()) {
+                let unsure = key.calls.iter().rfind(|call| call.may_have_run()).map(|call| &call.place);
+                let place = unsure.or(key.executions.first().map(|(place, _)| place));
+                lost.extend(
+                    place.map(|place| (place.clone(), format!("key {name} is neither answered nor listed"))),
+                );
+            }
+        }
+        for (place, what) in lost {
+            self.violate(Rule::Resumable, &place, what);
+        }
+    }
+
+    fn check_peak(&mut self, place: &Place, Peak { of, value, limit }: &Peak) {
+        self.has_peaks = true;
+        if value > limit {
+            self.violate(Rule::Bounded, place, format_args!("{of} was {value}, and may be {limit}"));
+        }
+    }
+
+    fn check_knocks(&mut self, place: &Place, Knocks { edge, tried, refused }: &Knocks) {
+        self.has_knocks |= *tried > 0;
+        for why in refused {
+            self.violate(Rule::NoneRefused, place, format_args!("{edge}: {why}"));
+        }
     }
 
     fn check_deadlines(&mut self, place: &Place, ended: &Ended, head_limit_ms: u64, stall_limit_ms: u64) {

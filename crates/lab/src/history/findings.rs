@@ -4,6 +4,11 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::Rule;
+use super::aims::Aim;
+use super::rule::Violation;
+use super::tolls::{self, Toll};
+
 /// How many violations of one rule the readable form spells out.
 const SHOWN_PER_RULE: usize = 5;
 
@@ -18,6 +23,12 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// Rules that these histories hold too little to check.
     pub unchecked: Vec<Rule>,
+    /// What each kind of fault cost, if a conductor's history says when they struck.
+    pub tolls: Vec<Toll>,
+    /// The figures that a whole fleet aims for, if the histories are of one.
+    pub aims: Vec<Aim>,
+    /// The rules that apply to this kind of run.
+    pub rules: Vec<Rule>,
 }
 
 /// Counts of distinct idempotency keys that the phones sent.
@@ -37,73 +48,6 @@ pub struct Payments {
     pub unknown: u64,
 }
 
-/// A promise that histories are held to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Rule {
-    /// Every accepted request ended exactly once, within its deadline.
-    EndsOnce,
-    /// Every header list and body was exact.
-    Exact,
-    /// No key was executed twice, and no write under two keys or under none, unless it is marked as safe to run late.
-    AtMostOnce,
-    /// All responses for a key agree.
-    Agreement,
-    /// A confirmed payment was executed.
-    ConfirmedRan,
-    /// A confirmed payment stays replayable.
-    Replayable,
-    /// Nothing reported as not processed was executed.
-    NotProcessed,
-    /// No stored response went to another caller.
-    Private,
-}
-
-/// One breach of a rule.
-#[derive(Clone, Debug, Serialize)]
-pub struct Violation {
-    /// The rule.
-    pub rule: Rule,
-    /// Where to look, and what happened.
-    pub detail: String,
-}
-
-impl Rule {
-    /// Every rule, in the order of the report.
-    pub const ALL: [Self; 8] = [
-        Self::EndsOnce,
-        Self::Exact,
-        Self::AtMostOnce,
-        Self::Agreement,
-        Self::ConfirmedRan,
-        Self::Replayable,
-        Self::NotProcessed,
-        Self::Private,
-    ];
-
-    fn promise(self) -> &'static str {
-        match self {
-            Self::EndsOnce => "every request ended exactly once, within its deadline",
-            Self::Exact => "every header list and body was exact",
-            Self::AtMostOnce => "no key was executed twice, nor any write that is not marked",
-            Self::Agreement => "all responses for a key agree",
-            Self::ConfirmedRan => "every confirmed payment was executed",
-            Self::Replayable => "every confirmed payment could be replayed",
-            Self::NotProcessed => "nothing reported as not processed was executed",
-            Self::Private => "no stored response went to another caller",
-        }
-    }
-
-    fn needs(self) -> &'static str {
-        match self {
-            Self::Replayable => "fleet --audit",
-            Self::AtMostOnce => "backend --history",
-            Self::ConfirmedRan | Self::NotProcessed => "both fleet --history and backend --history",
-            Self::EndsOnce | Self::Exact | Self::Agreement | Self::Private => "fleet --history",
-        }
-    }
-}
-
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Payments { sent, confirmed, executed, executed_twice, unknown, .. } = self.payments;
@@ -112,7 +56,7 @@ impl fmt::Display for Findings {
             write!(f, "{executed} executed, {executed_twice} executed twice, ")?;
         }
         writeln!(f, "{unknown} with outcome unknown.")?;
-        for rule in Rule::ALL {
+        for &rule in &self.rules {
             let breaches: Vec<_> =
                 self.violations.iter().filter(|violation| violation.rule == rule).collect();
             if !breaches.is_empty() {
@@ -126,6 +70,13 @@ impl fmt::Display for Findings {
                 writeln!(f, "               {}", violation.detail.escape_debug())?;
             }
         }
-        Ok(())
+        if !self.tolls.is_empty() {
+            writeln!(f)?;
+            tolls::write_table(f, &self.tolls)?;
+        }
+        if !self.aims.is_empty() {
+            writeln!(f, "\nAims")?;
+        }
+        self.aims.iter().try_for_each(|aim| writeln!(f, "  {aim}"))
     }
 }

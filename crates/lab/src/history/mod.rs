@@ -1,13 +1,18 @@
 //! Histories: what phones sent and received and what backends executed, and a checker for them.
 //!
-//! A history is a file with one JSON [`Event`] a line, written by one process. No rule compares the clocks of two
-//! processes, so histories from machines whose clocks are hours apart can be checked together.
+//! A history is a file with one JSON [`Event`] a line, written by one process. Only a conductor's history, which
+//! says when faults struck, makes the checker compare the clocks of two processes.
 
+mod account;
+mod aims;
 mod checker;
 mod findings;
 mod fingerprint;
+mod rule;
 #[cfg(test)]
 mod tests;
+mod timeline;
+mod tolls;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -19,9 +24,14 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub use self::aims::{Aim, Target};
 pub use self::checker::{Checker, check_files};
-pub use self::findings::{Findings, Payments, Rule, Violation};
+pub use self::findings::{Findings, Payments};
 pub use self::fingerprint::{Fingerprint, Fingerprinter, InvalidFingerprint};
+pub use self::rule::{Rule, Violation};
+pub use self::timeline::{Blow, Doubt, Knocks, Moment, Peak, Reach, Repeat, Seen, Victim, unix_ms};
+pub use self::tolls::{Toll, Waits};
+use crate::map::Map;
 
 /// The format that this build writes and reads.
 pub const VERSION: u32 = 1;
@@ -43,6 +53,20 @@ pub enum Event {
     Ended(Ended),
     /// A backend executed a request.
     Executed(Executed),
+    /// These phones have no emulated link.
+    Wired,
+    /// The run is of a whole fleet, laid out so. Its faults always leave an edge and a backend at work.
+    Map(Map),
+    /// Harm was done, and has been mended.
+    Blow(Blow),
+    /// A payment was left in doubt.
+    Doubt(Doubt),
+    /// Something with a limit was measured.
+    Peak(Peak),
+    /// An edge was dialled while it was taken over.
+    Knocks(Knocks),
+    /// A process crashed, the system did not recover, or a scene's own check failed.
+    Mishap(String),
 }
 
 /// The kind of process that writes a history.
@@ -58,6 +82,8 @@ pub enum Role {
     },
     /// Writes [`Executed`].
     Backend,
+    /// Strikes the faults, and writes [`Event::Map`] and the events after it.
+    Conductor,
 }
 
 /// One call to the client. The client's own retries are inside it.
@@ -106,6 +132,9 @@ pub struct Ended {
     /// The key that the client drew for it, the last if there were several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drawn: Option<Drawn>,
+    /// When and where it ran, if it is one of a workload's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Seen>,
 }
 
 /// A key that the client added to a call.

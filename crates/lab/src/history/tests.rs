@@ -72,7 +72,14 @@ impl Story {
                 key,
                 purpose,
             }));
-            phones.push(Event::Ended(Ended { id, head_ms: 30_000, stall_ms: 10_000, outcome, drawn: None }));
+            phones.push(Event::Ended(Ended {
+                id,
+                head_ms: 30_000,
+                stall_ms: 10_000,
+                outcome,
+                drawn: None,
+                seen: None,
+            }));
         }
         let begin = Event::Begin { version: VERSION, writer: Role::Backend };
         Self { phones, backend: vec![begin, executed(TILE, None), executed(PAYMENT, Some("run"))] }

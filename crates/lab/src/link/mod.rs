@@ -6,6 +6,7 @@
 //! Rates and sizes count UDP payload.
 
 mod access;
+mod alarm;
 mod args;
 mod bottleneck;
 mod channel;
@@ -18,6 +19,7 @@ mod spec;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod wire;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +34,7 @@ pub use self::radio::Radio;
 pub use self::relay::{Relay, RelayStats};
 pub use self::spec::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates, Tunnels};
 pub use self::trace::Trace;
+pub use self::wire::Wire;
 
 /// How much longer than its neighbours a reordered packet is held.
 pub const REORDER_DELAY: Duration = Duration::from_millis(15);

@@ -34,6 +34,16 @@ pub struct Workload {
     max_phones: usize,
     end: Duration,
     priority: bool,
+    share: Share,
+    tiles_kept_percent: u8,
+}
+
+/// One of several parts into which a workload's phones are dealt, so that each can run in a process of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Share {
+    /// From 1.
+    number: u32,
+    of: u32,
 }
 
 /// One phone's requests, in time order.
@@ -56,6 +66,16 @@ impl Workload {
         Self { max_phones: self.max_phones.min(count), ..self }
     }
 
+    /// Keeps one share of those phones.
+    pub fn share(self, share: Share) -> Self {
+        Self { share, ..self }
+    }
+
+    /// Keeps this share of each phone's tiles, evenly spaced, and any that begins a stay.
+    pub fn with_fewer_tiles(self, tiles_kept_percent: u8) -> Self {
+        Self { tiles_kept_percent, ..self }
+    }
+
     /// Keeps the requests that start before `end`.
     pub fn until(self, end: Duration) -> Self {
         Self { end: self.end.min(end), ..self }
@@ -68,10 +88,12 @@ impl Workload {
 
     /// The phones' numbers, in ascending order. A file may leave gaps.
     pub fn phones(&self) -> Vec<u32> {
-        match &self.source {
+        let mut phones: Vec<u32> = match &self.source {
             Source::Recorded(recorded) => recorded.phones().take(self.max_phones).collect(),
             Source::Generated(generator) => (0..generator.phones).take(self.max_phones).collect(),
-        }
+        };
+        phones.retain(|&phone| self.share.has(phone));
+        phones
     }
 
     /// A time by which every request has started.
@@ -89,7 +111,13 @@ impl Workload {
             Source::Recorded(recorded) => Box::new(Arc::clone(recorded).requests(phone)),
             Source::Generated(generator) => generator.requests(phone),
         };
-        Box::new(all.take_while(move |request| request.at < end).map(move |mut request| {
+        let percent = u64::from(self.tiles_kept_percent);
+        let mut tiles = u64::from(phone);
+        let is_kept = move |request: &Request| {
+            tiles += u64::from(request.class == Class::Tile);
+            request.class != Class::Tile || request.start.is_some() || tiles * percent % 100 < percent
+        };
+        Box::new(all.take_while(move |request| request.at < end).filter(is_kept).map(move |mut request| {
             request.headers.retain(|(name, _)| priority || name != "priority");
             request
         }))
@@ -112,7 +140,35 @@ impl Workload {
     }
 
     fn new(source: Source) -> Self {
-        Self { source, max_phones: usize::MAX, end: Duration::MAX, priority: true }
+        Self {
+            source,
+            max_phones: usize::MAX,
+            end: Duration::MAX,
+            priority: true,
+            share: Share::ALL,
+            tiles_kept_percent: 100,
+        }
+    }
+}
+
+impl Share {
+    /// Every phone.
+    pub const ALL: Self = Self { number: 1, of: 1 };
+
+    /// By a hash, since a phone's number also decides its app, its city and when it begins.
+    fn has(self, phone: u32) -> bool {
+        xxhash_rust::xxh3::xxh3_64(&phone.to_be_bytes()) % u64::from(self.of) + 1 == u64::from(self.number)
+    }
+}
+
+impl std::str::FromStr for Share {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(number, of)| (number.parse(), of.parse())) {
+            Some((Ok(number), Ok(of))) if (1..=of).contains(&number) => Ok(Self { number, of }),
+            _ => Err("write which share of how many, such as 1/4 to 4/4"),
+        }
     }
 }
 

@@ -7,15 +7,14 @@ mod phones;
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use rand::RngExt;
 
 use self::ledger::{Disk, Return};
-pub(super) use self::nodes::BLACKOUT;
-use super::timeline::Blow;
 use super::{Campaign, Fault};
+use crate::history::{Blow, Reach, Victim};
 use crate::link::Direction::{Down, Up};
 
 /// The two ways in which an edge stops.
@@ -73,9 +72,15 @@ impl Campaign {
 
     /// Notes that harm begins now, to one edge or else to something that all edges use.
     fn strike(&mut self, fault: Fault, edge: Option<usize>) {
-        let edge =
-            edge.map(|index| &self.rig.edges[index].node).and_then(|node| Some((node.address, node.id()?)));
-        self.blows.push(Blow { fault, struck: Instant::now(), mended: None, edge });
+        let node = edge.map(|index| &self.rig.edges[index].node);
+        let victim = node.and_then(|node| Some(Victim { address: node.address, pid: node.id()? }));
+        let reach = match victim {
+            _ if fault.is_planned() => Reach::Planned,
+            Some(_) => Reach::Edges,
+            None if fault.strikes_ledger() => Reach::Ledger,
+            None => Reach::Shared,
+        };
+        self.blows.push(Blow::now(fault, reach, victim.into_iter().collect()));
     }
 
     async fn harm_edge(&mut self, fault: Fault, index: usize, harm: Harm) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use crate::campaign::{Campaign, Fault, within};
 use crate::link::Direction;
 
 /// How long no edge is left.
-pub(in crate::campaign) const BLACKOUT: Duration = Duration::from_secs(15);
+const BLACKOUT: Duration = Duration::from_secs(15);
 
 impl Campaign {
     pub(super) async fn stop_edge(

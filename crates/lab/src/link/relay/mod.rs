@@ -1,6 +1,5 @@
 //! A UDP relay that puts a link of its own between each client and a server.
 
-mod alarm;
 mod nat;
 mod phones;
 mod port;

@@ -14,11 +14,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-use super::alarm::Alarm;
 use super::nat::{self, Alias, Nat};
 use super::phones::{self, Channels};
 use super::port::{self, Batch, Facing, Port};
 use super::shared::{RelayStats, Shared};
+use crate::link::alarm::Alarm;
 use crate::link::{Access, Channel, Direction, Fate, SECOND_SOURCE};
 
 /// What an MTU of 1,500 bytes leaves for UDP over IPv4. Loopback alone would carry 64 KiB.

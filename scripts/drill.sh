@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Runs a whole fleet on this machine through a release and the loss of an edge, a city, a zone and a region.
+#
+#     scripts/drill.sh small [FLAG...]    9 edges in 3 cities, for 4 cores. Only promises decide its exit code
+#     scripts/drill.sh middle [FLAG...]   72 edges in 12 cities, for 8 cores
+#     scripts/drill.sh full [FLAG...]     400 edges in 40 cities, for 32 cores
+#
+# Flags go to `larkwire drill`, and override the size's. LARKWIRE names a binary to use in place of building one.
+# Logs, histories and the ledger go to $TMPDIR, and are kept if the drill fails or KEEP is set.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+case ${1:-} in
+small)
+    flags="--shards 1 --cities 3 --edges-per-city 3 --phones 300 --tiles-kept-percent 10 --tile-percent 10 --promises-only
+        --ramp-seconds 0 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
+    ;;
+middle) flags="--shards 1 --cities 12 --edges-per-city 6 --phones 15000 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 20" ;;
+full) flags="--rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
+*)
+    echo "usage: scripts/drill.sh small|middle|full [FLAG...]" >&2
+    exit 2
+    ;;
+esac
+
+crates/ledger/cluster/install.sh
+if [ -z "${LARKWIRE:-}" ]; then
+    cargo build --locked --release --bin larkwire
+    LARKWIRE=${CARGO_TARGET_DIR:-target}/release/larkwire
+fi
+out=$(mktemp -d -t larkwire-drill.XXXXXX)
+# PostgreSQL runs as its own user, and has to reach its folder.
+chmod a+x "$out"
+echo "Logs and histories go to $out/run"
+# shellcheck disable=SC2086
+"$LARKWIRE" drill --out "$out/run" --cluster "$PWD/crates/ledger/cluster/cluster" $flags "${@:2}"
+[ -n "${KEEP:-}" ] || rm -r "$out"
