@@ -34,4 +34,8 @@ chmod a+x "$out"
 echo "Logs and histories go to $out/run"
 # shellcheck disable=SC2086
 "$LARKWIRE" drill --out "$out/run" --cluster "$PWD/crates/ledger/cluster/cluster" $flags "${@:2}"
+if [ "$1" = small ]; then
+    printf '\nFaults that are put into those histories\n'
+    "$LARKWIRE" check --seeded "$out"/run/*.jsonl
+fi
 [ -n "${KEEP:-}" ] || rm -r "$out"

@@ -16,9 +16,19 @@ pub(crate) struct Args {
     /// Print the findings, with every violation, as one JSON object
     #[arg(long)]
     json: bool,
+    /// Test the checker instead: put faults into copies of a small drill's histories, and fail if any is not found
+    #[arg(long, conflicts_with = "json")]
+    seeded: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.seeded {
+        let faults = history::seed_faults(&args.history)?;
+        for (name, is_found) in &faults {
+            process::print(format_args!("  {:<11}{name}\n", if *is_found { "found" } else { "NOT FOUND" }))?;
+        }
+        return Ok(if faults.iter().all(|(_, is_found)| *is_found) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
     let findings = history::check_files(&args.history)?;
     process::print(if args.json { serde_json::to_string(&findings)? + "\n" } else { findings.to_string() })?;
     Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -9,6 +9,7 @@ mod checker;
 mod findings;
 mod fingerprint;
 mod rule;
+mod seeded;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -29,6 +30,7 @@ pub use self::checker::{Checker, check_files};
 pub use self::findings::{Findings, Payments};
 pub use self::fingerprint::{Fingerprint, Fingerprinter, InvalidFingerprint};
 pub use self::rule::{Rule, Violation};
+pub use self::seeded::seed_faults;
 pub use self::timeline::{Blow, Doubt, Knocks, Moment, Peak, Reach, Repeat, Seen, Victim, unix_ms};
 pub use self::tolls::{Toll, Waits};
 use crate::map::Map;

@@ -19,6 +19,8 @@ use crate::workload::SERVER_NAME;
 
 /// The crew that keeps one connection at 5% loss, as the promise about header bytes supposes.
 const REGULARS: &str = "regulars";
+/// The crew that only launches, and so ends by itself.
+const SCOUTS: &str = "scouts";
 /// The phones are stopped long before that.
 const ENDLESS: &str = "--seconds=86400";
 /// Each act is given this long to recover, when the payers' timetables are written.
@@ -41,7 +43,7 @@ impl Crews {
         let cities = u32::from(*cities);
         // The first number of each crew is in the first city.
         let first = |crew: u32| phones.next_multiple_of(cities) + crew * SCOUTS_PER_CITY * cities;
-        let [scouts, drawn, own] = ["scouts", "payers-drawn-keys", "payers-own-keys"];
+        let [scouts, drawn, own] = [SCOUTS, "payers-drawn-keys", "payers-own-keys"];
         crews.write(scouts, (0..SCOUTS_PER_CITY * cities).flat_map(|index| launch(first(0), index)))?;
         crews.write(drawn, payments(plan, first(1)))?;
         crews.write(own, payments(plan, first(2)))?;
@@ -69,7 +71,7 @@ impl Crews {
 
     pub(super) fn check_alive(&mut self) -> anyhow::Result<()> {
         for (name, process) in &mut self.processes {
-            if let Some(status) = process.status()? {
+            if let Some(status) = process.status()? && !(status.success() && name == SCOUTS) {
                 let log = std::fs::read_to_string(self.stage.file(format!("{name}.log")))?;
                 anyhow::bail!("{name} ended unasked, with {status}: {}", log.trim());
             }
@@ -79,7 +81,7 @@ impl Crews {
 
     /// Has the phones finish their requests and send every payment again. Gives the regulars' header bytes.
     pub(super) async fn finish(&mut self) -> anyhow::Result<Peak> {
-        self.processes.iter().try_for_each(|(_, process)| process.signal(Signal::SIGTERM))?;
+        self.processes.iter().filter(|(_, process)| process.id().is_some()).try_for_each(|(_, process)| process.signal(Signal::SIGTERM))?;
         let stage = &self.stage;
         let finish = async |(name, process): &mut (String, Process)| {
             let text = process.rest_of_output().await?;
