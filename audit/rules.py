@@ -60,7 +60,8 @@ def exact_requests(record: Record) -> Cases:
             continue
         sent = without(order.headers, {"x-real-ip", "idempotency-key", "host"})
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
-        may_go_early = order.method in ("GET", "HEAD") and not order.size and not run["key"]
+        is_read = order.method in ("GET", "HEAD") and not any("method" in name for name, _ in sent)
+        may_go_early = is_read and not order.size and not run["key"]
         if may_go_early and EARLY_MARK in got:
             got.remove(EARLY_MARK)
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')

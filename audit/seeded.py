@@ -29,6 +29,13 @@ def swap_tags(record: Record) -> None:
     headers[first - 1], headers[first] = headers[first], headers[first - 1]
 
 
+def override_early(record: Record) -> None:
+    ride, override = answered(record, "ride"), ["x-http-method-override", "DELETE"]
+    ride.order = replace(ride.order, headers=[*ride.order.headers, override])
+    for run in record.runs_of[ride.order.call]:
+        run["headers"] += [override, rules.EARLY_MARK]
+
+
 def rob(record: Record) -> None:
     next(send for send in record.sends if send.order.kind == "thief").endings = answered(record, "payment").endings
 
@@ -110,6 +117,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_requests, "two headers swapped", swap_tags),
     (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
     (rules.exact_requests, "an early write", lambda r: run_of(r, "post")["headers"].append(rules.EARLY_MARK)),
+    (rules.exact_requests, "an early read that names another method", override_early),
     (rules.exact_requests, "another host", lambda r: run_of(r, "ride").update(host="127.0.0.1")),
     (rules.exact_requests, "another body", lambda r: run_of(r, "post").update(body="0")),
     (rules.exact_responses, "a spliced body", lambda r: answered(r, "tile").ending.update(body="0")),

@@ -27,7 +27,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         for (name, is_found) in &faults {
             process::print(format_args!("  {:<11}{name}\n", if *is_found { "found" } else { "NOT FOUND" }))?;
         }
-        return Ok(if faults.iter().all(|(_, is_found)| *is_found) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        return Ok(if faults.iter().all(|(_, is_found)| *is_found) {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        });
     }
     let findings = history::check_files(&args.history)?;
     process::print(if args.json { serde_json::to_string(&findings)? + "\n" } else { findings.to_string() })?;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 
 use super::{
-    Blow, Checker, Doubt, Ended, Event, Executed, Findings, Moment, Outcome, Purpose, Reach, Repeat, Response,
-    Rule, Seen, Sent,
+    Blow, Checker, Doubt, Ended, Event, Executed, Findings, Moment, Outcome, Purpose, Reach, Repeat,
+    Response, Rule, Seen, Sent,
 };
 use crate::map::Map;
 use crate::workload::{Class, Start};
@@ -69,14 +69,17 @@ const SEEDS: &[Seed] = {
 /// Gives the name of each fault, and whether the checker found more with it than without. It holds every event in memory.
 pub fn seed_faults(paths: &[PathBuf]) -> anyhow::Result<Vec<(&'static str, bool)>> {
     let read = |path: &PathBuf| {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         anyhow::Ok(serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?)
     };
     let record = Record(paths.iter().map(read).collect::<anyhow::Result<_>>()?);
     let before = record.check()?;
     let try_seed = |(name, catcher, seed): &Seed| {
         let mut copy = record.clone();
-        seed(&mut copy).with_context(|| format!("cannot seed \"{name}\": give the histories of a drill with every act"))?;
+        seed(&mut copy).with_context(|| {
+            format!("cannot seed \"{name}\": give the histories of a drill with every act")
+        })?;
         Ok((*name, catcher.finds(&before, &copy.check()?)))
     };
     SEEDS.iter().map(try_seed).collect()
@@ -86,7 +89,8 @@ impl Catcher {
     fn finds(&self, before: &Findings, after: &Findings) -> bool {
         match self {
             Self::Rule(rule) => {
-                let count = |findings: &Findings| findings.violations.iter().filter(|it| it.rule == *rule).count();
+                let count =
+                    |findings: &Findings| findings.violations.iter().filter(|it| it.rule == *rule).count();
                 count(after) > count(before)
             }
             // On a slow machine an aim may have been missed already, even by as much as it can be.
@@ -161,7 +165,9 @@ impl Record {
     }
 
     fn remove(&mut self, is_wanted: impl Fn(&Event) -> bool) -> Option<()> {
-        self.0.iter_mut().find_map(|events| events.iter().position(&is_wanted).map(|at| drop(events.remove(at))))
+        self.0
+            .iter_mut()
+            .find_map(|events| events.iter().position(&is_wanted).map(|at| drop(events.remove(at))))
     }
 
     /// Adds a copy of the first such event to the end of its history.
@@ -211,12 +217,14 @@ impl Record {
     }
 
     fn refuse_a_knock(&mut self) -> Option<()> {
-        let mut knocks = self.events().filter_map(|event| if let Event::Knocks(it) = event { Some(it) } else { None });
+        let mut knocks =
+            self.events().filter_map(|event| if let Event::Knocks(it) = event { Some(it) } else { None });
         knocks.next().map(|knocks| knocks.refused.push("refused".into()))
     }
 
     fn pass_a_limit(&mut self) -> Option<()> {
-        let mut peaks = self.events().filter_map(|event| if let Event::Peak(it) = event { Some(it) } else { None });
+        let mut peaks =
+            self.events().filter_map(|event| if let Event::Peak(it) = event { Some(it) } else { None });
         peaks.next().map(|peak| peak.value = peak.limit + 1.0)
     }
 
@@ -241,12 +249,16 @@ impl Record {
     /// Delays such requests from the start of a blow on.
     fn slow(&mut self, reach: Reach, by_ms: u64, is_wanted: fn(&Seen) -> bool) -> Option<()> {
         let struck_ms = self.blow(reach)?.struck_ms;
-        self.sightings().filter(|seen| seen.due_ms >= struck_ms && is_wanted(seen)).map(|seen| seen.wait_ms += by_ms).last()
+        self.sightings()
+            .filter(|seen| seen.due_ms >= struck_ms && is_wanted(seen))
+            .map(|seen| seen.wait_ms += by_ms)
+            .last()
     }
 
     fn leave_late(&mut self) -> Option<()> {
         let from = Some(self.blow(Reach::Edges)?.edges.first()?.address);
-        self.sightings().for_each(|seen| *seen = Seen { from, to: None, wait_ms: seen.wait_ms + 601, ..*seen });
+        self.sightings()
+            .for_each(|seen| *seen = Seen { from, to: None, wait_ms: seen.wait_ms + 601, ..*seen });
         Some(())
     }
 
@@ -275,7 +287,10 @@ mod tests {
     #[test]
     fn every_rule_has_a_seeded_fault() {
         for rule in [&Rule::OF_CALLS[..], &Rule::OF_FAULTS, &Rule::OF_FLEETS].concat() {
-            assert!(SEEDS.iter().any(|(_, by, _)| matches!(by, Catcher::Rule(own) if *own == rule)), "{rule:?}");
+            assert!(
+                SEEDS.iter().any(|(_, by, _)| matches!(by, Catcher::Rule(own) if *own == rule)),
+                "{rule:?}"
+            );
         }
     }
 }

@@ -71,7 +71,9 @@ impl Crews {
 
     pub(super) fn check_alive(&mut self) -> anyhow::Result<()> {
         for (name, process) in &mut self.processes {
-            if let Some(status) = process.status()? && !(status.success() && name == SCOUTS) {
+            if let Some(status) = process.status()?
+                && !(status.success() && name == SCOUTS)
+            {
                 let log = std::fs::read_to_string(self.stage.file(format!("{name}.log")))?;
                 anyhow::bail!("{name} ended unasked, with {status}: {}", log.trim());
             }
@@ -81,7 +83,10 @@ impl Crews {
 
     /// Has the phones finish their requests and send every payment again. Gives the regulars' header bytes.
     pub(super) async fn finish(&mut self) -> anyhow::Result<Peak> {
-        self.processes.iter().filter(|(_, process)| process.id().is_some()).try_for_each(|(_, process)| process.signal(Signal::SIGTERM))?;
+        self.processes
+            .iter()
+            .filter(|(_, process)| process.id().is_some())
+            .try_for_each(|(_, process)| process.signal(Signal::SIGTERM))?;
         let stage = &self.stage;
         let finish = async |(name, process): &mut (String, Process)| {
             let text = process.rest_of_output().await?;
