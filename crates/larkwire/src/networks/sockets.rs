@@ -174,3 +174,25 @@ impl Socket for Sockets {
         self.0.lock().open.first()?.socket.tag()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+    use crate::net::Udp;
+
+    #[tokio::test]
+    async fn real_sockets_send_as_soon_as_they_are_open() {
+        let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let destination = peer.local_addr().unwrap();
+        let networks = Arc::new(Networks::default());
+        networks.set(["a", "b"].map(|name| DeviceNetwork::bound_by(name, Metering::Unmetered, |_| Ok(()))));
+        let mut sockets = Sockets::new(destination, networks, Arc::new(Udp));
+        for src_ip in sockets.refresh(|_| {}).unwrap().into_iter().map(Some) {
+            let transmit = Transmit { destination, ecn: None, contents: b"hi", segment_size: None, src_ip };
+            poll_fn(|cx| sockets.poll_send(cx, &transmit)).await.unwrap();
+            assert_eq!(peer.recv(&mut [0; 8]).unwrap(), 2);
+        }
+    }
+}

@@ -99,14 +99,14 @@ impl Socket for UdpSocket {
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        loop {
-            match self.io.try_io(Interest::WRITABLE, || self.state.try_send((&self.io).into(), transmit)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    ready!(self.io.poll_send_ready(cx))?
-                }
-                result => return Poll::Ready(result),
-            }
+        let send = || self.state.try_send((&self.io).into(), transmit);
+        // tokio takes a new socket for full until its reactor has turned, so the system is asked first.
+        let mut result = send();
+        while result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            ready!(self.io.poll_send_ready(cx))?;
+            result = self.io.try_io(Interest::WRITABLE, send);
         }
+        Poll::Ready(result)
     }
 
     fn max_segments(&self) -> NonZeroUsize {
