@@ -39,6 +39,13 @@ pub(crate) struct Args {
     /// file in the user's state folder]
     #[arg(long, value_name = "FILE_OR_POSTGRES_URL", env = "LARKWIRE_LEDGER", hide_env_values = true)]
     ledger: Vec<String>,
+    /// The fleet's edges, one a line as `HOST[:PORT] CITY [ZONE [REGION]]`, from which clients learn their nearest. The
+    /// file is watched. It overrides the config file
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
+    /// This edge's own address in the directory, whose line gives it its zone and region [default: that of --listen]
+    #[arg(long, value_name = "HOST[:PORT]", env = "LARKWIRE_LISTED_AS")]
+    listed_as: Option<String>,
     /// This edge's zone, as ledger servers name theirs in `larkwire.zone`. Clients then draw keys whose shard is led
     /// from another. It overrides the config file
     #[arg(long, value_name = "NAME", env = "LARKWIRE_ZONE")]
@@ -164,6 +171,7 @@ impl Args {
                 cache_budget: self.cache_budget.clone(),
             }),
         };
-        Ok(config?.in_zone(self.zone.clone()).in_region(self.region.clone()))
+        let config = config?.with_directory(self.directory.as_deref(), self.listed_as.as_deref())?;
+        Ok(config.in_zone(self.zone.clone()).in_region(self.region.clone()))
     }
 }

@@ -13,7 +13,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{ForeignHost, Keyed, Status};
+use larkwire::client::{ForeignHost, Keyed, SavedState, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
@@ -56,6 +56,9 @@ pub(crate) struct Args {
     /// A host that the edges serve although their certificate does not name it
     #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "edge")]
     edge_host: Vec<String>,
+    /// Keep what is learned of the edges here, so that the next run starts at the nearest
+    #[arg(long, value_name = "FILE", requires = "edge")]
+    state: Option<PathBuf>,
     /// The name that the certificate must be valid for [default: the host being dialled]
     #[arg(long, value_name = "NAME")]
     server_name: Option<String>,
@@ -87,6 +90,12 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let runtime = process::runtime()?;
     let ended = runtime.block_on(async {
         let ended = exchange(&args, &client, request).await;
+        if let Some(path) = &args.state
+            && let Err(error) = store_state(path, &client).await
+        {
+            // The exit code must still tell what became of the request.
+            eprintln!("larkwire: cannot write {}: {error}", path.display());
+        }
         client.close().await;
         ended
     });
@@ -111,6 +120,23 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
+async fn store_state(path: &Path, client: &Client) -> Result<()> {
+    _ = tokio::time::timeout(Duration::from_secs(10), client.settle()).await;
+    let mut file = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+    file.write_all(&serde_json::to_vec(&client.save())?)?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn load_state(path: &Path) -> Result<SavedState> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(SavedState::default()),
+        Ok(content) if content.is_empty() => Ok(SavedState::default()),
+        content => serde_json::from_slice(&content?)
+            .context("it holds something else: delete it, or name another file"),
+    }
+}
+
 fn exit_code(outcome: Outcome) -> ExitCode {
     ExitCode::from(match outcome {
         Outcome::NotProcessed => 3,
@@ -128,6 +154,9 @@ impl Args {
         builder = self.edge_host.iter().fold(builder, |builder, host| builder.edge_host(host));
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
+        }
+        if let Some(path) = &self.state {
+            builder = builder.restore(load_state(path).context("cannot use --state")?);
         }
         if let Some(limit) = self.silence_limit {
             builder = builder.silence_limit(limit);

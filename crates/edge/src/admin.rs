@@ -112,6 +112,7 @@ async fn metrics(edge: &Running) -> String {
     snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.disk.used() as f64);
     snapshot.gauge("larkwire_spool_budget_bytes", "The most that they may take", edge.disk.budget() as f64);
     edge.cache.report(&snapshot);
+    edge.directory.report(&snapshot);
     snapshot.add_setup(&edge.setup.lock());
     snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);

@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
+use crate::directory::Served;
 use crate::head::Head;
 use crate::metrics::{Metrics, Setup};
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
@@ -116,6 +117,7 @@ impl Edge {
     }
 
     async fn launch(config: Config, prepare: fn(), start: Start) -> Result<Self, StartError> {
+        let config = config.placed()?;
         let settings = &config.settings;
         let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
@@ -133,7 +135,10 @@ impl Edge {
         install_routes(&config, &workers, &backends, &rate_limits, &disk, &metrics);
 
         let cache = Cache::new(settings.cache_budget(), count);
+        let directory = Served::new();
+        directory.follow(&config);
         let make_proxy = {
+            let directory = directory.published();
             let cache = cache.clone();
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
             move |worker: usize| {
@@ -141,14 +146,19 @@ impl Edge {
                 Proxy::new(
                     workers[worker].clone(),
                     cache.for_worker(worker),
+                    directory.clone(),
                     payments.clone(),
                     metrics.clone(),
                 )
             }
         };
         let key_rules = key_rules(&config);
-        let builder =
-            configure_server(&config, count, &backends, [payments.settings(), key_rules.clone()].concat());
+        let builder = configure_server(
+            &config,
+            count,
+            &backends,
+            [payments.settings(), directory.settings(), key_rules.clone()].concat(),
+        );
 
         let refused = |error| StartError::TakeOver(config.listen, error);
         let inheritance = match start {
@@ -186,6 +196,7 @@ impl Edge {
             backends,
             rate_limits,
             cache,
+            directory,
             disk,
             payments,
             metrics,
@@ -219,6 +230,7 @@ impl Edge {
 
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
     pub fn check(config: &Config) -> Result<(), StartError> {
+        config.clone().placed()?;
         ledger_options(config).check()?;
         spool::check_folder(&config.spool_dir)
             .map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?;
@@ -253,12 +265,15 @@ impl Edge {
     /// It changes nothing, and fails, if a route would come to disagree with the ledger, and so take no payment.
     pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
         let _alone = self.reloading.lock();
+        let config =
+            &config.clone().placed_since(&self.started_with).inspect_err(|_| self.note_failed_reload())?;
         self.running.payments.terms.reload(config).inspect_err(|_| self.note_failed_reload())?;
         *self.running.setup.lock() = Setup::new(&config.tls);
         self.running.server.set_tls(config.tls.clone());
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
         install_routes(config, workers, backends, rate_limits, disk, metrics);
         *self.running.key_rules.lock() = key_rules(config);
+        self.running.directory.follow(config);
         self.running.announce();
         Ok(self.started_with.needing_restart(config))
     }

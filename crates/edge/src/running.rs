@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::backend::Backends;
 use crate::cache::Cache;
+use crate::directory::Served;
 use crate::metrics::{Metrics, Setup};
 use crate::payments::Payments;
 use crate::proxy::Live;
@@ -22,6 +23,7 @@ pub(crate) struct Running {
     pub(crate) backends: Backends,
     pub(crate) rate_limits: RateLimits,
     pub(crate) cache: Cache,
+    pub(crate) directory: Served,
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
@@ -42,6 +44,8 @@ impl Running {
     /// Gives new connections today's stamp and rules in their SETTINGS.
     pub(crate) fn announce(&self) {
         let key_rules = self.key_rules.lock();
-        self.server.set_extra_settings([&self.payments.settings()[..], &key_rules].concat());
+        self.server.set_extra_settings(
+            [&self.payments.settings()[..], &self.directory.settings(), &key_rules].concat(),
+        );
     }
 }

@@ -10,6 +10,8 @@ mod chaos;
 mod city;
 #[path = "client/detection.rs"]
 mod detection;
+#[path = "client/directory.rs"]
+mod directory;
 #[path = "client/double_runs.rs"]
 mod double_runs;
 #[path = "client/failover.rs"]

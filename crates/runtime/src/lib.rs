@@ -8,7 +8,11 @@ pub mod tls;
 #[doc(hidden)]
 pub mod delivery;
 #[doc(hidden)]
+pub mod directory;
+#[doc(hidden)]
 pub mod driver;
+#[doc(hidden)]
+pub mod host;
 #[doc(hidden)]
 pub mod http2;
 #[doc(hidden)]

@@ -5,6 +5,7 @@ mod backend;
 mod demo;
 mod descriptors;
 mod desk;
+mod directory;
 mod doubts;
 mod edge;
 mod faults;

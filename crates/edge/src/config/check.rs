@@ -13,8 +13,8 @@ use toml::Spanned;
 
 use super::values::Location;
 use super::{
-    BackendsFile, Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings,
-    STATE_REFUSALS,
+    BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
+    RouteSettings, STATE_REFUSALS,
 };
 use crate::users::Users;
 
@@ -49,10 +49,18 @@ impl Source<'_> {
         }
         let qlog_dir =
             file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
+        let listed_as = (file.listed_as.as_ref())
+            .map(|text| text.as_ref().parse().map_err(|cause| self.error(Some(text.span()), cause)));
         Ok(Config {
             listen,
             tls: self.tls(&file)?,
             ledger: self.ledger(&file)?,
+            directory: file
+                .directory
+                .as_ref()
+                .map(|path| self.read(path, DirectoryFile::read))
+                .transpose()?,
+            listed_as: listed_as.transpose()?,
             qlog_dir: qlog_dir.transpose()?,
             spool_dir: self.spool_dir(&file),
             pools,

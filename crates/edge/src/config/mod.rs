@@ -2,6 +2,7 @@
 
 mod backend_url;
 mod check;
+mod directory;
 mod file;
 mod front;
 mod pools;
@@ -21,6 +22,7 @@ use toml::Spanned;
 pub use self::backend_url::BackendUrl;
 pub(crate) use self::backend_url::{Address, Place, Scheme};
 use self::check::Source;
+pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::{File, RouteSettings};
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings};
@@ -39,6 +41,9 @@ pub struct Config {
     pub(crate) tls: ServerTls,
     /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
+    pub(crate) directory: Option<DirectoryFile>,
+    /// Names the edge's own line there, if `listen` does not.
+    listed_as: Option<larkwire::directory::file::Address>,
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
     pub(crate) pools: BTreeMap<String, PoolConfig>,

@@ -35,6 +35,7 @@ use self::finish::Visit;
 use self::route::Job;
 use crate::cache::{Cache, Lookup};
 use crate::config::Networks;
+use crate::directory::Published;
 use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{Keyed, Payments};
@@ -57,6 +58,7 @@ pub(crate) struct Live {
 struct Worker {
     live: Arc<Mutex<Live>>,
     cache: Cache,
+    directory: Arc<Published>,
     payments: Arc<Payments>,
     metrics: Arc<Metrics>,
 }
@@ -65,10 +67,11 @@ impl Proxy {
     pub(crate) fn new(
         live: Arc<Mutex<Live>>,
         cache: Cache,
+        directory: Arc<Published>,
         payments: Arc<Payments>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self(Rc::new(Worker { live, cache, payments, metrics }))
+        Self(Rc::new(Worker { live, cache, directory, payments, metrics }))
     }
 }
 
@@ -104,6 +107,9 @@ impl tower_service::Service<Request<Body>> for Proxy {
         match job {
             Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
             Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
+            Ok(Job::Directory(question)) => {
+                Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))
+            }
             Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(visit, Ok(no_content())))),
             Ok(Job::Status(keyed)) => {
                 Box::pin(async move { worker.finish(visit, worker.payments.status(&keyed).await) })

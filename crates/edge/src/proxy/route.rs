@@ -9,6 +9,7 @@ use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
+use larkwire::directory::Question;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
@@ -27,6 +28,8 @@ use crate::routes::{Route, Routes};
 pub(super) enum Job {
     /// The ledger's stamp, which belongs to no route.
     Stamp,
+    /// Nor does the directory.
+    Directory(Question),
     /// To hear that its route takes a write with no key.
     KeyIsOptional,
     Status(Box<Keyed>),
@@ -79,6 +82,9 @@ pub(super) fn job(
     let query = query(parts);
     if query == Some(Query::Stamp) {
         return Ok(Job::Stamp);
+    }
+    if let Some(question) = Question::from_head(parts) {
+        return Ok(Job::Directory(question));
     }
     let route = route?;
     if query == Some(Query::Key) {

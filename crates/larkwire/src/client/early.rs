@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::navigator::Target;
+use super::navigator::{Haste, Target};
 use crate::connection::EarlyConnection;
 use crate::{ConnectOptions, Connection, Error};
 
@@ -30,6 +30,7 @@ impl EarlyDial {
         target: &Target,
         name: &str,
         options: &ConnectOptions,
+        haste: Haste,
     ) -> Result<Connection, Error> {
         let quic = &options.protocol.quic;
         let is_awaited = self.is_awaited.load(Relaxed);
@@ -38,6 +39,8 @@ impl EarlyDial {
         let connection = Connection::start(target.address, name, options, wants_early)?;
         if is_awaited {
             connection.hurry();
+        } else if haste == Haste::Leisurely {
+            connection.ease();
         }
         let _invitation = connection.early().map(|early| self.invite(target.clone(), early));
         connection.established(name, options).await

@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use dns_lookup::{AddrInfoHints, LookupError, LookupErrorKind, SockType, getaddrinfo};
 use http::uri::Authority;
-use rustls::pki_types::ServerName;
+use larkwire_runtime::host::name_and_port;
 use tokio::task::spawn_blocking;
 
 /// A DNS name or an IP address, with a port.
@@ -22,13 +22,7 @@ impl Host {
     }
 
     pub(super) fn from_authority(authority: &Authority) -> Option<Self> {
-        // `Authority` lets through user names, and ports that are no number.
-        let port = match authority.as_str().strip_prefix(authority.host())? {
-            "" => 443,
-            port => port.strip_prefix(':')?.parse().ok().filter(|port| *port != 0)?,
-        };
-        let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
-        ServerName::try_from(name.as_str()).ok()?;
+        let (name, port) = name_and_port(authority)?;
         Some(Self { name: name.into(), port })
     }
 

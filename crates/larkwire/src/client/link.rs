@@ -20,10 +20,11 @@ use super::announcement::Announcement;
 use super::context::Context;
 use super::early::EarlyDial;
 use super::moment::Moment;
-use super::navigator::{Candidate, Hearing, Target, Traffic, Transport, Vitals};
+use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
 use super::tcp::{FirstDial, Tcp};
 use crate::connection::EarlyRequest;
+use crate::directory::Edition;
 use crate::{Body, Connection, Error, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -46,6 +47,7 @@ pub(super) struct Inner {
     pub(super) connected_at: Instant,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
+    edition: Option<Edition>,
     wire: Wire,
     overload: Overload,
     /// It takes no new requests.
@@ -84,7 +86,7 @@ impl Link {
     pub(super) async fn dial(
         context: &Context,
         Candidate { target, transport, .. }: Candidate,
-        is_urgent: bool,
+        haste: Haste,
         on_reach: oneshot::Sender<()>,
         activity: Arc<Notify>,
         early_dial: &EarlyDial,
@@ -100,7 +102,7 @@ impl Link {
                         tls.clone(),
                         &context.quic,
                         context.has_edges,
-                        FirstDial { on_reach, follows_a_silence: is_urgent },
+                        FirstDial { on_reach, follows_a_silence: haste == Haste::Urgent },
                     )
                     .await?,
                 ),
@@ -108,10 +110,10 @@ impl Link {
             ),
             None => {
                 let mut options = context.quic.clone();
-                if is_urgent {
+                if haste == Haste::Urgent {
                     Arc::make_mut(&mut options.protocol).quic.urgent_handshake = true;
                 }
-                let first = early_dial.connect(&target, name, &options);
+                let first = early_dial.connect(&target, name, &options, haste);
                 let address = target.address;
                 let second = async move |options| Connection::connect(address, name, &options).await;
                 let connection = crate::connection::race(&options, first, second).await?;
@@ -119,7 +121,12 @@ impl Link {
                 (Wire::Quic(connection), announcement)
             }
         };
+        let edition = match &wire {
+            Wire::Quic(connection) => Edition::from_settings(|id| connection.peer_setting(id)),
+            Wire::Tcp(_) => None,
+        };
         Ok(Self(Arc::new(Inner {
+            edition,
             target,
             connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
@@ -205,6 +212,12 @@ impl Link {
             }
         }?;
         Ok(self.on_response(response))
+    }
+
+    /// What a question for the edge itself is addressed to.
+    pub(super) fn authority(&self, context: &Context) -> String {
+        let name = context.server_name.as_deref().unwrap_or(&self.target.host.name);
+        if name.contains(':') { format!("[{name}]") } else { name.to_owned() }
     }
 
     /// Whether the server has named a ledger, as only an edge does.
@@ -432,6 +445,7 @@ impl Link {
             has_open_reads: self.reads.lock().iter().any(|read| read.strong_count() > 0),
             is_watched_for_death: self.is_dead.receiver_count() > 0,
             has_served: self.has_served.load(Relaxed),
+            edition: self.edition,
         }
     }
 

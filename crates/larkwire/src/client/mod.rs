@@ -288,6 +288,15 @@ impl Client {
         self.routes.save()
     }
 
+    /// Waits until the client has ended its present search for a better edge, which takes a few seconds at a launch.
+    ///
+    /// Requests never wait for that. It is for a program that would otherwise [`save`](Self::save) and exit sooner.
+    pub async fn settle(&self) {
+        if let Some(route) = self.routes.to_edges() {
+            route.settle().await;
+        }
+    }
+
     /// The HTTP/3 connection to the current edge, if there is one.
     pub fn connection(&self) -> Option<Connection> {
         self.routes.to_edges()?.current()?.quic().cloned()

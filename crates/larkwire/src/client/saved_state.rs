@@ -5,10 +5,12 @@ use std::net::SocketAddr;
 use larkwire_h3::quic::TokenCache;
 use serde::{Deserialize, Serialize};
 
-/// What a client has learned about its edges: their addresses, which one worked, whether UDP did, and the tokens with
-/// which they vouch for the client's address.
+use crate::directory::{CityId, Edition, RegionId, ZoneId};
+
+/// What a client has learned about its edges: their addresses and cities, which one worked, whether UDP did, and the
+/// tokens with which they vouch for the client's address.
 ///
-/// It saves the next start a DNS lookup, a dial to a dead edge, the wait before TCP, and the round trip in which a
+/// It saves the next start a lookup, a dial to a far or dead edge, the wait before TCP, and the round trip in which a
 /// busy edge would check its address. A token gives no access. It is good once, so save again after each run.
 ///
 /// It holds no TLS ticket: rustls 0.23 gives no way to write a ticket out or read one in, so the first handshake
@@ -23,12 +25,39 @@ pub struct SavedState(Versioned);
 enum Versioned {
     V1(Vec<SavedEdges>),
     V2 { routes: Vec<SavedEdges>, tokens: Vec<(String, Vec<u8>)> },
+    V3 { routes: Vec<SavedEdges>, tokens: Vec<(String, Vec<u8>)>, chart: SavedChart },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SavedEdges {
     pub(super) addresses: Vec<(String, SocketAddr)>,
     pub(super) udp_blocked: bool,
+}
+
+/// What the edges' directory has taught.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SavedChart {
+    pub(super) host: String,
+    pub(super) edition: Edition,
+    pub(super) cities: Vec<SavedCity>,
+    pub(super) last: SocketAddr,
+    pub(super) is_placed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SavedCity {
+    pub(super) id: CityId,
+    pub(super) region: RegionId,
+    pub(super) size: u16,
+    pub(super) distance: Option<u16>,
+    pub(super) members: Vec<SavedMember>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SavedMember {
+    pub(super) address: SocketAddr,
+    pub(super) zone: Option<ZoneId>,
+    pub(super) has_answered: bool,
 }
 
 impl Default for Versioned {
@@ -38,18 +67,25 @@ impl Default for Versioned {
 }
 
 impl SavedState {
-    pub(super) fn new(routes: Vec<SavedEdges>, tokens: &TokenCache) -> Self {
+    pub(super) fn new(routes: Vec<SavedEdges>, chart: Option<SavedChart>, tokens: &TokenCache) -> Self {
         let tokens = tokens.unused().into_iter().map(|(name, token)| (name, token.into())).collect();
-        Self(Versioned::V2 { routes, tokens })
+        Self(match chart {
+            Some(chart) => Versioned::V3 { routes, tokens, chart },
+            None => Versioned::V2 { routes, tokens },
+        })
     }
 
     pub(super) fn routes(&self) -> &[SavedEdges] {
-        let (Versioned::V1(routes) | Versioned::V2 { routes, .. }) = &self.0;
+        let (Versioned::V1(routes) | Versioned::V2 { routes, .. } | Versioned::V3 { routes, .. }) = &self.0;
         routes
     }
 
+    pub(super) fn chart(&self) -> Option<&SavedChart> {
+        if let Versioned::V3 { chart, .. } = &self.0 { Some(chart) } else { None }
+    }
+
     pub(super) fn restore_tokens(&self, cache: &TokenCache) {
-        if let Versioned::V2 { tokens, .. } = &self.0 {
+        if let Versioned::V2 { tokens, .. } | Versioned::V3 { tokens, .. } = &self.0 {
             for (name, token) in tokens.iter().rev() {
                 cache.insert(name, token.clone().into());
             }

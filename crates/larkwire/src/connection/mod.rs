@@ -59,6 +59,11 @@ impl Connection {
         self.0.session.update(|state, _| state.h3.quic_mut().hurry_handshake());
     }
 
+    /// Has the handshake spare its bytes, since nobody waits for it.
+    pub(crate) fn ease(&self) {
+        self.0.session.update(|state, _| state.h3.quic_mut().ease_handshake());
+    }
+
     /// Waits for the end of the handshake.
     pub(crate) async fn established(
         self,

@@ -43,6 +43,8 @@ const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;
 const FLIGHT_GAPS: &[u16] = &[170, 40, 80, 160, 320];
 /// The same after [`Quic::hurry_handshake`].
 const HURRIED_HELLO_GAPS: &[u16] = &[1, 7, 24, 138, 40, 80, 160];
+/// The same after [`Quic::ease_handshake`].
+const EASED_HELLO_GAPS: &[u16] = &[400, 400, 400];
 /// The same for [`Config::urgent_handshake`]: two copies at once, and few for a stalled link to hold.
 const URGENT_HELLO_GAPS: &[u16] = &[8, 24, 150, 320];
 /// The same for a server whose client has repeated its hello.
@@ -199,11 +201,20 @@ impl Quic {
     /// Each that arrives lets the server send 3.6 kB more (RFC 9000 section 8.1), so a long chain needs no round trip
     /// of its own, and few losses do. It costs about 8 kB (journal/two-round-trips.md).
     pub fn hurry_handshake(&mut self) {
+        self.set_hello_gaps(HURRIED_HELLO_GAPS);
+    }
+
+    /// Has it repeat its hello only once that is surely lost, since nobody waits for the connection.
+    pub fn ease_handshake(&mut self) {
+        self.set_hello_gaps(EASED_HELLO_GAPS);
+    }
+
+    fn set_hello_gaps(&mut self, gaps: &'static [u16]) {
         if let Some(handshake) = &mut self.handshake
             && self.side.is_client()
             && handshake.gaps == FLIGHT_GAPS
         {
-            handshake.gaps = HURRIED_HELLO_GAPS;
+            handshake.gaps = gaps;
         }
     }
 

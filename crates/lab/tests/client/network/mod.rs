@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::WIRE;
 
 type Inbox = UnboundedSender<Datagram>;
+/// Sees each datagram in either direction, with the public address of its socket.
+type Tap = dyn FnMut(SocketAddr, &[u8]) + Send;
 type Delivery = Arc<dyn Fn() + Send + Sync>;
 
 #[derive(Clone, Default)]
@@ -108,8 +110,8 @@ impl Internet {
         self.0.lock().edges.get_mut(&edge).unwrap().distance = distance;
     }
 
-    fn deliver(&self, to: SocketAddr, datagram: Datagram) {
-        let distance = self.0.lock().edges.get(&to).map_or(Duration::ZERO, |port| port.distance);
+    fn deliver(&self, to: SocketAddr, journey: Duration, datagram: Datagram) {
+        let distance = journey + self.0.lock().edges.get(&to).map_or(Duration::ZERO, |port| port.distance);
         if distance.is_zero() {
             return self.arrive(to, datagram);
         }
@@ -149,6 +151,9 @@ struct RadioState {
     packets_sent: u64,
     packets_received: u64,
     bytes_sent: u64,
+    tap: Option<Box<Tap>>,
+    /// What the phone's place adds to a round trip to each address.
+    place: Option<Box<dyn Fn(SocketAddr) -> Duration + Send>>,
     /// Datagrams that start or repeat a handshake.
     hellos_sent: u64,
     /// While the app is suspended, what its kernel has queued for it.
@@ -195,6 +200,14 @@ impl Radio {
         }))
     }
 
+    pub(crate) fn set_place(&self, distance: impl Fn(SocketAddr) -> Duration + Send + 'static) {
+        self.0.state.lock().place = Some(Box::new(distance));
+    }
+
+    pub(crate) fn set_tap(&self, tap: impl FnMut(SocketAddr, &[u8]) + Send + 'static) {
+        self.0.state.lock().tap = Some(Box::new(tap));
+    }
+
     pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
         self.0.state.lock().in_tunnel = in_tunnel;
     }
@@ -212,6 +225,7 @@ impl Radio {
         ecn: Option<EcnCodepoint>,
     ) -> bool {
         let mut state = self.0.state.lock();
+        state.tap.iter_mut().for_each(|tap| tap(flow, datagram));
         let Some(passes) = state.firewall else { return true };
         let (packets, bytes) = state.flows.entry(flow).or_default();
         *packets += 1;
@@ -300,8 +314,9 @@ impl Network for Radio {
             if !radio.lets_through(from, Direction::Up, &payload, ecn) {
                 return Ok(());
             }
+            let journey = radio.0.state.lock().place.as_ref().map_or(Duration::ZERO, |distance| distance(to));
             radio.carry(Direction::Up, payload.len(), move || {
-                internet.deliver(to, Datagram { ecn, ..Datagram::new(from, payload.clone()) })
+                internet.deliver(to, journey, Datagram { ecn, ..Datagram::new(from, payload.clone()) })
             });
             Ok(())
         };

@@ -6,6 +6,7 @@ use super::Way;
 use super::edges::Target;
 use super::network::NetworkId;
 use crate::client::host::Host;
+use crate::directory::Question;
 
 /// A dial, and the connection that it brings. None is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,17 +32,28 @@ pub(in crate::client) enum Direction {
     Down,
 }
 
+/// How many copies a handshake is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::client) enum Haste {
+    /// Another link serves meanwhile.
+    Leisurely,
+    Usual,
+    /// Requests have been held up already.
+    Urgent,
+}
+
 #[derive(Debug, PartialEq)]
 pub(in crate::client) enum Action {
-    /// An urgent handshake is worth copies, since requests have been held up already.
     Dial {
         link: LinkId,
         candidate: Candidate,
-        is_urgent: bool,
+        haste: Haste,
     },
     LookUp(Host),
     /// Send a [probe](crate::probe), from a socket that no link uses.
     Probe(SocketAddr),
+    /// Ask a link for an excerpt of the directory.
+    Ask(LinkId, Question),
     Ping(LinkId),
     /// Move a QUIC link to a new socket.
     Rebind(LinkId),

@@ -5,7 +5,7 @@
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use super::action::{Action, Direction, LinkId, Transport};
+use super::action::{Action, Direction, Haste, LinkId, Transport};
 use super::board::{Board, Stage};
 use super::progress::{Finding, Watch};
 use super::search::{Found, Search};
@@ -92,6 +92,17 @@ impl Betterment {
         }
     }
 
+    /// Takes in the turn's news, and sends nothing.
+    pub(super) fn hear(&mut self, board: &Board, own: LinkId) {
+        if let Some(survey) = &mut self.survey {
+            survey.hear(board, own);
+        }
+    }
+
+    pub(super) fn is_surveying(&self) -> bool {
+        self.survey.is_some()
+    }
+
     /// Gives a link that is better than `own`, once there is one.
     pub(super) fn advance(&mut self, board: &mut Board, own: LinkId) -> Option<LinkId> {
         let is_used = std::mem::take(&mut self.is_new) || board.was_used(own);
@@ -123,7 +134,7 @@ impl Betterment {
 
     fn survey(&mut self, board: &mut Board, own: LinkId, is_used: bool) -> Option<LinkId> {
         if self.survey.is_none() && is_used && board.edges.begin_survey(board.now) {
-            self.survey = Some(Survey::begin(board));
+            self.survey = Some(Survey::begin(board, own));
         }
         let Poll::Ready(better) = self.survey.as_mut()?.advance(board, own) else { return None };
         self.survey = None;
@@ -142,7 +153,7 @@ impl Betterment {
             Some(Finding::Slow(direction, rate)) => Some((direction, rate)),
             None => return None,
         };
-        let link = board.dial(board.target(own).clone(), Transport::Tcp, false);
+        let link = board.dial(board.target(own).clone(), Transport::Tcp, Haste::Usual);
         Some(Attempt::DiallingTcp { link, to_beat })
     }
 }

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::action::{Action, Candidate, LinkId, Transport};
+use super::action::{Action, Candidate, Haste, LinkId, Transport};
 use super::echo::Echo;
 use super::edges::{Edge, Edges, Lookup, LookupFailure, Target};
 use super::event::DialFailure;
@@ -16,6 +17,7 @@ use super::vitals::Vitals;
 use crate::client::backoff::jittered_by;
 use crate::client::host::Host;
 use crate::client::saved_state::SavedState;
+use crate::directory::{Edition, Excerpt};
 
 /// A request that a link has been given shows in its vitals by then.
 const REQUEST_DELAY: Duration = Duration::from_millis(25);
@@ -51,12 +53,24 @@ pub(super) struct News {
     pub(super) has_new_edges: bool,
     /// The links that have been given a request.
     pub(super) used: Vec<LinkId>,
+    /// Those whose question about the directory has ended.
+    pub(super) answered: Vec<LinkId>,
+}
+
+/// The last that a link has said of the directory.
+#[derive(Clone, Copy)]
+pub(super) struct DirectoryNews {
+    pub(super) edition: Edition,
+    pub(super) heard_at: Instant,
+    /// It was asked, and has not merely announced it.
+    pub(super) is_answer: bool,
 }
 
 struct Known {
     candidate: Candidate,
     stage: Stage,
     measured: Option<(u64, Duration)>,
+    directory: Option<DirectoryNews>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +97,9 @@ impl Board {
             if edges.restore(&route.addresses) {
                 network.blocks_udp = route.udp_blocked;
             }
+        }
+        if let (Some(chart), true) = (saved.chart(), settings.has_edges) {
+            edges.restore_chart(chart);
         }
         Self {
             now,
@@ -118,6 +135,16 @@ impl Board {
     pub(super) fn on_dialled(&mut self, link: LinkId, result: Result<Vitals, DialFailure>) {
         let Some(known) = self.links.get_mut(&link) else { return self.act(Action::Release(link)) };
         known.stage = result.map_or_else(Stage::Failed, Stage::Open);
+        match (result, self.edges.chart_mut()) {
+            // Any server could name others, so only the app's own edges are asked.
+            (Ok(Vitals { edition: Some(edition), .. }), _) if self.settings.has_edges => {
+                known.directory = Some(DirectoryNews { edition, heard_at: self.now, is_answer: false });
+            }
+            (Err(DialFailure::Untrusted), Some(chart)) if known.candidate.transport == Transport::Quic => {
+                chart.on_wrong_certificate(known.candidate.target.address);
+            }
+            _ => {}
+        }
         // A captive portal answers with a certificate of its own, and the device is offline behind it.
         if matches!(result, Ok(_) | Err(DialFailure::Refused)) {
             self.heard_at = Some(self.now);
@@ -146,6 +173,16 @@ impl Board {
         if let Some(known) = self.links.get_mut(&link) {
             known.measured = Some(measured);
         }
+    }
+
+    pub(super) fn on_answer(&mut self, link: LinkId, answer: Option<Excerpt>) {
+        let Some(Known { candidate, directory: Some(news), .. }) = self.links.get_mut(&link) else { return };
+        self.news.answered.push(link);
+        let Some(excerpt) = answer else { return };
+        news.edition = excerpt.edition;
+        self.edges.learn(&candidate.target, excerpt);
+        news.heard_at = self.now;
+        news.is_answer = true;
     }
 
     pub(super) fn on_new_list(&mut self, list: Vec<Edge>) {
@@ -219,19 +256,38 @@ impl Board {
         self.random.random_bool(probability)
     }
 
+    /// A number below `count`.
+    pub(super) fn pick(&mut self, count: usize) -> usize {
+        self.random.random_range(0..count)
+    }
+
+    pub(super) fn shuffle<T>(&mut self, items: &mut [T]) {
+        items.shuffle(&mut self.random);
+    }
+
+    /// Probes an address of the directory's, or the client's `own`. Says whether it has.
+    pub(super) fn probe_if_allowed(&mut self, address: SocketAddr, own: SocketAddr) -> bool {
+        let is_allowed = address == own || self.edges.admit_probe(self.now, address);
+        if is_allowed {
+            self.act(Action::Probe(address));
+        }
+        is_allowed
+    }
+
     pub(super) fn act(&mut self, action: Action) {
         self.actions.push_back(action);
     }
 
     /// The caller must hold the link, for as long as it is wanted.
-    pub(super) fn dial(&mut self, target: Target, transport: Transport, is_urgent: bool) -> LinkId {
+    pub(super) fn dial(&mut self, target: Target, transport: Transport, haste: Haste) -> LinkId {
         debug_assert!(transport == Transport::Quic || self.settings.has_tcp);
         self.links_begun += 1;
         let link = LinkId(self.links_begun);
         let candidate = Candidate { target, network: self.network.id, transport };
         let stage = Stage::Dialling { since: self.now };
-        self.links.insert(link, Known { candidate: candidate.clone(), stage, measured: None });
-        self.act(Action::Dial { link, candidate, is_urgent });
+        self.links
+            .insert(link, Known { candidate: candidate.clone(), stage, measured: None, directory: None });
+        self.act(Action::Dial { link, candidate, haste });
         link
     }
 
@@ -286,6 +342,10 @@ impl Board {
 
     pub(super) fn transport(&self, link: LinkId) -> Transport {
         self.links[&link].candidate.transport
+    }
+
+    pub(super) fn directory_news(&self, link: LinkId) -> Option<DirectoryNews> {
+        self.links[&link].directory
     }
 
     pub(super) fn measured(&self, link: LinkId) -> Option<(u64, Duration)> {

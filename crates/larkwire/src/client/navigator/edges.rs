@@ -1,6 +1,6 @@
 //! The addresses that a route may dial, in the order in which to try them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,9 +9,13 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
+use super::chart::{Allowance, Chart, OVERFULL, Outlook};
 use super::echo::Echo;
-use crate::client::backoff::{doubled, jittered_by};
+use super::health::{Fault, Health, Records};
+use crate::client::backoff::jittered_by;
 use crate::client::host::Host;
+use crate::client::saved_state::SavedChart;
+use crate::directory::Excerpt;
 use crate::probe::Load;
 
 /// Edges whose round trips differ by no more are equally near.
@@ -20,10 +24,14 @@ pub(super) const NEAR_MS: i32 = 20;
 pub(super) const WORTH_A_MOVE_MS: i32 = 30;
 /// How long a name is not looked up again.
 const LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
-/// How long an edge that has failed is avoided, with its zone. It doubles from the first of these to the second.
-const QUARANTINES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(480)];
 /// The mean pause between surveys doubles from the first of these to the second.
 const SURVEY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(120)];
+/// After a fault, loads take this long to show where the other clients have gone.
+const SETTLING: Duration = Duration::from_secs(2);
+/// How many new links in a row may each bring a survey forward. Edges could otherwise pass a client round for ever.
+const MOST_HASTY_SURVEYS: usize = 4;
+/// Where the app's best addresses stand among the directory's, all of which may be gone.
+const APPS_RANKS: [usize; 2] = [3, 5];
 
 /// One address of one host.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,34 +81,22 @@ pub(in crate::client) enum LookupFailure {
     WrongName,
 }
 
-/// What is known of one address.
-#[derive(Clone, Copy, Default)]
-struct Health {
-    /// Its round trip in milliseconds, less that of the first edge that was measured on this network.
-    distance: Option<i32>,
-    load: Option<Load>,
-    failures: u32,
-    avoided_until: Option<Instant>,
-}
-
-impl Health {
-    fn is_avoided(&self, now: Instant) -> bool {
-        self.avoided_until.is_some_and(|until| now < until)
-    }
-}
-
 /// A route's edges, and what is known of them.
 ///
 /// Their order starts random, which spreads clients over equal edges with no coordination.
 pub(in crate::client) struct Edges {
     list: Vec<Edge>,
-    health: HashMap<SocketAddr, Health>,
+    chart: Option<Chart>,
+    allowance: Allowance,
+    health: Records,
     /// They are Larkwire's, or one has answered a probe.
     pub(super) answers_probes: bool,
     last_echo_rtt: Duration,
     /// `None` if one is due.
     next_survey: Option<Instant>,
     survey_pause: Duration,
+    /// When new links have brought a survey forward, within the longest pause.
+    hastenings: Vec<Instant>,
     random: SmallRng,
 }
 
@@ -110,7 +106,10 @@ impl Edges {
         list.shuffle(&mut random);
         Self {
             list,
-            health: HashMap::new(),
+            chart: None,
+            allowance: Allowance::default(),
+            health: Records::default(),
+            hastenings: Vec::new(),
             answers_probes: true,
             last_echo_rtt: Duration::ZERO,
             next_survey: None,
@@ -137,6 +136,7 @@ impl Edges {
                 None => has_new = true,
             }
         }
+        self.chart.take_if(|chart| list.iter().all(|edge| edge.host != chart.host));
         self.list = list;
         self.forget_unlisted();
         if has_new {
@@ -147,7 +147,11 @@ impl Edges {
 
     /// Forgets what held only on the last network.
     pub(super) fn on_new_network(&mut self, now: Instant) {
-        self.health.clear();
+        self.health = Records::default();
+        if let Some(chart) = &mut self.chart {
+            chart.swept_at = None;
+            chart.forgive();
+        }
         self.list.iter_mut().for_each(|edge| edge.looked_up = None);
         self.survey_anew(now);
     }
@@ -172,6 +176,68 @@ impl Edges {
         has_any
     }
 
+    pub(super) fn restore_chart(&mut self, saved: &SavedChart) {
+        let host = self.hosts().find(|host| host.to_string() == saved.host).cloned();
+        self.chart = host.map(|host| Chart::restore(host, saved, &mut self.random));
+    }
+
+    /// Takes in the excerpt of the directory that `source` has sent.
+    pub(super) fn learn(&mut self, source: &Target, excerpt: Excerpt) {
+        if self.lists(source) {
+            let old = self.chart.as_ref();
+            self.chart =
+                Some(Chart::new(source.host.clone(), source.address, excerpt, old, &mut self.random));
+            self.forget_unlisted();
+        }
+    }
+
+    pub(super) fn chart(&self) -> Option<&Chart> {
+        self.chart.as_ref()
+    }
+
+    pub(super) fn chart_mut(&mut self) -> Option<&mut Chart> {
+        self.chart.as_mut()
+    }
+
+    pub(super) fn forget_chart(&mut self) {
+        self.chart = None;
+        self.forget_unlisted();
+    }
+
+    pub(super) fn outlook(&self, now: Instant, leaving: Option<&Target>) -> Option<Outlook<'_>> {
+        Some(self.chart.as_ref()?.outlook(&self.health, now, leaving.map(|target| target.address)))
+    }
+
+    /// Whether a probe may go to an address of the directory's. If so, it is counted.
+    pub(super) fn admit_probe(&mut self, now: Instant, address: SocketAddr) -> bool {
+        self.chart.as_mut().is_some_and(|chart| chart.admit_probe(now, address, &mut self.allowance))
+    }
+
+    /// An address of the directory's that has yet to be tried, if one more may be probed.
+    pub(super) fn draw_stranger(&mut self, now: Instant) -> Option<SocketAddr> {
+        self.chart.as_mut()?.draw_stranger(now, &mut self.allowance, &mut self.random)
+    }
+
+    /// Whether an edge that has answered is far or full, so that better ones deserve another probe first.
+    pub(super) fn is_last_resort(&self, now: Instant, leaving: Option<&Target>, echo: &Echo) -> bool {
+        let Some((chart, outlook)) = self.chart().zip(self.outlook(now, leaving)) else { return false };
+        let is_chosen = chart.city_of(echo.edge).is_some_and(|city| outlook.choices().contains(&Some(city)));
+        let is_full = echo.load.is_some_and(|load| f64::from(load.0) >= OVERFULL);
+        !chart.defers_to_app() && (!is_chosen || is_full)
+    }
+
+    pub(super) fn is_the_apps(&self, address: SocketAddr) -> bool {
+        self.list.iter().any(|edge| edge.addresses.contains(&address))
+    }
+
+    pub(super) fn is_avoided(&self, now: Instant, target: &Target) -> bool {
+        self.health(target).is_avoided(now)
+    }
+
+    pub(super) fn load(&self, address: SocketAddr) -> Option<Load> {
+        self.health.of(address).load
+    }
+
     pub(super) fn addresses(&self) -> Vec<(String, SocketAddr)> {
         self.all().map(|target| (target.host.to_string(), target.address)).collect()
     }
@@ -181,12 +247,12 @@ impl Edges {
     }
 
     pub(super) fn has_other_than(&self, target: &Target) -> bool {
-        self.all().any(|other| other.address != target.address)
+        self.dialable().any(|address| address != target.address)
     }
 
     /// Whether any address has not failed of late.
     pub(super) fn has_unavoided(&self, now: Instant) -> bool {
-        self.all().any(|target| !self.health(&target).is_avoided(now))
+        self.dialable().any(|address| !self.health.of(address).is_avoided(now))
     }
 
     /// How long the last probe that was answered took.
@@ -200,7 +266,7 @@ impl Edges {
 
     /// Whether no address is known.
     pub(super) fn is_unresolved(&self) -> bool {
-        self.all().next().is_none()
+        self.dialable().next().is_none()
     }
 
     /// The hosts that need a lookup, best first.
@@ -248,27 +314,39 @@ impl Edges {
     }
 
     fn forget_unlisted(&mut self) {
-        let listed: std::collections::HashSet<_> =
-            self.list.iter().flat_map(|edge| &edge.addresses).collect();
-        self.health.retain(|address, _| listed.contains(address));
+        let listed: HashSet<_> = self.list.iter().flat_map(|edge| &edge.addresses).collect();
+        let is_charted = |address| self.chart.as_ref().is_some_and(|chart| chart.city_of(address).is_some());
+        self.health.retain(|address| listed.contains(&address) || is_charted(address));
     }
 
     /// Puts an address that answered first.
     pub(super) fn prefer(&mut self, target: &Target) {
-        self.health.entry(target.address).or_default().avoided_until = None;
+        self.health.of_mut(target.address).pardon();
         self.reorder(target, |is_target| !is_target);
+        if let Some(chart) = &mut self.chart {
+            chart.on_use(target.address);
+        }
     }
 
-    /// Puts an address that failed last, and avoids it and its zone for a while.
-    pub(super) fn demote(&mut self, now: Instant, target: &Target) {
+    /// With a directory, a new link calls for a survey: the device may have travelled, or fled to any edge that answered.
+    pub(super) fn on_new_link(&mut self, now: Instant) {
+        self.hastenings.retain(|time| now < *time + SURVEY_PAUSES[1]);
+        if self.chart.is_some() && self.hastenings.len() < MOST_HASTY_SURVEYS {
+            self.hastenings.push(now);
+            let wait = if self.health.avoids_any(now) { SETTLING } else { Duration::ZERO };
+            let wait = jittered_by(&mut self.random, wait);
+            self.survey_anew(now + wait);
+        }
+    }
+
+    /// Puts an address last, and avoids it for a while.
+    pub(super) fn demote(&mut self, now: Instant, target: &Target, fault: Fault) {
         self.reorder(target, |is_target| is_target);
-        let health = self.health.entry(target.address).or_default();
-        if !health.is_avoided(now) {
-            let quarantine = doubled(QUARANTINES, health.failures);
-            health.failures += 1;
-            health.avoided_until = Some(now + quarantine);
+        if let Some(until) = self.health.of_mut(target.address).avoid(now, fault)
+            && self.chart.is_none()
+        {
             // It may be the nearest, and well again by then.
-            self.survey_anew(now + quarantine);
+            self.survey_anew(if fault == Fault::Farewell { now + SETTLING } else { until });
         }
     }
 
@@ -278,17 +356,37 @@ impl Edges {
     }
 
     fn reorder(&mut self, target: &Target, goes_last: fn(bool) -> bool) {
+        if self.chart.is_some() && !self.is_the_apps(target.address) {
+            return;
+        }
         self.list.sort_by_key(|edge| goes_last(edge.host == target.host));
         for edge in &mut self.list {
             edge.addresses.sort_by_key(|address| goes_last(*address == target.address));
         }
     }
 
-    /// Every address, best first, but with IPv6 and IPv4 taking turns (RFC 8305 section 4).
+    /// Every address that may be dialled, best first.
+    pub(super) fn targets(&self, now: Instant, leaving: Option<&Target>) -> Vec<Target> {
+        let apps = self.apps_targets(now, leaving);
+        let Some((chart, outlook)) = self.chart().zip(self.outlook(now, leaving)) else { return apps };
+        let charted = outlook.order().into_iter().map(|address| Target { host: chart.host.clone(), address });
+        let mut targets = Vec::from_iter(charted);
+        let ranks = if chart.defers_to_app() { [0, 1] } else { APPS_RANKS };
+        for (index, target) in apps.into_iter().enumerate() {
+            targets.insert(ranks.get(index).map_or(targets.len(), |rank| targets.len().min(*rank)), target);
+        }
+        let mut seen = HashSet::new();
+        targets.retain(|target| seen.insert(target.address));
+        let left = leaving.map(|target| target.address);
+        targets.sort_by_cached_key(|target| Some(target.address) == left || self.health(target).is_out(now));
+        targets
+    }
+
+    /// The app's own addresses, best first, but with IPv6 and IPv4 taking turns (RFC 8305 section 4).
     ///
     /// Edges that have failed come last, with the one that the client is `leaving`, and before them the others of
     /// their zones. Near ones come before unknown and far ones.
-    pub(super) fn targets(&self, now: Instant, leaving: Option<&Target>) -> Vec<Target> {
+    fn apps_targets(&self, now: Instant, leaving: Option<&Target>) -> Vec<Target> {
         let is_avoided = |target: &Target| Some(target) == leaving || self.health(target).is_avoided(now);
         let avoided: Vec<_> = self.zoned().filter(|(target, _)| is_avoided(target)).collect();
         let nearest = self
@@ -334,14 +432,18 @@ impl Edges {
     /// Whether neither it nor an edge of its zone has failed of late.
     pub(super) fn is_trusted(&self, now: Instant, target: &Target) -> bool {
         let zone = self.zoned().find(|(known, _)| known == target).and_then(|(_, zone)| zone);
-        let mut failed = self.zoned().filter(|(known, _)| self.health(known).is_avoided(now));
-        !failed.any(|(known, its_zone)| known == *target || (zone.is_some() && its_zone == zone))
+        let mut failed = self.zoned().filter(|(known, _)| self.health(known).failed_at(now).is_some());
+        !self.health(target).is_avoided(now)
+            && !failed.any(|(_, its_zone)| zone.is_some() && its_zone == zone)
     }
 
     pub(super) fn on_echo(&mut self, echo: &Echo) {
         self.answers_probes = true;
         self.last_echo_rtt = echo.rtt;
-        self.health.entry(echo.edge).or_default().load = echo.load;
+        self.health.of_mut(echo.edge).on_echo(echo);
+        if let Some(chart) = &mut self.chart {
+            chart.on_echo(echo, &mut self.allowance);
+        }
     }
 
     /// Whether a survey is due. If so, the next one is put off.
@@ -385,21 +487,33 @@ impl Edges {
         others: impl Iterator<Item = (&'a Echo, i32)>,
     ) {
         self.on_echo(own);
-        let base = *self.health.entry(own.edge).or_default().distance.get_or_insert(0);
+        let base = *self.health.of_mut(own.edge).distance.get_or_insert(0);
         for (echo, lead) in others {
-            let health = self.health.entry(echo.edge).or_default();
+            let health = self.health.of_mut(echo.edge);
             (health.distance, health.load) = (Some(base - lead), echo.load);
         }
         let is_no_nearer =
             |target: Target| self.health(&target).distance.is_some_and(|its| base - its <= WORTH_A_MOVE_MS);
         if self.list.iter().all(|edge| edge.targets().any(is_no_nearer)) {
-            self.survey_pause = SURVEY_PAUSES[1];
-            self.next_survey = Some(now + jittered_by(&mut self.random, self.survey_pause));
+            self.rest_surveys(now);
+        }
+    }
+
+    /// No edge is better, so the next survey can wait.
+    pub(super) fn rest_surveys(&mut self, now: Instant) {
+        self.survey_pause = SURVEY_PAUSES[1];
+        self.next_survey = Some(now + jittered_by(&mut self.random, self.survey_pause));
+        if let Some(chart) = &mut self.chart {
+            chart.forgive();
         }
     }
 
     fn health(&self, target: &Target) -> Health {
-        self.health.get(&target.address).copied().unwrap_or_default()
+        self.health.of(target.address)
+    }
+
+    fn dialable(&self) -> impl Iterator<Item = SocketAddr> {
+        self.all().map(|target| target.address).chain(self.chart.iter().flat_map(Chart::proven))
     }
 
     fn all(&self) -> impl Iterator<Item = Target> {

@@ -8,6 +8,7 @@ use super::echo::Echo;
 use super::edges::{Edge, LookupFailure, Target};
 use super::vitals::Vitals;
 use crate::client::host::Host;
+use crate::directory::Excerpt;
 
 pub(in crate::client) enum Event {
     /// A TCP dial has its connection, and has yet to finish TLS.
@@ -17,6 +18,8 @@ pub(in crate::client) enum Event {
     Echo(Echo),
     /// How many bytes a link carried when it was measured, and in what time.
     Measured(LinkId, (u64, Duration)),
+    /// What came of asking a link for the directory.
+    Answered(LinkId, Option<Excerpt>),
     /// The app has replaced its edges.
     NewList(Vec<Edge>),
     /// The app says that the device is on another network.

@@ -17,6 +17,7 @@ use super::action::{Action, LinkId, Transport};
 use super::betterment::Betterment;
 use super::board::Board;
 use super::edges::Target;
+use super::health::Fault;
 use super::parting::{Cause, Parting};
 use super::search::{Found, Search};
 use super::suspicion::{Standby, Suspicion};
@@ -36,6 +37,8 @@ pub(super) struct Lane {
     phase: Phase,
     /// The edge that its first link must not go to.
     avoid: Option<Target>,
+    /// The edge that has sent its last link away, and until when a probe of it may be answered.
+    farewell: Option<(Target, Instant)>,
     reconnect_at: Instant,
     /// Since when no link has answered.
     dark_since: Option<Instant>,
@@ -61,6 +64,7 @@ impl Lane {
             is_wanted: false,
             phase: Phase::Resting,
             avoid,
+            farewell: None,
             reconnect_at: now,
             dark_since: None,
             is_offline: false,
@@ -91,9 +95,13 @@ impl Lane {
         self.is_wanted || matches!(&self.phase, Phase::Serving(serving) if serving.suspicion.is_some())
     }
 
+    pub(super) fn is_surveying(&self) -> bool {
+        matches!(&self.phase, Phase::Serving(serving) if serving.betterment.is_surveying())
+    }
+
     pub(super) fn awaits_echoes(&self) -> bool {
         match &self.phase {
-            Phase::Resting => false,
+            Phase::Resting => self.farewell.is_some(),
             Phase::Connecting { .. } => true,
             Phase::Serving(serving) => serving.suspicion.is_some() || serving.betterment.awaits_echoes(),
         }
@@ -131,9 +139,32 @@ impl Lane {
 
     /// Gives the link that it has left, if any.
     pub(super) fn advance(&mut self, board: &mut Board, way: Way) -> Option<Parting> {
+        self.await_successor(board);
         let left = self.tend(board);
         self.connect(board, way);
         left
+    }
+
+    /// An edge says the same when it drains and when a new process takes its port. Only a probe tells which, and in a
+    /// release the clients had better stay where they are than crowd the edges that have had their turn.
+    fn ask_for_a_successor(&mut self, board: &mut Board, link: LinkId) {
+        let target = board.target(link).clone();
+        if is_farewell(board, link) && board.edges.answers_probes && board.edges.lists(&target) {
+            (0..2).for_each(|_| board.act(Action::Probe(target.address)));
+            let until = board.now + 2 * board.vitals(link).hearing.answer_time();
+            self.farewell = Some((target, until));
+            board.wake(until);
+        }
+    }
+
+    fn await_successor(&mut self, board: &mut Board) {
+        let Some((target, until)) = &self.farewell else { return };
+        if !board.edges.is_avoided(board.now, target) {
+            board.edges.prefer(target);
+            self.farewell = None;
+        } else if board.is_due(*until) {
+            self.farewell = None;
+        }
     }
 
     /// The standby is no use here: its edge may have crashed since it last answered, and asking takes as long as a dial.
@@ -183,6 +214,7 @@ impl Lane {
         let vitals = board.vitals(link);
         if !vitals.takes_requests {
             self.phase = Phase::Resting;
+            self.ask_for_a_successor(board, link);
             return Some(leave(board, link, None, Cause::Ended));
         }
         let is_busy = self.is_wanted || vitals.open_requests > 0;
@@ -194,6 +226,7 @@ impl Lane {
             self.phase = Phase::Resting;
             return None;
         }
+        serving.betterment.hear(board, link);
         serving.review_suspicion(board, is_busy);
         if !vitals.hearing.is_unanswered(board.now) {
             self.dark_since = None;
@@ -219,11 +252,13 @@ impl Lane {
         debug_assert!(board.is_usable(link));
         let target = board.target(link).clone();
         board.edges.prefer(&target);
+        board.edges.on_new_link(board.now);
         board.network.blocks_udp = board.transport(link) == Transport::Tcp;
         board.act(Action::Moved { link, is_rescue });
         board.wake(board.now);
         self.phase = Phase::Serving(Serving::new(board, link));
         self.avoid = None;
+        self.farewell = None;
         self.reconnect_at = board.after_about(RECONNECT_INTERVAL);
         self.dark_since = None;
         self.is_offline = false;
@@ -254,6 +289,12 @@ impl Serving {
     }
 }
 
+/// Whether a link that takes no more requests was told so by its edge, which still lives.
+fn is_farewell(board: &Board, link: LinkId) -> bool {
+    let vitals = board.vitals(link);
+    board.transport(link) == Transport::Quic && !vitals.is_closed && !vitals.has_idled_out
+}
+
 /// Notes what leaving `link` says of its edge and of the network.
 fn leave(board: &mut Board, link: LinkId, successor: Option<LinkId>, cause: Cause) -> Parting {
     let vitals = board.vitals(link);
@@ -263,7 +304,9 @@ fn leave(board: &mut Board, link: LinkId, successor: Option<LinkId>, cause: Caus
     }
     if cause == Cause::Silence || (cause == Cause::Ended && !vitals.has_idled_out) {
         let target = board.target(link).clone();
-        board.edges.demote(board.now, &target);
+        let fault =
+            if cause == Cause::Ended && is_farewell(board, link) { Fault::Farewell } else { Fault::Failure };
+        board.edges.demote(board.now, &target, fault);
     }
     // What trickles through a policer is better fetched again.
     let leaves_udp = is_quic && successor.is_some_and(|next| board.transport(next) == Transport::Tcp);

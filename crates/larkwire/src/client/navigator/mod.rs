@@ -14,18 +14,23 @@
 //! | `betterment`, `survey` | A link that may be nearer, less loaded or faster | That is settled |
 //! | `parting` | A link that takes no new requests | Its last one ends |
 //!
-//! The parts share only the `board`: the links, the `edges`, and what the `network` does to UDP.
+//! The parts share only the `board`: the links, the `edges` with the `chart` that their directory has given, and what the
+//! `network` does to UDP.
 
 mod action;
 mod betterment;
 mod board;
+mod chart;
 mod echo;
 mod edges;
 mod event;
+mod health;
+mod homing;
 mod lane;
 mod network;
 mod parting;
 mod progress;
+mod ranging;
 mod search;
 mod survey;
 mod suspicion;
@@ -35,16 +40,17 @@ mod vitals;
 
 use std::time::{Duration, Instant};
 
-pub(super) use self::action::{Action, Candidate, Direction, LinkId, Transport};
+pub(super) use self::action::{Action, Candidate, Direction, Haste, LinkId, Transport};
 use self::board::Board;
 pub(super) use self::board::Settings;
 pub(super) use self::echo::Echo;
 pub(super) use self::edges::{Edge, Edges, LookupFailure, Target};
 pub(super) use self::event::{DialFailure, Event};
+use self::health::Fault;
 use self::lane::Lane;
 use self::parting::Parting;
 pub(super) use self::vitals::{Hearing, Traffic, Vitals};
-use super::saved_state::{SavedEdges, SavedState};
+use super::saved_state::{SavedChart, SavedEdges, SavedState};
 
 /// How long a detour outlives its last request. Where every edge refuses, each refusal would otherwise cost a handshake.
 const DETOUR_LINGER: Duration = Duration::from_secs(10);
@@ -110,6 +116,7 @@ impl Navigator {
             Event::LookedUp(host, found) => self.board.on_lookup(host, found),
             Event::Echo(echo) => self.board.on_echo(echo),
             Event::Measured(link, measured) => self.board.on_measured(link, measured),
+            Event::Answered(link, answer) => self.board.on_answer(link, answer),
             Event::NewList(list) => self.board.on_new_list(list),
             Event::NetworkChanged => {
                 self.board.on_new_network();
@@ -148,7 +155,7 @@ impl Navigator {
         if !self.board.edges.has_other_than(refuser) {
             return false;
         }
-        self.board.edges.demote(now, refuser);
+        self.board.edges.demote(now, refuser, Fault::Failure);
         match &mut self.detour {
             Some(detour) if !detour.lane.is_at(&self.board, refuser) => detour.ends = None,
             _ => {
@@ -235,6 +242,15 @@ impl Navigator {
         SavedEdges { addresses: self.board.edges.addresses(), udp_blocked: self.board.network.blocks_udp }
     }
 
+    pub(super) fn save_chart(&self) -> Option<SavedChart> {
+        self.board.edges.chart().map(|chart| chart.save())
+    }
+
+    /// Whether it is looking for a better edge than that of a link which works.
+    pub(super) fn is_surveying(&self) -> bool {
+        self.main.is_surveying()
+    }
+
     fn lane(&self, way: Way) -> &Lane {
         match (way, &self.detour) {
             (Way::Detour, Some(detour)) => &detour.lane,
@@ -248,7 +264,7 @@ impl Navigator {
             return;
         }
         let now = self.board.now;
-        self.board.edges.demote(now, refuser);
+        self.board.edges.demote(now, refuser, Fault::Failure);
         detour.redirections.retain(|time| now < *time + REDIRECTION_MEMORY);
         let own = self.main.link().map(|link| self.board.target(link).clone());
         // When its own edge failed, it may have come round to the very one that it was to avoid.

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use super::action::{Action, LinkId, Transport};
+use super::action::{Action, Haste, LinkId, Transport};
 use super::board::{Board, Stage};
 use super::echo::Echo;
 use super::edges::{Lookup, LookupFailure, Target};
@@ -38,6 +38,8 @@ const MAX_UNPROBED_STAGGER: Duration = Duration::from_millis(1100);
 const UNPROBED_DIAL_LIFETIME: Duration = Duration::from_secs(4);
 /// The longest mean pause before dialling an edge that keeps refusing.
 const MAX_REFUSAL_PAUSE: Duration = Duration::from_secs(4);
+/// With a directory, so many of the best addresses take in two cities and one of the app's own.
+const CHARTED_FRONT: usize = 5;
 /// Most handshakes are over by then.
 const FIRST_PROBE: Duration = Duration::from_millis(150);
 /// When requests are late already, the first probes are repeated this soon, in case they met a run of losses.
@@ -350,11 +352,23 @@ impl Search {
         board.wake(self.next_probe);
         let mut targets = self.targets(board, Transport::Quic);
         targets.retain(|target| !self.has_fresh_dial(board, target.address));
+        if board.now >= self.began + STALE_DIAL
+            && targets.len() <= CHARTED_FRONT
+            && let Some(stranger) = board.edges.draw_stranger(board.now)
+        {
+            board.act(Action::Probe(stranger));
+        }
         if targets.is_empty() {
             return;
         }
         let round = self.probe_rounds;
-        let mut picks = if round == 0 { vec![0, 1, 2] } else { vec![round % 2, 2 + round] };
+        let mut picks = match (board.edges.chart().is_some(), round) {
+            (false, 0) => vec![0, 1, 2],
+            (false, _) => vec![round % 2, 2 + round],
+            (true, 0) => Vec::from_iter(0..CHARTED_FRONT),
+            // A whole region may be gone, so this does not go down the list.
+            (true, _) => vec![(round + 1) % CHARTED_FRONT, board.pick(targets.len())],
+        };
         picks.iter_mut().for_each(|pick| *pick %= targets.len());
         picks.sort_unstable();
         picks.dedup();
@@ -368,7 +382,14 @@ impl Search {
         }
         let is_dialling =
             self.dials.iter().any(|dial| self.has_fresh_dial(board, board.target(*dial).address));
-        let wait = if self.is_leaving(echo.edge) || self.is_cautious {
+        let leaving = self.leaving.as_ref().map(|left| &left.target);
+        let is_last_resort =
+            !self.is_leaving(echo.edge) && board.edges.is_last_resort(board.now, leaving, echo);
+        if is_last_resort && self.answered.is_none() {
+            self.next_probe = board.now;
+            self.probe_rounds = 0;
+        }
+        let wait = if self.is_leaving(echo.edge) || self.is_cautious || is_last_resort {
             // A tunnel or a stall may just have ended, and then the link that is silent is about to be heard.
             echo.rtt + 2 * ECHO_MARGIN
         } else if is_dialling {
@@ -428,7 +449,11 @@ impl Search {
             board.transport(*dial) != transport || board.target(*dial).address != target.address
         });
         self.tried.entry((transport, target.address)).or_default().dials += 1;
-        self.dials.push(board.dial(target, transport, self.is_late));
+        self.dials.push(board.dial(
+            target,
+            transport,
+            if self.is_late { Haste::Urgent } else { Haste::Usual },
+        ));
     }
 
     fn on_failure(&mut self, board: &mut Board, link: LinkId, failure: DialFailure) {
@@ -464,7 +489,17 @@ impl Search {
             return false;
         }
         let candidates = self.candidates(board);
-        if candidates.is_empty() { !self.may_yet_resolve } else { candidates.iter().all(is_closed) }
+        // A directory has too many edges to try them all, and they share their certificates.
+        let impostors = self.tried.iter().filter(|((transport, address), tried)| {
+            *transport == Transport::Quic
+                && tried.failure == Some(DialFailure::Untrusted)
+                && !board.edges.is_the_apps(*address)
+        });
+        let has_seen_enough = impostors.count() >= 2;
+        let is_futile = |target: &Target| {
+            is_closed(target) || has_seen_enough && !board.edges.is_the_apps(target.address)
+        };
+        if candidates.is_empty() { !self.may_yet_resolve } else { candidates.iter().all(is_futile) }
     }
 
     /// `wait`, unless the outage is a long one.

@@ -1,16 +1,17 @@
 //! Finds an edge that is nearer or less loaded, while the client is in use.
 //!
-//! A survey probes a sample of the edges together with the current one. The probes share the radio's queue, so
-//! the differences between their round trips are the edges' own.
+//! With a directory that is [`Homing`]. Without, a survey probes a sample of the app's edges together with the current
+//! one. The probes share the radio's queue, so the differences between their round trips are the edges' own.
 
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use super::action::{Action, LinkId, Transport};
+use super::action::{Action, Haste, LinkId, Transport};
 use super::board::{Board, Stage};
-use super::echo::Echo;
+use super::echo::{Echo, share_to_move};
 use super::edges::{NEAR_MS, Target, WORTH_A_MOVE_MS};
-use crate::probe::Load;
+use super::health::Fault;
+use super::homing::Homing;
 
 /// How many edges a survey takes in, beside the current one.
 const SAMPLE: usize = 16;
@@ -21,12 +22,9 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMING_ROUNDS: u32 = 4;
 /// How many of them must agree with it.
 const AGREEING_ROUNDS: u32 = 2;
-/// An edge is left for its load from this percentage on.
-const LOAD_TO_LEAVE: u8 = 50;
-/// It is left for one that has this many points less.
-const LOAD_GAP: u8 = 20;
 
 pub(super) enum Survey {
+    Homing(Homing),
     LookingUp { until: Instant },
     Comparing(Round),
     Confirming { round: Round, rounds: u32, agreed: u32 },
@@ -42,7 +40,10 @@ pub(super) struct Round {
 }
 
 impl Survey {
-    pub(super) fn begin(board: &mut Board) -> Self {
+    pub(super) fn begin(board: &mut Board, link: LinkId) -> Self {
+        if let Some(homing) = Homing::begin(board, link) {
+            return Self::Homing(homing);
+        }
         board.edges.draw_unresolved_names(SAMPLE).into_iter().for_each(|host| board.look_up(host));
         Self::LookingUp { until: board.now + LOOKUP_TIMEOUT }
     }
@@ -51,9 +52,20 @@ impl Survey {
         if let Self::Dialling(dial) = self { Some(*dial) } else { None }
     }
 
+    pub(super) fn hear(&mut self, board: &Board, link: LinkId) {
+        if let Self::Homing(homing) = self {
+            homing.hear(board, link);
+        }
+    }
+
     /// Ends with a link that is better than `link`, if it has found one.
     pub(super) fn advance(&mut self, board: &mut Board, link: LinkId) -> Poll<Option<LinkId>> {
         let next = match self {
+            Self::Homing(homing) => {
+                let better = std::task::ready!(homing.advance(board, link)).zip(board.edges.chart());
+                let target = better.map(|(address, chart)| Target { host: chart.host.clone(), address });
+                target.map(|target| Self::Dialling(board.dial(target, Transport::Quic, Haste::Leisurely)))
+            }
             Self::LookingUp { until } => {
                 if board.open_lookups() > 0 && !board.is_due(*until) {
                     return Poll::Pending;
@@ -75,7 +87,7 @@ impl Survey {
                 if lead.is_some_and(|lead| lead <= NEAR_MS / 2) {
                     None
                 } else if agreed == AGREEING_ROUNDS {
-                    Some(Self::Dialling(board.dial(target, Transport::Quic, false)))
+                    Some(Self::Dialling(board.dial(target, Transport::Quic, Haste::Leisurely)))
                 } else if rounds < CONFIRMING_ROUNDS {
                     Some(Self::Confirming { round: Round::begin(board, link, vec![target]), rounds, agreed })
                 } else {
@@ -87,7 +99,7 @@ impl Survey {
                 Stage::Open(_) if board.is_usable(*dial) => return Poll::Ready(Some(*dial)),
                 Stage::Open(_) | Stage::Failed(_) => {
                     let target = board.target(*dial).clone();
-                    board.edges.demote(board.now, &target);
+                    board.edges.demote(board.now, &target, Fault::Failure);
                     None
                 }
             },
@@ -146,7 +158,7 @@ fn choose(board: &mut Board, link: LinkId, round: &Round) -> Option<Survey> {
         return Some(Survey::Confirming { round, rounds: 0, agreed: 0 });
     }
     let moves = board.draw(share_to_move(own.load, echo.load));
-    moves.then(|| Survey::Dialling(board.dial(target.clone(), Transport::Quic, false)))
+    moves.then(|| Survey::Dialling(board.dial(target.clone(), Transport::Quic, Haste::Leisurely)))
 }
 
 /// By how many milliseconds `other` is nearer.
@@ -157,14 +169,4 @@ fn lead(own: &Echo, other: &Echo) -> i32 {
 /// Whether nearness is worth `other`'s load. Clients that an edge sheds for its load must not come straight back.
 fn has_room(own: &Echo, other: &Echo) -> bool {
     own.load.zip(other.load).is_none_or(|(own, other)| other.0 < 90 || other <= own)
-}
-
-/// The share of an edge's clients that would even the two loads out, were all of them to compare now.
-fn share_to_move(own: Option<Load>, other: Option<Load>) -> f64 {
-    match own.zip(other) {
-        Some((Load(own), Load(other))) if own >= LOAD_TO_LEAVE && own.saturating_sub(other) >= LOAD_GAP => {
-            f64::from(own - other) / f64::from(own) / 2.0
-        }
-        _ => 0.0,
-    }
 }

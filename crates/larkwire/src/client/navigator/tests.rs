@@ -165,6 +165,7 @@ fn healthy(now: Instant) -> Vitals {
         has_open_reads: false,
         is_watched_for_death: false,
         has_served: true,
+        edition: None,
     }
 }
 

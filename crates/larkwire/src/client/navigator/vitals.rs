@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::action::Transport;
+use crate::directory::Edition;
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
 const ANSWER_SLACK: Duration = Duration::from_millis(45);
@@ -34,6 +35,8 @@ pub(in crate::client) struct Vitals {
     pub(in crate::client) is_watched_for_death: bool,
     /// Any response has come over it.
     pub(in crate::client) has_served: bool,
+    /// That of the directory which its edge has announced.
+    pub(in crate::client) edition: Option<Edition>,
 }
 
 /// How a link's edge answers.

@@ -14,12 +14,14 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
+use super::ask::ask;
 use super::measure::measure;
 use super::prober::Prober;
 use super::state::{Job, Shared};
 use crate::client::host::{Host, is_wrong_name};
 use crate::client::link::Link;
 use crate::client::navigator::{DialFailure, Event, LinkId, LookupFailure, Transport};
+use crate::directory::Excerpt;
 use crate::{Error, ErrorKind, Outcome};
 
 pub(super) struct Driver {
@@ -35,6 +37,7 @@ enum Done {
     Dialled(LinkId, Transport, Result<Link, Error>),
     LookedUp(Host, Result<Vec<SocketAddr>, LookupError>),
     Measured(LinkId, (u64, Duration)),
+    Answered(LinkId, Option<Excerpt>),
 }
 
 impl Driver {
@@ -82,7 +85,7 @@ impl Driver {
     fn start(&mut self, job: Job) {
         let context = self.shared.context.clone();
         match job {
-            Job::Dial { id, candidate, is_urgent } => {
+            Job::Dial { id, candidate, haste } => {
                 let (on_reach, reached) = oneshot::channel();
                 self.work
                     .push(Box::pin(reached.map(move |reached| reached.ok().map(|()| Done::Reached(id)))));
@@ -93,8 +96,7 @@ impl Driver {
                     Done::Dialled(
                         id,
                         transport,
-                        Link::dial(&context, candidate, is_urgent, on_reach, activity, &shared.early_dial)
-                            .await,
+                        Link::dial(&context, candidate, haste, on_reach, activity, &shared.early_dial).await,
                     )
                 });
             }
@@ -103,6 +105,9 @@ impl Driver {
                     Done::Measured(id, measure(&context, &link, &beside, direction).await)
                 });
             }
+            Job::Ask { id, link, question } => self.work.push(Box::pin(async move {
+                Some(Done::Answered(id, ask(&context, &link, question).await))
+            })),
             Job::LookUp(host) => self.work.push(Box::pin(async move {
                 let found = host.look_up().await;
                 Some(Done::LookedUp(host, found))
@@ -145,6 +150,7 @@ impl Driver {
                 state.note_failure(Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause), None);
                 Event::LookedUp(host, Err(failure))
             }
+            Done::Answered(id, answer) => Event::Answered(id, answer),
             Done::Measured(id, measured) => Event::Measured(id, measured),
         };
         state.navigator.handle_event(Instant::now().into_std(), event);

@@ -68,8 +68,7 @@ async fn fetch_reads(context: &Context, link: &Link, beside: &Link, bytes: &Atom
 
 /// An upload cannot be sent twice. So this sends queries, which the edge answers itself once it has their long heads.
 async fn send_padding(context: &Context, link: &Link, bytes: &AtomicU64) {
-    let name = context.server_name.as_deref().unwrap_or(&link.target.host.name);
-    let authority = if name.contains(':') { format!("[{name}]") } else { name.to_owned() };
+    let authority = link.authority(context);
     let query = Request::builder()
         .method(Query::METHOD)
         .uri(format!("https://{authority}/"))

@@ -2,6 +2,7 @@
 //!
 //! Each route has a navigator, which decides. Its `driver` does the I/O, and a request states its `need`.
 
+mod ask;
 mod driver;
 mod measure;
 mod need;
@@ -102,7 +103,8 @@ impl Routes {
 
     pub(super) fn save(&self) -> SavedState {
         let routes = self.all().iter().map(|route| route.shared.state.lock().navigator.save()).collect();
-        SavedState::new(routes, &self.context.quic.tls.tokens)
+        let chart = self.to_edges.as_ref().and_then(|route| route.shared.state.lock().navigator.save_chart());
+        SavedState::new(routes, chart, &self.context.quic.tls.tokens)
     }
 
     pub(super) fn links(&self) -> Vec<Link> {
@@ -159,6 +161,14 @@ impl Route {
 
     pub(super) fn current(&self) -> Option<Link> {
         self.shared.state.lock().link(Way::Main).cloned()
+    }
+
+    /// Waits until no survey is under way.
+    pub(super) async fn settle(&self) {
+        let settled = self.shared.settled.notified();
+        if self.shared.state.lock().navigator.is_surveying() {
+            settled.await;
+        }
     }
 
     pub(super) fn names(&self) -> Vec<String> {

@@ -16,7 +16,7 @@ use crate::networks::{Networks, Sockets};
 use crate::probe::{self, Ids};
 
 /// How many edges one prober listens to at once: a survey's, and a few more.
-const MAX_PORTS: usize = 24;
+const MAX_PORTS: usize = 64;
 
 /// Its sockets are its own, so an answer also shows that a new socket would work where an old one does not.
 ///

@@ -13,7 +13,10 @@ use crate::client::context::Context;
 use crate::client::early::EarlyDial;
 use crate::client::host::Host;
 use crate::client::link::Link;
-use crate::client::navigator::{Action, Candidate, Direction, Event, LinkId, Navigator, Transport, Way};
+use crate::client::navigator::{
+    Action, Candidate, Direction, Event, Haste, LinkId, Navigator, Transport, Way,
+};
+use crate::directory::Question;
 use crate::{Error, ErrorKind};
 
 /// What a route's requests share with its driver.
@@ -23,6 +26,8 @@ pub(super) struct Shared {
     pub(super) state: Mutex<State>,
     pub(super) queue: WaitQueue,
     pub(super) early_dial: EarlyDial,
+    /// Is told at each turn that leaves no survey under way.
+    pub(super) settled: Notify,
     /// Wakes the driver.
     pub(super) activity: Arc<Notify>,
 }
@@ -64,9 +69,10 @@ struct Outlook {
 
 /// An action that takes time, or a socket.
 pub(super) enum Job {
-    Dial { id: LinkId, candidate: Candidate, is_urgent: bool },
+    Dial { id: LinkId, candidate: Candidate, haste: Haste },
     LookUp(Host),
     Probe(SocketAddr),
+    Ask { id: LinkId, link: Link, question: Question },
     Measure { id: LinkId, link: Link, beside: Link, direction: Direction },
     Cancel(LinkId),
 }
@@ -89,6 +95,7 @@ impl Shared {
             state: Mutex::new(state),
             queue: WaitQueue::default(),
             early_dial: EarlyDial::default(),
+            settled: Notify::new(),
             activity: Arc::default(),
         }
     }
@@ -118,6 +125,9 @@ impl Shared {
         }
         self.set_offline(state, state.navigator.is_offline());
         self.call_waiters(state);
+        if !state.navigator.is_surveying() {
+            self.settled.notify_waiters();
+        }
     }
 
     pub(super) fn set_offline(&self, state: &mut State, is_offline: bool) {
@@ -154,14 +164,17 @@ impl Shared {
         while let Some(action) = state.navigator.poll_action() {
             let links = &state.links;
             match action {
-                Action::Dial { link, candidate, is_urgent } => {
-                    state.jobs.push(Job::Dial { id: link, candidate, is_urgent });
+                Action::Dial { link, candidate, haste } => {
+                    state.jobs.push(Job::Dial { id: link, candidate, haste });
                 }
                 Action::LookUp(host) => state.jobs.push(Job::LookUp(host)),
                 Action::Probe(edge) => state.jobs.push(Job::Probe(edge)),
                 Action::Measure { link: id, beside, direction } => {
                     let link = links[&id].clone();
                     state.jobs.push(Job::Measure { id, link, beside: links[&beside].clone(), direction });
+                }
+                Action::Ask(id, question) => {
+                    state.jobs.push(Job::Ask { id, link: links[&id].clone(), question })
                 }
                 Action::Ping(link) => links[&link].ping(),
                 Action::Rebind(link) => links[&link].rebind(),
