@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod ack;
+mod ack_request;
 mod cid;
 mod coding;
 mod config;

@@ -155,11 +155,12 @@ fn ten_phones_share_a_link_fairly() {
     }
 }
 
+fn policed(burst_bytes: u32) -> LinkSpec {
+    let policer = Policer { rates: Rates { up_kbit: 1_000, down_kbit: 2_000 }, burst_bytes };
+    LinkSpec { policer: Some(policer), ..LinkSpec::clean() }
+}
+
 fn tight_links() -> [(&'static str, LinkSpec, f64); 4] {
-    let policed = |burst_bytes| {
-        let policer = Policer { rates: Rates { up_kbit: 1_000, down_kbit: 2_000 }, burst_bytes };
-        LinkSpec { policer: Some(policer), ..LinkSpec::clean() }
-    };
     [
         ("a policer with a 16 kB bucket", policed(16_000), DOWN / 4.0),
         ("a policer with a 200 kB bucket", policed(200_000), DOWN / 4.0),
@@ -220,6 +221,36 @@ fn bursts_lose_under_5_percent_there_too_and_repair_backs_off() {
         results.push((dropped(&net), if spec.loss == 0.0 { repair } else { 0.0 }));
     }
     assert!(results.iter().all(|(dropped, repair)| *dropped < 0.05 && *repair < 0.02), "{results:.3?}");
+}
+
+/// Each load that outlasts the bucket loses most of a round trip before the sender can know, so the worst are those
+/// that end just after that.
+#[test]
+fn loads_of_any_size_lose_little_to_a_bucket_of_any_size_or_a_shallow_buffer() {
+    let share_dropped = |spec: LinkSpec, tiles: u32| {
+        let mut net = Net::with_phone(spec);
+        // A policer passes each load in under half of this.
+        let period = (3 * tiles).div_ceil(10);
+        for second in 0..120 {
+            for _ in 0..if second % period == 1 { tiles } else { 0 } {
+                net.ask(0, Ask::download(32_000));
+            }
+            net.ask(0, Ask::RIDE);
+            net.run(secs(1));
+        }
+        dropped(&net)
+    };
+    let links = tight_links().map(|(name, spec, _)| (name, spec));
+    let larger = [("a 500 kB bucket", policed(500_000)), ("a 1 MB bucket", policed(1_000_000))];
+    let mut results = Vec::new();
+    for (name, spec) in links.into_iter().chain(larger) {
+        let shares = [5, 10, 15, 25, 40, 80]
+            .map(|tiles| seeded(&spec).map(|spec| share_dropped(spec, tiles)).sum::<f64>() / 3.0);
+        println!("{name}: dropped {shares:.3?}");
+        results.push(shares);
+    }
+    assert!(results.iter().all(|shares| shares.iter().sum::<f64>() / 6.0 < 0.05), "{results:.3?}");
+    assert!(results.iter().flatten().all(|share| *share < 0.075), "{results:.3?}");
 }
 
 #[test]

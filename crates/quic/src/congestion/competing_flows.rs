@@ -183,6 +183,11 @@ impl CompetingFlows {
         self.queued_rounds > 0 || self.is_warned || self.rival.is_some() || self.yielding_since.is_some()
     }
 
+    /// Whether this load once had a far higher rate.
+    pub(super) fn has_rate_fallen(&self) -> bool {
+        self.rate < self.peak_rate * 2.0 / 3.0
+    }
+
     /// Whether a short queue has outlasted a drain, with no sign of whose it is.
     pub(super) fn is_yielding(&self) -> bool {
         self.yielding_since.is_some()

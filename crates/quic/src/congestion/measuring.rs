@@ -53,6 +53,7 @@ impl Controller {
         self.overdraft = self.overdraft.saturating_sub(u64::from(sent.size) / 2);
         if sent.at >= self.started_at {
             self.sampler.on_acked(sent);
+            self.tail_drops.on_acked(sent);
             self.ceiling.iter_mut().for_each(|ceiling| ceiling.on_acked(sent.size));
             self.loss.on_acked(&self.review(sent));
             if self.round.best_rate.is_some() || !sent.alone {
@@ -114,6 +115,7 @@ impl Controller {
             return;
         }
         self.competitors.on_lost(now, sent.at, self.loss.share(), &self.delay);
+        self.tail_drops.on_lost(now, sent);
         self.notice_outage(now);
         if self.loss.on_lost(&self.review(sent)) {
             if self.may_have_caused(now, sent) {
@@ -190,7 +192,9 @@ impl Controller {
         } else if sample.saturated {
             self.measured = None;
             let most = sample.delivered / (1.0 - MOST_LOST_AFTER_PASSING - self.loss.radio_share().min(0.25));
-            if self.has_overflowed(now) { sample.passed.min(most) } else { sample.passed }
+            // A fall of the rate fills the buffer a round trip or more before the loss is believed.
+            let may_be_full = self.has_overflowed(now) || self.delay.queue() > self.delay.long_queue();
+            if may_be_full { sample.passed.min(most) } else { sample.passed }
         } else {
             self.rate.unwrap_or(0.0).max(sample.proven)
         };

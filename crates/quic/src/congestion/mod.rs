@@ -20,6 +20,7 @@ mod measuring;
 mod pacer;
 mod sent;
 mod steering;
+mod tail_drops;
 mod volatility;
 
 use self::ceiling::Ceiling;
@@ -32,6 +33,7 @@ use self::measuring::Round;
 use self::pacer::Pacer;
 use self::sent::Load;
 pub(crate) use self::sent::Sent;
+use self::tail_drops::TailDrops;
 use self::volatility::Volatility;
 use crate::time::{Span, Time, seconds};
 
@@ -69,6 +71,8 @@ pub(crate) struct Room {
 pub(crate) struct Controller {
     mtu: u64,
     initial_window: u64,
+    /// Whether to save CPU on a steady link. A phone does not, as its uplink is what small requests wait for most.
+    is_thrifty: bool,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
     /// The same as last measured, and when. It differs from `rate` as a burst begins.
@@ -93,6 +97,7 @@ pub(crate) struct Controller {
     volatility: Volatility,
     sampler: Sampler,
     loss: LossTest,
+    tail_drops: TailDrops,
     ceiling: Option<Ceiling>,
     competitors: CompetingFlows,
     pacer: Pacer,
@@ -120,6 +125,7 @@ impl Controller {
         let mut controller = Self {
             mtu: 1200,
             initial_window,
+            is_thrifty: false,
             rate: None,
             measured: None,
             has_met_limit: false,
@@ -135,6 +141,7 @@ impl Controller {
             volatility: Volatility::default(),
             sampler: Sampler::default(),
             loss: LossTest::default(),
+            tail_drops: TailDrops::default(),
             ceiling: None,
             competitors: CompetingFlows::default(),
             pacer: Pacer::new(now),
@@ -156,12 +163,17 @@ impl Controller {
 
     /// Forgets the path (RFC 9000 section 9.4).
     pub(crate) fn on_new_path(&mut self, now: Time) {
-        *self = Self { sent_bytes: self.sent_bytes, ..Self::new(now, self.initial_window) };
+        *self = Self { sent_bytes: self.sent_bytes, ..self.sibling(now) };
     }
 
     /// A controller for another path of the same connection.
     pub(crate) fn sibling(&self, now: Time) -> Self {
-        Self::new(now, self.initial_window)
+        Self { is_thrifty: self.is_thrifty, ..Self::new(now, self.initial_window) }
+    }
+
+    /// Has it send in longer bursts while the link is steady.
+    pub(crate) fn be_thrifty(&mut self) {
+        self.is_thrifty = true;
     }
 
     /// Takes the handshake's round trip, for want of a better one.
@@ -231,6 +243,7 @@ impl Controller {
         Sent {
             at: now,
             followed: false,
+            preceded: false,
             size,
             total_bytes: self.sent_bytes,
             busy,

@@ -12,6 +12,8 @@ pub(crate) struct Sent {
     pub(crate) size: u16,
     /// The next packet left with it.
     pub(crate) followed: bool,
+    /// So did the one before.
+    pub(super) preceded: bool,
     /// All bytes sent up to and including this packet.
     pub(super) total_bytes: u64,
     /// It is part of a load that can show the link's rate.
@@ -40,6 +42,7 @@ impl Sent {
             at,
             size,
             followed: false,
+            preceded: false,
             total_bytes: 0,
             busy: false,
             train: 0,
@@ -48,9 +51,14 @@ impl Sent {
         }
     }
 
+    pub(super) fn ends_burst(&self) -> bool {
+        self.preceded && !self.followed
+    }
+
     /// Takes in the packet with the next number.
     pub(crate) fn precede(&mut self, next: &mut Self) {
         self.followed = next.at - self.at < TOGETHER;
+        next.preceded = self.followed;
         // A group of copies can overflow a shallow buffer. Its packets also share their runs of losses, so they
         // would make the radio's rate of runs seem better known, and lower, than it is for a burst.
         if self.followed && matches!(next.load, Load::Light) {

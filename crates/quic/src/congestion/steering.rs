@@ -34,6 +34,11 @@ const AMPLE_AFTER: f64 = 0.8;
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
 const BURST: f64 = 0.0075;
 const SHALLOW_BURST: f64 = 0.005;
+/// A steady link gets longer ones. With 20 ms, one lost packet would delay the requests of other streams
+/// (journal/long-bursts.md).
+const LONG_BURST: f64 = 0.016;
+/// Fewer in a round trip would be too few to steer by.
+const LEAST_BURSTS_A_ROUND: f64 = 5.0;
 const MAX_BURST_PACKETS: u64 = 64;
 const MAX_ARREARS_PACKETS: u64 = 96;
 
@@ -55,11 +60,13 @@ impl Controller {
                 let stand =
                     if self.competitors.is_yielding() { STAND * self.delay.target_queue() } else { 0.0 };
                 let target = self.own_queue(now, rate) + stand;
-                let gain = 1.0 + (target - self.queue_ahead) / (STEERING_ROUNDS * self.round_time());
+                let added = self.added_by_bursts(now, rate);
+                let shortfall = target - added - self.queue_ahead;
+                let gain = 1.0 + shortfall / (STEERING_ROUNDS * self.round_time());
                 let (gain, probe) = (gain.clamp(LEAST_GAIN, MOST_GAIN), self.probe_gain());
                 let late = WINDOW_SLACK * (base / FAR).max(1.0)
                     + (BACK_SLACK * self.delay.queue_back()).min(MAX_BACK_SLACK);
-                let window = rate * (base + target + late).max(probe * base) + 2.0 * mtu;
+                let window = rate * (base + target + late + added).max(probe * base) + 2.0 * mtu;
                 (
                     rate * if probe > 1.0 { gain.max(probe) } else { gain },
                     window.min(self.proven_window as f64),
@@ -84,10 +91,42 @@ impl Controller {
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
     /// shallow buffer would drop runs that pass for fades.
     pub(super) fn burst(&self, now: Time) -> u64 {
-        let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
-        let packets = |rate: f64, length: f64| (rate * length) as u64 / self.mtu;
-        let own = packets(self.rate.unwrap_or(self.pace).min(self.pace), length).clamp(1, MAX_BURST_PACKETS);
-        (own + packets(self.pace, self.pacer.arrears(now)).min(MAX_ARREARS_PACKETS)) * self.mtu
+        let own = self.burst_packets(self.rate.unwrap_or(self.pace).min(self.pace), self.burst_length(now));
+        let arrears = (self.pace * self.pacer.arrears(now)) as u64 / self.mtu;
+        (own + arrears.min(MAX_ARREARS_PACKETS)) * self.mtu
+    }
+
+    /// Whether fewer sends and acknowledgements would do. The link must be steady: its rate is known, its queue is
+    /// short, and nothing hints at a policer, a short buffer or another flow.
+    pub(crate) fn may_save_work(&self, now: Time) -> bool {
+        let may_drop = self.is_congested() || self.has_overflowed(now) || self.tail_drops.are_recent(now);
+        self.is_thrifty
+            && self.probe_gain() == 1.0
+            && !self.competitors.has_rate_fallen()
+            && self.queue_ahead < self.delay.long_queue() / 2.0
+            && !may_drop
+            && !self.competitors.are_suspected()
+    }
+
+    fn burst_length(&self, now: Time) -> f64 {
+        if self.is_congested() {
+            SHALLOW_BURST
+        } else if self.may_save_work(now) {
+            (self.delay.min_rtt() / LEAST_BURSTS_A_ROUND).clamp(BURST, LONG_BURST)
+        } else {
+            BURST
+        }
+    }
+
+    fn burst_packets(&self, rate: f64, length: f64) -> u64 {
+        ((rate * length) as u64 / self.mtu).clamp(1, MAX_BURST_PACKETS)
+    }
+
+    /// The seconds that long bursts would add to an urgent packet's mean wait. The target queue gives as much back.
+    fn added_by_bursts(&self, now: Time, rate: f64) -> f64 {
+        let more =
+            self.burst_packets(rate, self.burst_length(now)).saturating_sub(self.burst_packets(rate, BURST));
+        (more * self.mtu) as f64 / rate / 2.0
     }
 
     /// The longer the link has taken all that it was given, the less is known of its rate.

@@ -27,6 +27,7 @@ use self::handshake::{Handshake, Peer};
 use self::multipath::Multipath;
 pub use self::stats::{FrameCounts, Memory, Stats};
 use self::timers::IdleTimer;
+use crate::ack_request::AckRequest;
 use crate::cid::{LocalId, LocalIds, ResetToken};
 use crate::config::Config;
 use crate::error::ConnectionError;
@@ -66,6 +67,7 @@ pub struct Quic {
     crypto: CryptoStream,
     streams: Streams,
     control: Pending<Control>,
+    ack_request: AckRequest,
     peer: Peer,
     idle: IdleTimer,
     /// When there is next something to send, short of news from the peer or the application.
@@ -125,6 +127,7 @@ impl Quic {
             crypto: CryptoStream::default(),
             streams: Streams::new(side, config),
             control: Pending::default(),
+            ack_request: AckRequest::default(),
             peer: Peer {
                 ack_delay_exponent: 3,
                 takes_ack_frequency: false,
@@ -152,6 +155,9 @@ impl Quic {
             handshake: None,
         };
         quic.path.decoder = (config.repair && side.is_client()).then(Box::default);
+        if side.is_server() {
+            quic.path.controller.be_thrifty();
+        }
         quic.start_handshake(config, setup);
         quic
     }

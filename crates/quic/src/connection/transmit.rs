@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use super::Quic;
+use crate::ack_request::AckRequest;
 use crate::cid::LocalIds;
 use crate::coding::put_varints;
 use crate::config::SecondPath;
@@ -22,10 +23,6 @@ use crate::time::{Span, earliest};
 const NEARLY_FULL_BYTES: usize = 64;
 /// A client sends little, so it looks for room for longer packets only once it has sent this much.
 const CLIENT_MTU_SEARCH_AFTER: u64 = 128 * 1024;
-/// What we ask of the peer's acknowledgements, since reading them is much of an edge's work: one for every eighth
-/// packet, and one for a gap as soon as it counts as a loss.
-const ACK_THRESHOLD: u64 = 7;
-const REORDERING_THRESHOLD: u64 = 3;
 /// The most copies on its own path for a frame that takes a second one at once.
 const COPIES_BESIDE_A_SECOND_PATH: u8 = 3;
 
@@ -161,6 +158,9 @@ impl Quic {
         if room.bulk > 0 && self.path.is_stalled(self.now) {
             room.bulk = 0;
         }
+        if room.bulk > 0 {
+            self.review_ack_request();
+        }
         self.streams.release_lingering(now, |it| {
             can_coalesce || it.has_urgent() || it.has_waiting() && room.bulk > 0
         });
@@ -168,6 +168,18 @@ impl Quic {
             self.repair.cover_tail(&self.path.sent, self.path.conditions(now, &self.streams));
         }
         room
+    }
+
+    /// A change leaves with the data that is about to.
+    fn review_ack_request(&mut self) {
+        if !self.peer.takes_ack_frequency || !self.is_confirmed() {
+            return;
+        }
+        let controller = &self.path.controller;
+        let windows = self.streams.held() as f64 / controller.window() as f64;
+        if self.ack_request.review(controller.may_save_work(self.now), windows) {
+            self.control.push(Control::AckFrequency);
+        }
     }
 
     /// Writes a packet of at most `limit` bytes, if anything is due that `room` allows.
@@ -227,6 +239,7 @@ impl Quic {
                     control,
                     &self.local_ids,
                     self.token.as_deref(),
+                    self.ack_request,
                     self.path.peer_ack_delay,
                     &mut packet,
                 );
@@ -437,6 +450,7 @@ fn put_control(
     control: Control,
     ids: &LocalIds,
     token: Option<&[u8]>,
+    ack_request: AckRequest,
     ack_delay: Span,
     packet: &mut PacketBuilder<'_>,
 ) {
@@ -449,12 +463,7 @@ fn put_control(
         Control::RetireConnectionId(path, sequence) => {
             put_varints(&[frame::PATH_RETIRE_CONNECTION_ID, path.into(), sequence], out)
         }
-        Control::AckFrequency => {
-            put_varints(
-                &[frame::ACK_FREQUENCY, 0, ACK_THRESHOLD, ack_delay.as_micros(), REORDERING_THRESHOLD],
-                out,
-            );
-        }
+        Control::AckFrequency => ack_request.put(ack_delay, out),
         Control::NewToken => {
             let Some(token) = token else { return };
             put_varints(&[frame::NEW_TOKEN, token.len() as u64], out);
