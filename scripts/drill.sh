@@ -13,7 +13,7 @@ cd "$(dirname "$0")/.."
 case ${1:-} in
 small)
     flags="--shards 1 --cities 3 --edges-per-city 3 --phones 300 --tiles-kept-percent 10 --tile-percent 10 --promises-only
-        --ramp-seconds 0 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
+        --between-regions-ms 30 --ramp-seconds 0 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
     ;;
 middle) flags="--shards 1 --cities 12 --edges-per-city 6 --phones 15000 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 20" ;;
 full) flags="--rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;

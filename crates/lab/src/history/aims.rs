@@ -99,11 +99,16 @@ impl Judge<'_> {
                 sightings.filter(|seen| seen.is_wired && seen.repeat == repeat && seen.meets(self.calm));
             let waits = Waits::of(payments.map(|seen| {
                 let Some(city) = self.city(seen.to) else { return u64::MAX };
+                let near = self.map.to_centre(city, self.map.cities[city].region);
                 let to_ledger = match repeat {
-                    Repeat::DrawnKey => Some(self.map.to_centre(city, self.map.cities[city].region)),
+                    Repeat::DrawnKey => Some(near),
                     _ => self.map.cities.iter().map(|other| self.map.to_centre(city, other.region)).max(),
                 };
                 let to_edge = self.map.between(self.map.city_of_phone(seen.phone), city);
+                // Faster than the map allows: something has passed by the delays, and the figure would be false.
+                if seen.wait_ms() < millis(to_edge + near * 3 / 2) {
+                    return u64::MAX;
+                }
                 seen.wait_from(
                     seen.due_ms.saturating_add(millis(to_edge + 2 * to_ledger.unwrap_or_default())),
                 )

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures_util::future::try_join_all;
 use larkwire::tls::ClientTls;
 use larkwire::{ConnectOptions, Connection};
@@ -19,11 +19,15 @@ use super::plan::{Act, Plan, ZONES, seconds};
 use super::world::World;
 use crate::campaign::waiting::within;
 use crate::history::{Blow, Event, Knocks, Reach, Victim, Writer, unix_ms};
+use crate::stage::Process;
 use crate::workload::SERVER_NAME;
 
 const KNOCK_GAP: Duration = Duration::from_millis(40);
 /// An edge is dialled until this long after its successor has said that it serves.
 const KNOCK_AFTER: Duration = Duration::from_millis(300);
+
+/// The edges that have been taken over from, with their names.
+type Replaced = Vec<(String, Process)>;
 
 pub(super) struct Director<'a> {
     pub(super) plan: &'a Plan,
@@ -46,16 +50,27 @@ impl Director<'_> {
             blow.mended_ms = unix_ms();
         }
         self.history.record(&Event::Blow(blow));
-        played
+        // Counted as part of the release, this quiet time would flatter its waits. No request may fail in it either.
+        for (name, mut old) in played? {
+            let status = within("an edge to exit after its take-over", old.wait()).await??;
+            ensure!(status.success(), "{name} ended with {status} after its take-over");
+        }
+        Ok(())
     }
 
-    async fn strike_and_mend(&mut self, act: Act, blow: &mut Blow, rng: &mut impl Rng) -> anyhow::Result<()> {
+    async fn strike_and_mend(
+        &mut self,
+        act: Act,
+        blow: &mut Blow,
+        rng: &mut impl Rng,
+    ) -> anyhow::Result<Replaced> {
+        let mut replaced = Vec::new();
         let per_city = usize::from(self.plan.edges_per_city);
         let city = rng.random_range(0..self.world.map.cities.len());
         let region = self.world.map.cities[city].region;
         let is_edge = |part: &Part, is_lost: &dyn Fn(usize) -> bool| matches!(part.job, Job::Edge { index, .. } if is_lost(index));
         match act {
-            Act::Release => self.release().await?,
+            Act::Release => replaced = self.release().await?,
             Act::LoseEdge => {
                 let place = city % 4 * per_city + rng.random_range(0..per_city);
                 self.lose(blow, |part| is_edge(part, &|index| index % (4 * per_city) == place)).await?;
@@ -68,18 +83,19 @@ impl Director<'_> {
             Act::LoseRegionLedger => self.cut(|_, to| to == region).await?,
         }
         self.world.start_the_dead().await?;
-        self.world.wait_until_whole().await
+        self.world.wait_until_whole().await?;
+        Ok(replaced)
     }
 
     /// The cities take turns, so that few of one city's edges change at once.
-    async fn release(&mut self) -> anyhow::Result<()> {
+    async fn release(&mut self) -> anyhow::Result<Replaced> {
         let World { stage, map, parts, .. } = &mut *self.world;
         let options = ConnectOptions::new(ClientTls::from_pem_file(stage.root())?);
         let per_city = usize::from(self.plan.edges_per_city);
         let gap = seconds(self.plan.release_seconds) / map.edges.len() as u32;
         let history = self.history;
         let replace = async |part: &mut Part| {
-            let Job::Edge { index, .. } = part.job else { return Ok(()) };
+            let Job::Edge { index, .. } = part.job else { return anyhow::Ok(None) };
             sleep(gap * (index % per_city * map.cities.len() + index / per_city) as u32).await;
             let done = CancellationToken::new();
             let take_over = async {
@@ -90,12 +106,9 @@ impl Director<'_> {
             };
             let (old, knocks) = tokio::join!(take_over, knock(map.edges[index].address, &options, &done));
             history.record(&Event::Knocks(knocks));
-            let mut old = old?.context("the edge was not running")?;
-            let status = within("an edge to exit after its take-over", old.wait()).await??;
-            ensure!(status.success(), "{} ended with {status} after its take-over", part.name);
-            Ok(())
+            Ok(old?.map(|old| (part.name.clone(), old)))
         };
-        try_join_all(parts.iter_mut().map(replace)).await.map(drop)
+        Ok(try_join_all(parts.iter_mut().map(replace)).await?.into_iter().flatten().collect())
     }
 
     /// The zone's node leads a shard, which therefore fails over, and back.

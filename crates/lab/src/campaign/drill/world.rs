@@ -26,8 +26,8 @@ const BACKEND_PORT: u16 = 4436;
 const INSTANT_BACKEND_PORT: u16 = 4437;
 /// A gatherer listens this far above its server.
 const GATHERER_OFFSET: u16 = 1000;
-/// How many processes start at once.
-const STARTING: usize = 16;
+/// How many processes start at once for each core. An edge mostly waits for its far shards.
+const STARTING_PER_CORE: usize = 2;
 const BLOCKED_STREAMS: u32 = 512;
 const CONNECTION_MEMORY_MIB: u32 = 8;
 
@@ -85,10 +85,11 @@ impl World {
 
     pub(super) async fn start_the_dead(&mut self) -> anyhow::Result<()> {
         let stage = &self.stage;
+        let width = STARTING_PER_CORE * std::thread::available_parallelism()?.get().max(8);
         let dead = self.parts.iter_mut().filter(|part| part.id().is_none());
         let (edges, others): (Vec<_>, Vec<_>) = dead.partition(|part| matches!(part.job, Job::Edge { .. }));
         for parts in [others, edges] {
-            let starts = stream::iter(parts).map(|part| part.start(stage, &[])).buffer_unordered(STARTING);
+            let starts = stream::iter(parts).map(|part| part.start(stage, &[])).buffer_unordered(width);
             starts.try_for_each(async |_| Ok(())).await?;
         }
         Ok(())
