@@ -3,6 +3,8 @@
 
 #![no_main]
 
+use std::time::Duration;
+
 use larkwire_qpack::{Decoder, Encoder, Field, Hints, Limits, StreamId};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
@@ -10,6 +12,8 @@ use libfuzzer_sys::arbitrary::{self, Arbitrary};
 struct Input<'a> {
     table_bytes: u16,
     compact: bool,
+    /// By how many seconds the encoder's clock, if it has one, is past the times in [`VALUES`].
+    clock: Option<i8>,
     decoder_stream: [u8; 8],
     edits: Vec<Edit<'a>>,
 }
@@ -23,7 +27,8 @@ struct Edit<'a> {
     added: &'a [u8],
 }
 
-const VALUES: [&str; 8] = [
+const VALUES: [&str; 9] = [
+    "s=1800000000&ms=1800000000123&us=1800000000123456",
     "/v2/7/0042.png?t=2027-01-15T08:00:00.123Z&key=a-b",
     "Fri, 15 Jan 2027 08:00:00 GMT",
     "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01",
@@ -44,6 +49,9 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     let (mut encoder, mut decoder) = (Encoder::new(limits.table_bytes), Decoder::new(limits));
     encoder.allow_wide_table();
     encoder.set_peer_limits(limits);
+    if let Some(seconds) = input.clock {
+        encoder.set_time(Duration::from_secs(1_800_000_000_u64.strict_add_signed(seconds.into())));
+    }
     let mut values = VALUES.map(Vec::from);
     for (stream, Edit { field, at, removed, added }) in (0..).map(StreamId).zip(input.edits) {
         let field = usize::from(field) % values.len();
