@@ -27,18 +27,13 @@ STEADY_SECONDS = 10
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--checkout", type=Path, default=Path(__file__).resolve().parents[2], help="the one to measure")
-    parser.add_argument("--profile", default="release", help="the folder in its target/")
-    parser.add_argument("--edges", type=int, default=8)
+    add_arguments(parser)
     parser.add_argument("--burst", type=int, default=200_000, help="payments that all start within a second")
     args = parser.parse_args()
     end_cleanly_when_terminated()
     with ExitStack() as stack:
-        cluster = partial(output, args.checkout / "crates/ledger/cluster/cluster", temporary_folder(stack, ON_DISK))
-        url = cluster("up", "--direct", "--shards=1", f"--owner={os.getpid()}", "--set=shared_buffers=1GB")
-        stack.callback(cluster, "down")
-        output(args.checkout / "target" / args.profile / "larkwire", "ledger", "init", "--ledger", url)
-        run = partial(pay, args.checkout / "target" / args.profile / "examples/load", url, args.edges)
+        cluster, load, url = start_shard(args, stack)
+        run = partial(pay, load, url, args.edges)
 
         waits = sorted(end - due for due, end in run(STEADY_RATE, STEADY_SECONDS))
         burst = [end for _, end in run(args.burst, 1)]
@@ -49,6 +44,24 @@ def main() -> None:
     print(f"At {STEADY_RATE} a second, the ledger added {p50:.1f} / {p99:.1f} ms at p50 / p99")
     print(f"A burst ran at {len(burst) / max(burst):.0f} payments a second")
     print(f"The failover stopped payments for {max(later - end for end, later in pairwise(ends)):.1f} s")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--checkout", type=Path, default=Path(__file__).resolve().parents[2], help="the one to measure")
+    parser.add_argument("--profile", default="release", help="the folder in its target/")
+    parser.add_argument("--edges", type=int, default=8)
+
+
+def start_shard(args: argparse.Namespace, stack: ExitStack) -> tuple[Callable[..., str], Path, str]:
+    """A new ledger's `cluster` command, the program that pays, and the ledger's URL."""
+    programs = args.checkout / "target" / args.profile
+    cluster = partial(output, args.checkout / "crates/ledger/cluster/cluster", temporary_folder(stack, ON_DISK))
+    url = cluster("up", "--direct", "--shards=1", f"--owner={os.getpid()}", "--set=shared_buffers=1GB")
+    stack.callback(cluster, "down")
+    # Up to 0.3.0, a ledger created itself.
+    if " init " in output(programs / "larkwire", "ledger", "--help"):
+        output(programs / "larkwire", "ledger", "init", "--ledger", url)
+    return cluster, programs / "examples/load", url
 
 
 def pay(

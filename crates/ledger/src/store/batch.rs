@@ -199,6 +199,19 @@ impl Op {
     }
 }
 
+impl KeyOp {
+    /// That of the claim which it writes or ends.
+    pub(super) fn token(&self) -> Option<Token> {
+        match *self {
+            Self::Claim { token, .. } | Self::Reclaim { token, .. } | Self::Settle { token, .. } => {
+                Some(token)
+            }
+            Self::Abandon { token } | Self::Release { token } => Some(token),
+            Self::Read | Self::Put(_) | Self::Keep(_) => None,
+        }
+    }
+}
+
 impl Page {
     pub(crate) fn new(table: Table, range: RangeInclusive<KeyId>) -> Self {
         Self { table, range, rows: MAX_BATCH_OPS, bytes: 1 << 20 }

@@ -1,5 +1,6 @@
 //! The arguments and results of `larkwire.apply_batches`.
 
+use std::collections::HashSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -19,6 +20,8 @@ use crate::token::Token;
 struct Columns<'a> {
     kinds: Vec<&'static str>,
     keys: Vec<Option<Uuid>>,
+    last_keys: Vec<Option<Uuid>>,
+    tokens: Vec<Option<i64>>,
     numbers: Vec<i64>,
     records: Vec<Option<&'a [u8]>>,
 }
@@ -35,54 +38,66 @@ pub(super) async fn commit(
     let numbers = |it: &&Header| [it.run, it.sequence, it.confirmed, it.spare_identity, it.version];
     let headers = Vec::from_iter(headers.into_iter().flat_map(numbers));
 
-    let mut order = Vec::new();
-    for (batch, (_, ops)) in batches.iter().enumerate() {
-        order.extend((0..ops.len()).map(|index| (batch, index)));
-    }
-    // The sort is stable, so operations on one key stay in order.
-    order.sort_by_key(|&(batch, index)| lock_order(&batches[batch].1[index]));
+    let order = lock_order(batches);
     let mut columns = Columns::default();
     for &(batch, index) in &order {
         let (header, ops) = batches[batch];
         columns.push(header.run, &ops[index]);
     }
 
-    let Columns { kinds, keys, numbers, records } = &columns;
+    let Columns { kinds, keys, last_keys, tokens, numbers, records } = &columns;
     let arguments: [&(dyn ToSql + Sync); _] =
-        [&connection.replicated, &headers, &follow, kinds, keys, numbers, records];
+        [&connection.replicated, &headers, &follow, kinds, keys, last_keys, tokens, numbers, records];
     let (rows, ended) = connection.commit(apply, &arguments).await?;
     answers(batches, &order, &rows, ended).ok_or(Error::Damaged)
 }
 
-/// Every transaction locks runs, then keys in this order, and the ledger's row last, so none can deadlock.
-fn lock_order(op: &Op) -> impl Ord + use<> {
-    match op {
-        Op::Key(_, KeyOp::Keep(_)) => (true, None),
-        Op::Key(id, _) => (false, Some(*id)),
-        _ => (true, None),
+/// Each operation's batch and its place there. Every transaction locks runs, then new claims, then other keys, and the
+/// ledger's row last, so they do not deadlock. Operations on one key stay in order.
+fn lock_order(batches: &[(&Header, &[Op])]) -> Vec<(usize, usize)> {
+    let mut touched = HashSet::new();
+    let mut ranked = Vec::new();
+    for (batch, (_, ops)) in batches.iter().enumerate() {
+        touched.clear();
+        for (index, op) in ops.iter().enumerate() {
+            let rank = match op {
+                Op::Key(_, KeyOp::Keep(_)) => (2, None),
+                Op::Key(id, KeyOp::Claim { .. }) if !touched.contains(&id.0) => (0, Some(id)),
+                Op::Key(id, _) => {
+                    touched.insert(id.0);
+                    (1, Some(id))
+                }
+                _ => (2, None),
+            };
+            ranked.push((rank, (batch, index)));
+        }
     }
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, place)| place).collect()
 }
 
 impl<'a> Columns<'a> {
     fn push(&mut self, run: i64, op: &'a Op) {
-        let settled = |token: i64, row: &Settled| [token, row.at, row.is_kept.into(), row.is_old.into()];
+        let settled = |row: &Settled| [row.at, row.is_kept.into(), row.is_old.into()];
         let (kind, numbers, record): (_, &[i64], _) = match op {
             Op::Key(_, KeyOp::Read) => ("read", &[], None),
-            Op::Key(_, KeyOp::Claim { token, record, version, is_dated }) => {
-                ("claim", &[token.0, run, *version, (*is_dated).into()], Some(record))
+            Op::Key(_, KeyOp::Claim { record, version, is_dated, .. }) => {
+                ("claim", &[run, *version, (*is_dated).into()], Some(record))
             }
-            Op::Key(_, KeyOp::Reclaim { previous, token, record }) => {
-                ("reclaim", &[token.0, run, previous.0], Some(record))
+            Op::Key(_, KeyOp::Reclaim { previous, record, .. }) => {
+                ("reclaim", &[run, previous.0], Some(record))
             }
-            Op::Key(_, KeyOp::Abandon { token }) => ("abandon", &[token.0], None),
-            Op::Key(_, KeyOp::Release { token }) => ("release", &[token.0], None),
-            Op::Key(_, KeyOp::Settle { token, row }) => ("settle", &settled(token.0, row), Some(&row.record)),
-            Op::Key(_, KeyOp::Put(row)) => ("put", &settled(0, row), Some(&row.record)),
+            Op::Key(_, KeyOp::Abandon { .. }) => ("abandon", &[], None),
+            Op::Key(_, KeyOp::Release { .. }) => ("release", &[], None),
+            Op::Key(_, KeyOp::Settle { row, .. }) if !row.is_old => {
+                ("settle", &settled(row), Some(&row.record))
+            }
+            Op::Key(_, KeyOp::Settle { row, .. } | KeyOp::Put(row)) => {
+                ("put", &settled(row), Some(&row.record))
+            }
             Op::Key(_, KeyOp::Keep(day)) => ("keep", &[day.0.into()], None),
             Op::Read(page) => ("page", &[page.table as i64, page.rows as i64, page.bytes as i64], None),
-            Op::Tick { previous, next } => {
-                ("tick", &[*previous, next.now, next.ticked_at, next.horizon], None)
-            }
+            Op::Tick { next, .. } => ("tick", &[next.now, next.ticked_at, next.horizon], None),
             Op::Expire => ("expire", &[EXPIRY_STEP, RUN_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
             Op::LastHeard(_) => unreachable!("only a file's stamps name runs"),
@@ -95,15 +110,22 @@ impl<'a> Columns<'a> {
             Op::Forget { day, .. } => ("forget", &[(*day).into()], None),
             Op::WeighKept => ("weigh", &[], None),
         };
-        let keys = match op {
+        let [key, last_key] = match op {
             Op::Key(id, _) | Op::Forget { from: id, .. } => [Some(id), None],
             Op::Read(page) => [Some(page.range.start()), Some(page.range.end())],
             _ => [None, None],
         };
         self.kinds.push(kind);
-        self.keys.extend(keys.map(|id| id.map(|id| Uuid::from_bytes(id.0))));
+        self.keys.push(key.map(|id| Uuid::from_bytes(id.0)));
+        self.last_keys.push(last_key.map(|id| Uuid::from_bytes(id.0)));
+        self.tokens.push(match op {
+            Op::Key(_, op) => op.token().map(|token| token.0),
+            Op::Tick { previous, .. } => Some(*previous),
+            _ => None,
+        });
+        debug_assert!(numbers.len() <= 3);
         self.numbers.extend(numbers);
-        self.numbers.resize(4 * self.kinds.len(), 0);
+        self.numbers.resize(3 * self.kinds.len(), 0);
         self.records.push(record.map(|record| &record[..]));
     }
 }

@@ -189,7 +189,7 @@ impl Connection {
         // `activity.rs` knows a batch by the function's name, and the server shows only the start of a statement.
         let sql = format!(
             "SELECT *, {WAITS_FOR_STANDBY} AS replicated, now() AS began
-            FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6, $7)"
+            FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6, $7, $8, $9)"
         );
         self.within_timeout(async { self.login.client.prepare(&sql).await.map_err(query_error) }).await
     }

@@ -171,17 +171,22 @@ $page$;
 -- Any number of senders' batches are one statement, so they take one round trip, and an edge that is paused midway holds
 -- no lock. It needs READ COMMITTED: each statement in it must see what was committed before it began.
 --
--- A sender is five numbers of `headers`, and one of `follows`. Operation i is kinds[i], with records[i], two addresses from keys[2i - 1] and
--- four numbers from numbers[4i - 3]. The result has rows for each that was not simply applied, and then one for step 0,
--- with the store's state as it stood after all of them.
+-- A sender is five numbers of `headers`, and one of `follows`. Operation i is element i of the other arrays, but has three
+-- of `numbers`. The result has rows for each that was not simply applied, and then one for step 0, with the store's state
+-- as it stood after all of them.
 CREATE FUNCTION larkwire.apply_batches(
-    needs_standby boolean, headers bigint[], follows boolean[], kinds text[], keys uuid[], numbers bigint[], records bytea[]
+    needs_standby boolean, headers bigint[], follows boolean[],
+    kinds text[], keys uuid[], last_keys uuid[], tokens bigint[], numbers bigint[], records bytea[]
 ) RETURNS TABLE (step integer, address uuid, said bigint[], payload bytea) LANGUAGE plpgsql AS $apply$
 DECLARE
     kind text;
     key uuid;
     n bigint[];
     applied boolean;
+    -- The last step that has been taken together with its neighbours, and the tokens of those that applied.
+    reached integer := 0;
+    done bigint[];
+    barred bigint;
     known bigint[] := '{}';
     total bigint;
     added bigint := 0;
@@ -222,62 +227,93 @@ BEGIN
     END LOOP;
 
     step := 0;
-    FOREACH kind IN ARRAY kinds LOOP
+    WHILE step < cardinality(kinds) LOOP
         step := step + 1;
-        key := keys[2 * step - 1];
-        n := numbers[4 * step - 3 : 4 * step];
+        kind := kinds[step];
+        -- To start a statement costs more than a row does, so neighbouring claims share theirs, as do settlements.
+        IF step > reached AND kind IN ('claim', 'settle') THEN
+            reached := step;
+            WHILE kinds[reached + 1] = kind LOOP
+                reached := reached + 1;
+            END LOOP;
+            IF kind = 'claim' THEN
+                -- The insert comes first. It waits for a settlement or a new charter in progress, which the check then sees.
+                WITH written AS (
+                    INSERT INTO larkwire.unsettled SELECT keys[i], tokens[i], numbers[3 * i - 2], false, records[i]
+                    FROM generate_series(step, reached) AS i ON CONFLICT DO NOTHING RETURNING token
+                ) SELECT ARRAY(TABLE written) INTO done;
+                FOR key, barred IN SELECT keys[i], tokens[i] FROM generate_series(step, reached) AS i
+                    WHERE numbers[3 * i - 1] IS DISTINCT FROM (SELECT version FROM larkwire.charter)
+                        OR (SELECT true FROM larkwire.results WHERE id = keys[i])
+                        OR numbers[3 * i] = 0 AND (
+                            SELECT keys[i] = ANY (ids) FROM larkwire.kept WHERE first <= keys[i] ORDER BY first DESC LIMIT 1
+                        ) IS NOT false
+                LOOP
+                    CONTINUE WHEN barred <> ALL (done);
+                    DELETE FROM larkwire.unsettled WHERE id = key;
+                    done := array_remove(done, barred);
+                END LOOP;
+            ELSE
+                WITH ended AS (
+                    DELETE FROM larkwire.unsettled WHERE id = ANY (keys[step:reached])
+                        AND array_position(tokens, token, step) <= reached
+                    RETURNING id, token, array_position(tokens, token, step) AS i
+                ), stored AS (
+                    INSERT INTO larkwire.results
+                    SELECT id, greatest((SELECT now FROM larkwire.ledger), numbers[3 * i - 2]), numbers[3 * i - 1] = 1, records[i]
+                    FROM ended
+                ) SELECT ARRAY(SELECT token FROM ended) INTO done;
+            END IF;
+            IF cardinality(done) = reached - step + 1 THEN
+                step := reached;
+                CONTINUE;
+            END IF;
+        END IF;
+
+        key := keys[step];
+        n := numbers[3 * step - 2 : 3 * step];
         applied := true;
         CASE kind
-        WHEN 'claim' THEN
-            -- The insert comes first. It waits for a settlement or a new charter in progress, which the check then sees.
-            INSERT INTO larkwire.unsettled VALUES (key, n[1], n[2], false, records[step]) ON CONFLICT DO NOTHING;
-            applied := FOUND;
-            PERFORM FROM larkwire.charter WHERE version = n[3] AND NOT EXISTS (SELECT FROM larkwire.results WHERE id = key)
-                AND (n[4] = 1 OR (SELECT key <> ALL (ids) FROM larkwire.kept WHERE first <= key ORDER BY first DESC LIMIT 1));
-            IF applied AND NOT FOUND THEN
-                DELETE FROM larkwire.unsettled WHERE id = key;
-                applied := false;
-            END IF;
-        WHEN 'settle', 'put' THEN
-            IF kind = 'settle' THEN
-                DELETE FROM larkwire.unsettled WHERE id = key AND token = n[1];
-                applied := FOUND;
-            ELSIF n[4] = 0 THEN
+        WHEN 'claim', 'settle' THEN
+            applied := tokens[step] = ANY (done);
+        WHEN 'put' THEN
+            -- With a token, it settles a claim of format 1.
+            DELETE FROM larkwire.unsettled WHERE id = key AND token = tokens[step];
+            applied := FOUND OR tokens[step] IS NULL;
+            IF n[3] = 0 THEN
                 DELETE FROM larkwire.results WHERE id = key;
-            END IF;
-            IF applied AND n[4] = 0 THEN
-                INSERT INTO larkwire.results SELECT key, greatest(now, n[2]), n[3] = 1, records[step] FROM larkwire.ledger;
+                INSERT INTO larkwire.results SELECT key, greatest(now, n[1]), n[2] = 1, records[step] FROM larkwire.ledger;
             ELSIF applied THEN
                 DELETE FROM larkwire.old WHERE id = key;
                 INSERT INTO larkwire.old (id, settled_at, is_kept, record)
-                    SELECT key, greatest(now, n[2]) + old_offset, n[3] = 1, records[step] FROM larkwire.ledger;
+                    SELECT key, greatest(now, n[1]) + old_offset, n[2] = 1, records[step] FROM larkwire.ledger;
             END IF;
         WHEN 'read' THEN
             applied := false;
         WHEN 'reclaim' THEN
-            UPDATE larkwire.unsettled SET token = n[1], run = n[2], abandoned = false, record = records[step]
-                WHERE id = key AND token = n[3];
+            UPDATE larkwire.unsettled SET token = tokens[step], run = n[1], abandoned = false, record = records[step]
+                WHERE id = key AND token = n[2];
             applied := FOUND;
         WHEN 'abandon' THEN
-            UPDATE larkwire.unsettled SET abandoned = true WHERE id = key AND token = n[1];
+            UPDATE larkwire.unsettled SET abandoned = true WHERE id = key AND token = tokens[step];
             applied := FOUND;
         WHEN 'release' THEN
-            DELETE FROM larkwire.unsettled WHERE id = key AND token = n[1];
+            DELETE FROM larkwire.unsettled WHERE id = key AND token = tokens[step];
             applied := FOUND;
         WHEN 'page' THEN
             total := 0;
-            FOR address, said, payload IN SELECT * FROM larkwire.page(n[1], key, keys[2 * step], n[2]) LOOP
+            FOR address, said, payload IN SELECT * FROM larkwire.page(n[1], key, last_keys[step], n[2]) LOOP
                 RETURN NEXT;
                 total := total + coalesce(length(payload), 0);
                 EXIT WHEN total >= n[3];
             END LOOP;
         WHEN 'tick' THEN
             -- Upkeep shares a batch with payments, so it never waits for another edge's.
-            PERFORM FROM larkwire.ledger WHERE ticked_at = n[1] AND (now <= n[2] OR (SELECT version FROM larkwire.charter) = 0)
-                FOR UPDATE SKIP LOCKED;
+            PERFORM FROM larkwire.ledger WHERE ticked_at = tokens[step]
+                AND (now <= n[1] OR (SELECT version FROM larkwire.charter) = 0) FOR UPDATE SKIP LOCKED;
             applied := FOUND;
             IF applied THEN
-                UPDATE larkwire.ledger SET now = n[2], ticked_at = n[3], horizon = greatest(horizon, n[4]);
+                UPDATE larkwire.ledger SET now = n[1], ticked_at = n[2], horizon = greatest(horizon, n[3]);
             END IF;
         WHEN 'expire' THEN
             PERFORM FROM larkwire.ledger FOR UPDATE SKIP LOCKED;
