@@ -3,6 +3,7 @@
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -61,6 +62,7 @@ const LEDGER_EXISTS: &str =
 pub(super) struct Login {
     server: usize,
     name: String,
+    dialled: Option<IpAddr>,
     client: Client,
     warning: Arc<Mutex<Option<String>>>,
     /// Dropping it closes the socket, even in mid-query.
@@ -101,6 +103,8 @@ impl Login {
     pub(super) async fn new(target: &Target, server: usize) -> Result<Self, Error> {
         let address = &target.servers[server];
         let socket = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let dialled =
+            if let Either::Left(tcp) = &socket { tcp.peer_addr().ok().map(|peer| peer.ip()) } else { None };
         let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls()?, address.tls_name())
             .map_err(|error| Error::Unusable(error.to_string()))?;
         let (client, mut socket) = target.config.connect_raw(socket, tls).await.map_err(login_error)?;
@@ -119,7 +123,12 @@ impl Login {
             }
         });
 
-        Ok(Self { server, name: address.to_string(), client, warning, _socket_task: socket_task })
+        Ok(Self { server, name: address.to_string(), dialled, client, warning, _socket_task: socket_task })
+    }
+
+    /// It takes one round trip.
+    pub(super) async fn query(&self, sql: &str) -> Result<Vec<Row>, Error> {
+        self.client.query_typed(sql, &[]).await.map_err(query_error)
     }
 
     pub(super) async fn facts(&self) -> Result<Facts, Error> {
@@ -132,8 +141,7 @@ impl Login {
                 current_setting('larkwire.region', true)",
             senders::standbys()
         );
-        let row =
-            self.client.query_typed(&sql, &[]).await.map_err(query_error)?.pop().ok_or(Error::Damaged)?;
+        let row = ask(&self.client, &sql).await?;
         let name = |column: usize| row.get::<_, Option<&str>>(column).map(Arc::from);
         Ok(Facts {
             is_standby: row.get(0),
@@ -153,14 +161,16 @@ impl Login {
         if_missing: IfMissing,
     ) -> Result<Connection, Error> {
         let settings = format!("{SESSION_SETTINGS} SET synchronous_commit = {}", commit_level(facts)?);
-        self.client.batch_execute(&settings).await.map_err(query_error)?;
-        check_ledger(&self.client, if_missing).await?;
         let replicated = facts.waits_for_standby;
         let client = &self.client;
         let sweep = end_stranded_batches();
         let streams = if replicated { senders::FINGERPRINT } else { "SELECT ''" };
         let fingerprint = format!("{streams}, clock_timestamp()");
-        let (sweep, fingerprint, checked_streams) = tokio::try_join!(
+        // These leave together and in this order, since the server may be far away.
+        let ((), (), sweep, fingerprint, checked_streams) = tokio::try_join!(
+            biased;
+            client.batch_execute(&settings).map_err(query_error),
+            check_ledger(client, if_missing),
             client.prepare(&sweep).map_err(query_error),
             client.prepare(&fingerprint).map_err(query_error),
             async { if replicated { check_streams(client).await } else { Ok(String::new()) } },
@@ -197,9 +207,7 @@ impl Connection {
     /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
     /// Call it only between commits: it forgets the warning that failed one.
     pub(super) async fn check(&self) -> Result<(), Error> {
-        self.check_replication(
-            &self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated"), &[]).await?,
-        )?;
+        self.check_replication(&self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated")).await?)?;
         if self.replicated {
             self.within_timeout(check_streams(&self.login.client)).await?;
         }
@@ -274,13 +282,13 @@ impl Connection {
         }
     }
 
-    pub(super) async fn query(
-        &self,
-        sql: &str,
-        arguments: &[&(dyn ToSql + Sync)],
-    ) -> Result<Vec<Row>, Error> {
-        self.within_timeout(async { self.login.client.query(sql, arguments).await.map_err(query_error) })
-            .await
+    pub(super) async fn query(&self, sql: &str) -> Result<Vec<Row>, Error> {
+        self.within_timeout(self.login.query(sql)).await
+    }
+
+    /// The address at which the server was dialled, unless that was a Unix socket.
+    pub(super) fn dialled(&self) -> Option<IpAddr> {
+        self.login.dialled
     }
 
     /// Feeds one row to a binary `COPY FROM STDIN`.
@@ -300,8 +308,11 @@ impl Connection {
 }
 
 async fn check_streams(client: &Client) -> Result<String, Error> {
-    let survey = client.query_typed(&senders::survey(), &[]).await.map_err(query_error)?;
-    senders::check(survey.first().ok_or(Error::Damaged)?)
+    senders::check(&ask(client, &senders::survey()).await?)
+}
+
+async fn ask(client: &Client, sql: &str) -> Result<Row, Error> {
+    client.query_typed_one(sql, &[]).await.map_err(query_error)
 }
 
 type Socket = Either<TcpStream, UnixStream>;
@@ -335,8 +346,7 @@ fn commit_level(facts: &Facts) -> Result<&str, Error> {
 }
 
 async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Error> {
-    let exists: bool =
-        client.query_one(&format!("SELECT {LEDGER_EXISTS}"), &[]).await.map_err(query_error)?.get(0);
+    let exists: bool = ask(client, &format!("SELECT {LEDGER_EXISTS}")).await?.get(0);
     match (exists, if_missing) {
         (true, IfMissing::Ignore) => return Ok(()),
         (true, _) => {}
@@ -359,7 +369,7 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
             client.batch_execute(&create).await.map_err(query_error)?;
         }
     }
-    let format = client.query_one("SELECT format FROM larkwire.ledger", &[]).await.map_err(query_error)?;
+    let format = ask(client, "SELECT format FROM larkwire.ledger").await?;
     check_format(format.try_get(0).map_err(|_| Error::Damaged)?)
 }
 

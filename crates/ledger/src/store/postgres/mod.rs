@@ -100,7 +100,7 @@ impl Postgres {
         let apply = connection.prepare_apply().await?;
         let search = match self.client {
             Client::Edge => Some(Search::start(connection.clone(), self.has_used_a_gatherer)),
-            Client::Operator => connection.query("SET idle_session_timeout = 0", &[]).await.map(|_| None)?,
+            Client::Operator => connection.query("SET idle_session_timeout = 0").await.map(|_| None)?,
         };
         Ok(Route::Direct { connection, apply, search })
     }
@@ -144,7 +144,7 @@ impl Statements {
             Some(connection) => connection,
             None => self.servers.connect_to_primary().await?,
         };
-        let rows = connection.query(sql, &[]).await?;
+        let rows = connection.query(sql).await?;
         self.connection = Some(connection);
         Ok(rows)
     }

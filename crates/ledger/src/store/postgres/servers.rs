@@ -57,7 +57,7 @@ impl Servers {
         self.suspect = Some(connection.server);
         self.site = connection.site.clone();
         if connection.replicated {
-            see_a_commit_wait(&connection, self.connect(connection.server)).await?;
+            see_a_commit_wait(&connection, Login::new(&self.target, connection.server)).await?;
         }
         self.standbys.iter_mut().for_each(|login| *login.get_mut() = None);
         Ok(connection)

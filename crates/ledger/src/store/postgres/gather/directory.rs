@@ -1,6 +1,6 @@
 //! How edges learn of gatherers: from a table on the primary.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -76,9 +76,9 @@ pub(super) async fn announce(
     address: SocketAddr,
     credential: &Credential,
 ) -> Result<(), Error> {
-    primary.query(&format!("DO $$ BEGIN {LOCK_SCHEMA}; {CREATE} END $$"), &[]).await?;
+    primary.query(&format!("DO $$ BEGIN {LOCK_SCHEMA}; {CREATE} END $$")).await?;
     let this = format!("SELECT pid, backend_start FROM {ACTIVITY} WHERE pid = pg_backend_pid()");
-    let this = primary.query(&this, &[]).await?.pop().ok_or(Error::Damaged)?;
+    let this = primary.query(&this).await?.pop().ok_or(Error::Damaged)?;
     let (pid, started): (i32, SystemTime) = (this.get("pid"), this.get("backend_start"));
     let types = [Type::TEXT, Type::BYTEA, Type::BYTEA, Type::INT4, Type::TIMESTAMPTZ];
     let Credential { certificate, key } = credential;
@@ -87,24 +87,32 @@ pub(super) async fn announce(
 
 /// Connects to whichever of the primary's gatherers answers first, if it has any.
 async fn join(primary: &Connection) -> Result<Option<Link>, Error> {
-    if primary.query(TABLE_EXISTS, &[]).await?.is_empty() {
+    if primary.query(TABLE_EXISTS).await?.is_empty() {
         return Ok(None);
     }
     // A row counts only while the connection that wrote it is open on this very server. So a restored dump
     // does not lead its edges to the original ledger.
     let list = format!(
-        "SELECT address, certificate, key FROM larkwire.gatherers
+        "SELECT address, certificate, key, inet_server_addr() FROM larkwire.gatherers
         WHERE (pid, backend_start) IN (SELECT pid, backend_start FROM {ACTIVITY})"
     );
-    let rows = primary.query(&list, &[]).await?;
+    let rows = primary.query(&list).await?;
     if rows.is_empty() {
         return Ok(None);
     }
     let attempts = rows.iter().map(|row| {
         Box::pin(async move {
-            let address = row.get::<_, &str>("address").parse().map_err(|_| Error::Damaged)?;
-            Link::connect(address, &Credential { certificate: row.get("certificate"), key: row.get("key") })
-                .await
+            let address: SocketAddr = row.get::<_, &str>("address").parse().map_err(|_| Error::Damaged)?;
+            let credential = Credential { certificate: row.get("certificate"), key: row.get("key") };
+            // One that shares its server's address is reached as that was, which may be through NAT.
+            if row.get::<_, Option<IpAddr>>("inet_server_addr") == Some(address.ip())
+                && let Some(dialled) = primary.dialled()
+                && dialled != address.ip()
+                && let Ok(link) = Link::connect((dialled, address.port()).into(), &credential).await
+            {
+                return Ok(link);
+            }
+            Link::connect(address, &credential).await
         })
     });
     Ok(Some(select_ok(attempts).await?.0))
