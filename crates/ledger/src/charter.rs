@@ -169,6 +169,15 @@ impl Charter {
         identities.fold(self.salt, |all, one| all ^ one)
     }
 
+    pub(crate) fn declared_identity(&self) -> i64 {
+        self.identity(|_| None)
+    }
+
+    /// Whether the shard's store had that identity when this was written.
+    pub(crate) fn seats(&self, shard: usize, identity: i64) -> bool {
+        self.shards.get(shard).is_some_and(|seat| seat.identity == identity)
+    }
+
     /// How many slots each shard is the home of.
     pub(crate) fn shares(&self) -> Vec<usize> {
         (0..self.shards.len())

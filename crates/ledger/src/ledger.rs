@@ -66,13 +66,13 @@ impl Ledger {
         let layout = self.shards.watch().ok()?;
         match self.shards.drivers[0].is_file {
             true => layout.stamp_of_run(),
-            false => Some(layout.stamp()),
+            false => Some(layout.stamp(|shard| self.shards.drivers[shard].check().is_ok())),
         }
     }
 
-    /// The ledger's identity, once a store has been reached.
+    /// The identity that the ledger's commands last gave it, once a store has been reached.
     pub fn identity(&self) -> Option<u64> {
-        Some(self.shards.layout().ok()?.stamp().ledger)
+        Some(self.shards.layout().ok()?.charter().declared_identity().cast_unsigned())
     }
 
     /// Whether an earlier release made the ledger. It is `None` until a store has been reached.

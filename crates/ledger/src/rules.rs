@@ -12,8 +12,12 @@ use crate::{Attempt, Error, Payment, Stamp, Status};
 /// How much of its past the ledger can answer for, at one shard.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Memory {
-    /// The whole ledger's.
+    /// The whole ledger's, by its charter.
+    pub(crate) declared: i64,
+    /// The same by the stores' own word. It differs after a rollback that only an edge has noticed.
     pub(crate) identity: i64,
+    /// This shard has lost nothing since the charter was written.
+    pub(crate) is_intact: bool,
     /// The latest of the shards' times.
     pub(crate) now: i64,
     /// Dated keys that were settled before this may be gone.
@@ -29,8 +33,9 @@ pub(crate) enum Finding {
 
 /// A missing key is new only if the ledger would still remember every attempt at it.
 pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory) -> Status {
+    let is_of = |identity: i64| stamp.is_none_or(|stamp| stamp.ledger == identity.cast_unsigned());
     if let Some(stamp) = stamp {
-        if stamp.ledger != memory.identity.cast_unsigned() && Safeguard::Identity.holds() {
+        if !is_of(memory.identity) && !is_of(memory.declared) && Safeguard::Identity.holds() {
             return Status::WrongLedger;
         }
         if stamp.millis() > memory.now + MAX_LEAD {
@@ -42,6 +47,9 @@ pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory
     }
     if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
         return Status::MayBeLost;
+    }
+    if !memory.is_intact && !is_of(memory.identity) && Safeguard::Intact.holds() {
+        return Status::WrongLedger;
     }
     Status::Absent
 }

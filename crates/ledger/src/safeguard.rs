@@ -5,6 +5,8 @@
 pub(crate) enum Safeguard {
     /// An absent key does not run under another ledger's stamp.
     Identity,
+    /// Nor under the charter's, at a shard that has lost commits since.
+    Intact,
     /// Nor under a stamp from before the horizon.
     Horizon,
     /// Nor with no date, after lost commits.

@@ -245,6 +245,7 @@ macro_rules! is_needed {
 
 is_needed!(
     it_fails_without_the_identity: Identity,
+    it_fails_if_a_rolled_back_shard_honours_the_charters_identity: Intact,
     it_fails_without_the_horizon: Horizon,
     it_fails_without_the_refusal_after_a_loss: Loss,
     it_fails_without_the_claims_own_view: SameTransaction,

@@ -53,7 +53,7 @@ impl Operator {
     /// The ledger's identity and clock.
     pub async fn stamp(&mut self) -> Result<Stamp, Error> {
         self.stores.on_all(&[]).await?;
-        Ok(self.stores.layout()?.stamp())
+        Ok(self.stores.layout()?.stamp(|_| true))
     }
 
     /// Every unsettled claim, oldest first. The number of settled keys does not slow it.

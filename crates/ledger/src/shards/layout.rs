@@ -99,8 +99,21 @@ impl Layout {
             .unwrap_or(0)
     }
 
-    pub(crate) fn stamp(&self) -> Stamp {
-        Stamp::new(self.charter().identity(|shard| self.identity_of(shard)), self.now())
+    /// Whether the shard had lost nothing since the charter was written, when it last answered.
+    pub(crate) fn is_intact(&self, shard: usize) -> bool {
+        self.view(shard).is_some_and(|view| self.charter().seats(shard, view.identity))
+    }
+
+    /// The charter's identity is the same at every edge, whichever shards it reaches. So stamps have that while a shard
+    /// that honours it `is_up`.
+    pub(crate) fn stamp(&self, is_up: impl Fn(usize) -> bool) -> Stamp {
+        let mut seats = self.charter().shards.iter().enumerate();
+        let identity =
+            match seats.any(|(shard, seat)| seat.has_slots && self.is_intact(shard) && is_up(shard)) {
+                true => self.charter().declared_identity(),
+                false => self.charter().identity(|shard| self.identity_of(shard)),
+            };
+        Stamp::new(identity, self.now())
     }
 
     /// The stamp of a SQLite ledger: this process's run, and its last heartbeat.
@@ -113,7 +126,9 @@ impl Layout {
     pub(crate) fn memory(&self, shard: usize, view: &View) -> Memory {
         let identity = |other| if other == shard { Some(view.identity) } else { self.identity_of(other) };
         Memory {
+            declared: self.charter().declared_identity(),
             identity: self.charter().identity(identity),
+            is_intact: self.charter().seats(shard, view.identity),
             now: self.now().max(view.clock.now),
             horizon: view.clock.horizon.max(self.charter().horizon),
             is_lost: view.is_lost,
@@ -149,6 +164,6 @@ mod tests {
         let near = seen(0, 1, &newest);
         let layout = Layout::new(vec![Some(near.clone()), Some(seen(1, 2, &former))]).unwrap().unwrap();
         assert_eq!(layout.memory(0, &near.view).identity, 1 ^ 4);
-        assert_eq!(layout.stamp().ledger, 1 ^ 4);
+        assert_eq!(layout.stamp(|_| false).ledger, 1 ^ 4);
     }
 }

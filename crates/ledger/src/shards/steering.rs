@@ -35,7 +35,8 @@ impl Steering {
         let narrow = |set: Set, to: Set| if takes_any(&layout, set & to) { set & to } else { set };
 
         let open = those(&|shard, reach| reach.overdue <= LATE && layout.view(shard).is_some());
-        let mut accepted = open;
+        // One that was rolled back does not honour the stamps that the others give out.
+        let mut accepted = narrow(open, those(&|shard, _| layout.is_intact(shard)));
         let mut preferred = accepted;
         // A shard that has not answered since another of its region fell silent has likely been cut off with it.
         for (_, late) in known().filter(|(_, reach)| reach.overdue > LATE) {

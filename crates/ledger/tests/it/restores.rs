@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Decision, Error, Growth, Ledger, Options, Reclaim, Status};
+use larkwire_ledger::simulation::Simulated;
+use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Reclaim, Status};
+use larkwire_runtime::payment::Slots;
 
 use crate::support::*;
 
@@ -229,8 +231,33 @@ async fn every_edge_learns_of_an_unannounced_rollback_once_its_loss_is_accepted(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F36")]
 async fn every_edge_learns_of_it_before_that() {
     let [announced, actual] = identities_after_an_unannounced_rollback(false).await;
-    assert_eq!(announced, actual, "known bug F36");
+    assert_eq!(announced, actual);
+}
+
+#[tokio::test(start_paused = true)]
+async fn edges_honour_each_others_stamps_whether_or_not_they_reach_a_shard_that_was_rolled_back() {
+    let stores = Simulated::new(2);
+    init(&stores.location()).await;
+    let knowing = open(&stores.location()).await;
+    stores.with_database(1, |db| db.execute_batch("DELETE FROM runs")).unwrap();
+    knowing.flush().await.unwrap();
+    let ways = stores.from_afar(|_| Duration::ZERO, Duration::ZERO);
+    let _cut = ways.stall(1).await;
+    let unaware = Ledger::open(&ways.location(), Options::default()).await.unwrap();
+
+    let is_intact = knowing.preferred_slots().unwrap();
+    assert!(knowing.has_lost_commits() && is_intact(0) && !is_intact(1023));
+    for (name, giver, taker) in [("there", &knowing, &unaware), ("back", &unaware, &knowing)] {
+        for attempt in many(name).into_iter().map(|attempt| Attempt { stamp: giver.stamp(), ..attempt }) {
+            if is_intact(Slots::of(attempt.key.text())) {
+                pay(taker, &attempt).await;
+            } else {
+                assert_eq!(refusal(&knowing, &attempt).await, Status::WrongLedger);
+                let own = Attempt { key_may_be_older: true, ..attempt };
+                assert_eq!(refusal(&knowing, &own).await, Status::MayBeLost);
+            }
+        }
+    }
 }
