@@ -18,6 +18,8 @@ mod double_runs;
 mod failover;
 #[path = "client/http3.rs"]
 mod http3;
+#[path = "client/long_streams.rs"]
+mod long_streams;
 #[path = "client/metrics.rs"]
 mod metrics;
 #[path = "client/network/mod.rs"]

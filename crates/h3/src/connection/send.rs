@@ -121,8 +121,9 @@ impl Connection {
         request.priority = priority;
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
-        if !interactive {
+        if !interactive && request.outbound.size.is_some() {
             // The requests of a burst are small, but must not pass or be copied like those that someone awaits.
+            // One of unknown length does neither, until it has shown itself to be a series of messages.
             request.priority.urgency.get_or_insert(BURST_URGENCY);
         }
         self.open_request(now, id, request);

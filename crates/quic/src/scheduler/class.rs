@@ -69,6 +69,8 @@ pub(crate) struct Progress {
     /// The part of that which is its head.
     pub(crate) head: u64,
     pub(crate) sent: u64,
+    /// Where its latest message begins, if it has shown itself to be a [series](super::Series).
+    pub(crate) message_start: Option<u64>,
     /// Written, and not yet acknowledged.
     pub(crate) held: u64,
 }
@@ -123,7 +125,7 @@ impl Class {
     }
 
     /// A stream of unknown length is judged by what it holds, so each event of an event stream is a small message.
-    pub(crate) fn rank(self, Progress { written, head, sent, held }: Progress) -> Rank {
+    pub(crate) fn rank(self, Progress { written, head, sent, message_start, held }: Progress) -> Rank {
         let rank = |level, lane, care| Rank {
             level,
             lane,
@@ -137,7 +139,12 @@ impl Class {
         };
         let urgency = stated.unwrap_or(DEFAULT_URGENCY).min(7);
         let size = length.map_or(held, |length| length.max(written.saturating_sub(HEAD_BYTES)));
-        if self.is_awaited() {
+        // A message of a series is judged by itself, and not by the stream's past or by those that were opened with it.
+        let (sent, is_awaited) = match (message_start, length) {
+            (Some(start), None) => (sent.saturating_sub(start), stated.is_none() || self.is_awaited()),
+            _ => (sent, self.is_awaited()),
+        };
+        if is_awaited {
             if size <= EXPRESS_BYTES {
                 return rank(EXPRESS + urgency, Lane::Express, Care::Urgent);
             }

@@ -339,6 +339,40 @@ mod tests {
     }
 
     #[test]
+    fn each_message_of_a_series_ranks_as_a_lone_request_of_its_size_does() {
+        let mut streams = Streams::new(Side::Server, &Config::server());
+        streams.on_peer_parameters(&TransportParameters {
+            initial_max_data: 1 << 30,
+            initial_max_stream_data_uni: 1 << 30,
+            initial_max_streams_uni: 100,
+            ..TransportParameters::default()
+        });
+        let mut last_rank = |size, in_burst, bytes, count| {
+            let id = streams.open(Time::START, Dir::Uni).unwrap();
+            streams.classify(id, Class::Message { urgency: None, incremental: false, size, in_burst });
+            let ranks = (0..count).map(|_| {
+                write(&mut streams, id, bytes);
+                let Rank { level, lane, care, .. } = streams.table.send(id).unwrap().rank;
+                let buffer = &mut streams.table.send_mut(id).unwrap().buffer;
+                let (first, end) = (buffer.sent, buffer.written());
+                buffer.sent = end;
+                for offset in (first..end).step_by(1000) {
+                    let len = (end - offset).min(1000) as u16;
+                    streams.on_acked(Time::START, StreamRange { stream: id, offset, len, fin: false });
+                }
+                (level, lane, care)
+            });
+            ranks.collect::<Vec<_>>().pop()
+        };
+        for (bytes, in_burst) in [(200, false), (200, true), (12_000, false), (12_000, true)] {
+            assert_eq!(last_rank(None, in_burst, bytes, 1000), last_rank(Some(bytes), false, bytes, 1));
+        }
+        // A download's writer always has more, and a tile rests only after its head.
+        assert_eq!(last_rank(None, false, 1 << 20, 10), last_rank(Some(1 << 30), false, 1 << 20, 10));
+        assert_eq!(last_rank(None, true, 200, 2), last_rank(None, true, 200, 1));
+    }
+
+    #[test]
     fn urgent_messages_pass_unread_ones_although_their_credit_comes_before_their_acknowledgements() {
         let mut streams = Streams::new(Side::Server, &Config::server());
         streams.on_peer_parameters(&TransportParameters {

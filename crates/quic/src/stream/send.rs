@@ -9,7 +9,7 @@ use crate::coding::VarInt;
 use crate::error::TransportError;
 use crate::frame::{StreamControl, StreamRange};
 use crate::range_set::RangeSet;
-use crate::scheduler::{Class, Lane, Place, Progress, Queue, Rank, Seat, Turn};
+use crate::scheduler::{Class, Lane, Place, Progress, Queue, Rank, Seat, Series, Turn};
 use crate::stream_id::{Half, StreamId};
 use crate::time::Time;
 
@@ -58,6 +58,7 @@ pub(super) struct SendStream {
     pub(super) writing_place: Option<Place>,
     /// The length of the first write that was offered, which is a message's head.
     head: u64,
+    series: Series,
     /// When the peer last acknowledged some of it.
     acked_at: Time,
     /// The peer's flow control limit.
@@ -81,6 +82,7 @@ impl SendStream {
             served_at: 0,
             writing_place: None,
             head: 0,
+            series: Series::default(),
             limit,
             reset_code: None,
         }
@@ -191,12 +193,16 @@ impl Streams {
     }
 
     pub(crate) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
-        self.table.send(id).filter(|stream| stream.is_writable()).ok_or(WriteError::ClosedStream)?;
+        let stream = self.table.send_mut(id).filter(|it| it.is_writable()).ok_or(WriteError::ClosedStream)?;
+        if stream.buffer.held() == 0 {
+            stream.series.on_rest(stream.buffer.written());
+        }
         let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         self.rerank(id, offered);
         let room = self.room(id);
         let stream = self.table.send_mut(id).ok_or(WriteError::ClosedStream)?;
         let taken = stream.take(chunks, room);
+        stream.series.on_write(taken < offered);
         self.writers.on_write(stream, taken, self.schedule.waves.current());
         if taken < offered && !std::mem::replace(&mut stream.is_blocked, true) {
             self.writers.block(id, stream);
@@ -291,6 +297,7 @@ impl Streams {
             written: stream.buffer.written() + more,
             head: stream.head,
             sent: stream.buffer.sent,
+            message_start: stream.series.message_start(),
             held: held + more,
         });
         let old = std::mem::replace(&mut stream.rank, rank);
