@@ -24,6 +24,8 @@ mod suspension;
 mod suspicion;
 #[path = "client/tcp_edge.rs"]
 mod tcp_edge;
+#[path = "client/unread.rs"]
+mod unread;
 #[path = "client/world.rs"]
 mod world;
 #[path = "client/writes.rs"]

@@ -140,3 +140,25 @@ async fn unmarked_reads_pass_a_flood_of_unread_responses_whose_paths_are_not_ali
     }
     assert!(!unread[1199].is_finished(), "the flood had streams to spare");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug R37")]
+async fn an_unmarked_read_passes_unread_responses_that_were_asked_for_one_at_a_time() {
+    let mut world = World::new(1, async |_, request: Request<Body>| match request.uri().path() {
+        "/tiles/1" | "/0" => ok(),
+        _ => sized(135_000),
+    });
+    let mut config = larkwire::proto::Config::server();
+    config.quic.bidi_streams = 100;
+    world.start_with(0, |builder| builder.protocol(config));
+    let connection = world.connected_phone().await.client.connection().unwrap();
+    let mut unread = Vec::new();
+    for length in 1..=120 {
+        let request = Request::get(format!("https://api.test/maps/{}", "a".repeat(length)));
+        unread.push(tokio::spawn(connection.send(request.body(Body::empty()).unwrap())));
+        pass(200).await;
+    }
+    let soon = |request| tokio::time::timeout(Duration::from_secs(5), connection.send(request));
+    soon(numbered(0, "u=1")).await.expect("a marked read passes").unwrap();
+    assert!(soon(get()).await.is_ok(), "known bug R37");
+}

@@ -18,7 +18,7 @@ use http_body_util::BodyExt;
 use larkwire_h3::Config;
 use larkwire_runtime::sickness::{SICK, TELL};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +27,9 @@ use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::receipts::RoundTrip;
 use super::{Answer, Dialer, Stream};
-use crate::http2::{check_http2_sections, mark_never_indexed, receive, send_http2_body};
+use crate::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
+use crate::http2::sections::observe_http2;
+use crate::http2::{mark_never_indexed, receive, send_http2_body};
 use crate::sick_notice::SickNotice;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -36,8 +38,6 @@ const FIRST_STREAMS: usize = 1;
 /// h2 charges up to 256 bytes for each short frame until its stream gathers it, and ends the connection past this.
 /// It may read all that the socket holds before any stream has a turn.
 const SHORT_FRAME_BYTES: usize = 64 << 20;
-/// RFC 9113 section 6.9.1
-const MAX_WINDOW: u32 = (1 << 31) - 1;
 
 pub(super) struct Http2 {
     /// The connection ends after its last request once this has been dropped.
@@ -54,6 +54,15 @@ struct Shared {
     ending: OnceLock<Error>,
     has_ended_well: AtomicBool,
     pings: Pings,
+    windows: Windows,
+}
+
+/// As over HTTP/3, a response's window starts small, and grows only as it is read.
+struct Windows {
+    credit: Credit,
+    /// The bytes by which all of them together may still grow.
+    growth: Arc<Semaphore>,
+    largest: usize,
 }
 
 /// One of the streams that the server allows, until both of its directions have ended.
@@ -64,22 +73,17 @@ struct Place {
 
 impl Http2 {
     pub(super) async fn start(stream: Stream, dialer: &Dialer, config: &Config) -> Result<Self, Error> {
+        let windows = Windows::new(&config.quic);
         let (sender, mut connection) = h2::client::Builder::new()
             .enable_push(false)
             .initial_max_send_streams(FIRST_STREAMS)
-            .initial_window_size(config.quic.stream_window.min(MAX_WINDOW))
-            .initial_connection_window_size(
-                config
-                    .quic
-                    .receive_limit
-                    .min(config.quic.stream_growth_limit)
-                    .max(config.quic.connection_window)
-                    .min(MAX_WINDOW),
-            )
+            // Each stream's own window bounds what it holds, so the connection's need hold up none.
+            .initial_window_size(LARGEST_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
             .max_header_list_size(config.headers.section_bytes.try_into().unwrap_or(u32::MAX))
             .max_send_buffer_size(4 * PIECE_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)
-            .handshake(check_http2_sections(stream, config.headers.section_bytes))
+            .handshake(observe_http2(stream, config.headers.section_bytes, (), windows.credit.clone()))
             .await
             .map_err(|error| unsent(ErrorKind::Connect, error))?;
         let (streams, room, ending, has_ended_well) = Default::default();
@@ -90,6 +94,7 @@ impl Http2 {
             ending,
             has_ended_well,
             pings,
+            windows,
             going_away: dialer.going_away.clone(),
         });
         let this = Self { sender: Arc::new(sender), shared: shared.clone() };
@@ -161,6 +166,25 @@ impl Shared {
     }
 }
 
+impl Windows {
+    fn new(config: &larkwire_h3::quic::Config) -> Self {
+        Self {
+            credit: Credit::new(config.unread_stream_window.min(config.stream_window).min(LARGEST_WINDOW)),
+            growth: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS.min(config.stream_growth_limit as usize))),
+            largest: config.stream_window as usize,
+        }
+    }
+
+    /// Sets aside the room for a window of some size to double.
+    fn spare(&self) -> impl Fn(usize) -> Option<OwnedSemaphorePermit> + use<> {
+        let growth = self.growth.clone();
+        let largest = self.largest;
+        move |size| {
+            if 2 * size <= largest { growth.clone().try_acquire_many_owned(size as u32).ok() } else { None }
+        }
+    }
+}
+
 impl RoundTrip for Arc<Shared> {
     async fn round_trip(&self) -> bool {
         self.pings.round_trip().await
@@ -212,8 +236,9 @@ impl Sender {
             response.await.map_err(|error| faults.explain(from_response(error)))?.into_parts();
         mark_never_indexed(&mut head.headers);
         let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
-        let (body, gather) =
-            receive::start(stream, length.filter(|_| !semantics::is_bodiless(is_head, head.status)));
+        let length = length.filter(|_| !semantics::is_bodiless(is_head, head.status));
+        let windows = &faults.shared.windows;
+        let (body, gather) = receive::start_growing(stream, length, &windows.credit, windows.spare());
         let gathering =
             AbortOnDropHandle::new(tokio::spawn(async move { drop((pin!(gather).await, place)) }));
         let (shared, ended_in_time) = (faults.shared.clone(), sent.try_recv().ok());
