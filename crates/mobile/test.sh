@@ -144,9 +144,10 @@ run_retrofit() {
 }
 
 run_swift() {
-    local program=tests/SwiftTest.swift folder=$work/swift inside=()
-    $timing && program=timing/Timing.swift
-    cp $program "$folder/Main.swift"
+    local programs=(tests/*.swift) folder=$work/swift inside=() sources
+    $timing && programs=(timing/Timing.swift)
+    cp "${programs[@]}" "$folder"
+    sources=("$folder"/*.swift)
     if ! command -v swiftc >/dev/null; then
         local root=${SWIFT_ROOT:-$tools/swift}
         if [[ ! -e $root/usr/bin/swiftc && ! -L $root/usr/bin/swiftc ]]; then
@@ -157,7 +158,7 @@ run_swift() {
         folder=/larkwire inside=(unshare --root="$root" --mount-proc)
         rm -rf "${root:?}$folder" && cp -R "$work/swift" "$root$folder"
     fi
-    "${inside[@]}" swiftc -O -parse-as-library "$folder"/{Larkwire,Extras,Main}.swift -o "$folder/main" \
+    "${inside[@]}" swiftc -O -parse-as-library "${sources[@]/#"$work/swift"/$folder}" -o "$folder/main" \
         -Xcc -fmodule-map-file="$folder/LarkwireFFI.modulemap" -L "$folder" -llarkwire_mobile
     against_edge "${inside[@]}" env LD_LIBRARY_PATH="$folder" "$folder/main"
 }

@@ -101,7 +101,7 @@ class _CallExtras:
         """Writes each of `pieces` and finishes, unless the server answers and takes no more. Read the response next."""
         with _cancelling_on_failure(self):
             async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces):
-                if not await self.offer(piece):
+                if not await self.offer(piece if isinstance(piece, bytes) else bytes(memoryview(piece))):
                     return
             self.finish()
 
@@ -123,10 +123,12 @@ def _cancelling_on_failure(call: Any) -> Iterator[None]:
 
 
 async def _in_turn(pieces: Iterable[bytes]) -> AsyncIterator[bytes]:
-    if isinstance(pieces, io.IOBase):
+    if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
         # A file would give its lines, which can have any length.
         while piece := await asyncio.to_thread(pieces.read, 256 * 1024):
             yield piece
+        if piece is None:
+            raise BlockingIOError("the file has not ended, but does not wait for more: pass an async iterable instead")
     else:
         for piece in pieces:
             yield piece

@@ -4,6 +4,7 @@
 
 mod call;
 mod error;
+mod gzip;
 mod handle;
 mod invalid_input;
 mod message;

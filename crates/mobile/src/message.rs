@@ -7,7 +7,7 @@ use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
 use larkwire::client::{EdgeHost, Keyed, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, Timeouts};
 
-use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
+use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
 
 /// The longest body that is handed over in one piece.
 pub(crate) const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -57,6 +57,9 @@ pub struct Request {
     /// For the bindings' own use, in place of `latest`.
     #[uniffi(default = None)]
     pub place: Option<Arc<Latest>>,
+    /// Asks for gzip, in place of any `accept-encoding`, and unpacks the response.
+    #[uniffi(default = false)]
+    pub gzip: bool,
 }
 
 /// For the bindings' own use: a request's place in the order of its name, for one that is started some time later.
@@ -141,6 +144,7 @@ impl Request {
         extensions: Extensions,
         body: Option<Body>,
     ) -> impl Future<Output = Result<http::Response<Body>, RequestError>> + use<> {
+        let unpacks = self.gzip && self.method != "HEAD";
         let handle = self.handle.take();
         let first_use = handle.as_ref().and_then(|handle| handle.begin_use());
         let ready = client.and_then(|client| {
@@ -156,6 +160,9 @@ impl Request {
                 let (client, mut request) = ready?;
                 if let Some(body) = body {
                     *request.body_mut() = body;
+                }
+                if unpacks {
+                    gzip::ask(request.headers_mut())?;
                 }
                 let slot = extensions.get::<ChallengeSlot>().cloned();
                 request.extensions_mut().extend(extensions);
@@ -173,7 +180,7 @@ impl Request {
                 {
                     _ = slot.set(Challenge { headers: headers(fields), body: body.to_vec() });
                 }
-                Ok(sent?)
+                Ok(if unpacks { gzip::unpack(sent?) } else { sent? })
             };
             sent.await.map_err(|error| match &handle {
                 Some(handle) if handle.is_used_beyond(1) => handle.in_doubt(error),

@@ -7,19 +7,19 @@ import CFNetwork
 #endif
 
 extension Call {
-    /// The whole response. Cancelling the task cancels the request.
+    /// The whole response, of up to 64 MiB. Cancelling the task cancels the request.
     public func response() async throws -> Response {
-        let head = try await withTaskCancellationHandler { try await self.head() } onCancel: { self.cancel() }
-        var body = Data()
-        for try await chunk in self.body() { body += chunk }
-        return Response(head: head, body: body, metrics: metrics()!)
+        try await withTaskCancellationHandler { try await self.readAll() } onCancel: { self.cancel() }
     }
 
-    /// Writes each of `pieces` to a call from `open`, and finishes it. If they fail or the task is cancelled, so is the request.
+    /// Writes each of `pieces` to a call from `open` or `upload` and finishes it, unless the server answers and takes no
+    /// more. Read the response next. If they fail or the task is cancelled, so is the request.
     public func writeAll<Pieces: AsyncSequence>(_ pieces: Pieces) async throws where Pieces.Element == Data {
         try await withTaskCancellationHandler {
             do {
-                for try await piece in pieces { try await write(bytes: piece) }
+                for try await piece in pieces {
+                    guard try await offer(bytes: piece) else { return }
+                }
                 // A cancelled sequence may end as if it were whole.
                 try Task.checkCancellation()
                 finish()
@@ -28,6 +28,16 @@ extension Call {
                 throw error
             }
         } onCancel: { self.cancel() }
+    }
+
+    /// The same for a stream, such as a file's, which it opens and closes.
+    public func writeAll(_ stream: InputStream) async throws {
+        try await writeAll(StreamPieces(stream))
+    }
+
+    /// `uploaded()`, each time that it has grown. Cancelling the task cancels the request.
+    public func progress() -> UploadSteps {
+        UploadSteps(call: self)
     }
 
     /// The response's body, as it comes. Cancelling the task cancels the request.
@@ -50,6 +60,55 @@ public struct BodyChunks: AsyncSequence, AsyncIteratorProtocol {
         let chunk = try await withTaskCancellationHandler { try await call.read(offset: offset) } onCancel: { call.cancel() }
         self.offset += Int64(chunk?.count ?? 0)
         return chunk
+    }
+}
+
+/// How many bytes of a request's body the server has acknowledged.
+public struct UploadSteps: AsyncSequence, AsyncIteratorProtocol {
+    public typealias Element = Int64
+
+    let call: Call
+    var seen: Int64 = 0
+
+    public func makeAsyncIterator() -> Self { self }
+
+    public mutating func next() async throws -> Int64? {
+        let call = call
+        let last = seen
+        seen = try await withTaskCancellationHandler { try await call.untilUploaded(bytes: last + 1) } onCancel: { call.cancel() }
+        return seen > last ? seen : nil
+    }
+}
+
+/// What an `InputStream` gives. It is read on a queue of its own, since a read may block until its writer writes or closes.
+final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Sendable {
+    typealias Element = Data
+
+    private let stream: InputStream
+    private let queue = DispatchQueue(label: "larkwire.body")
+    private var buffer = [UInt8](repeating: 0, count: 64 * 1024)
+
+    init(_ stream: InputStream) { self.stream = stream }
+
+    deinit { stream.close() }
+
+    func makeAsyncIterator() -> StreamPieces { self }
+
+    func next() async throws -> Data? {
+        let reads = AsyncStream<Result<Data?, Error>> { reads in
+            queue.async { reads.yield(Result { try self.read() }) }
+        }
+        for await read in reads { return try read.get() }
+        throw CancellationError()
+    }
+
+    private func read() throws -> Data? {
+        if stream.streamStatus == .notOpen { stream.open() }
+        // One that is closed has been used before, and must not pass for an empty one.
+        let count = [.closed, .error].contains(stream.streamStatus) ? -1 : stream.read(&buffer, maxLength: buffer.count)
+        // On Linux, `streamError` crashes if there is none.
+        if count < 0 { throw (isAppleFoundation ? stream.streamError : nil) ?? CocoaError(.fileReadUnknown) }
+        return count == 0 ? nil : Data(bytes: buffer, count: count)
     }
 }
 

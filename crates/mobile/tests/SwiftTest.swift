@@ -14,9 +14,42 @@ func count(_ client: Client, _ name: String) async throws -> Int {
     Int(String(decoding: try await client.send(request: Request(url: "\(url)/count/\(name)")).body, as: UTF8.self))!
 }
 
+func untilCounted(_ client: Client, _ name: String) async throws {
+    while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
+}
+
 @main
 struct SwiftTest {
     static func main() async throws {
+        try await testUrlSession()
+        try await test("a file is uploaded with its progress") { client, name in
+            let call = client.upload(request: Request(url: "\(url)/open/upload/\(name)", method: "POST"))
+            let file = FileManager.default.temporaryDirectory.appendingPathComponent(name)
+            try Data(count: 20_000_000).write(to: file)
+            defer { try? FileManager.default.removeItem(at: file) }
+            async let writing: Void = call.writeAll(InputStream(url: file)!)
+            var steps: [Int64] = []
+            for try await uploaded in call.progress() { steps.append(uploaded) }
+            try await writing
+            return try await call.response().body == Data("20000000".utf8) && steps.count > 2 && steps.last == 20_000_000
+        }
+        try await test("an endless upload that is refused gives its response") { client, name in
+            let call = client.upload(request: Request(url: "\(url)/upload/\(name)", method: "POST"))
+            try await call.writeAll(AsyncStream { Data(count: 65_536) })
+            return try await call.response().head.status == 400
+        }
+        try await test("a newer value replaces the one that waits, and an urgency can change") { client, name in
+            let position = Request(url: "\(url)/open/held/\(name)", method: "PUT", latest: "position")
+            let first = client.start(request: position)
+            try await untilCounted(client, name)
+            let older = client.start(request: position)
+            let newer = client.start(request: position)
+            try newer.setUrgency(urgency: 0)
+            guard case .failure(RequestError.NotProcessed(.replaced, _)) = await Task(operation: { try await older.response() }).result else { return false }
+            _ = try await client.send(request: Request(url: "\(url)/release/\(name)"))
+            for call in [first, newer] { _ = try await call.response() }
+            return try await count(client, name) == 2
+        }
         try await test("a streamed body is whole") { client, _ in
             var size = 0
             for try await chunk in client.start(request: Request(url: "\(url)/bytes/3000000")).body() {
@@ -46,7 +79,7 @@ struct SwiftTest {
         try await test("a cancelled payment has its handle") { client, name in
             var payment = Request(url: "\(url)/held/\(name)", method: "POST", addKey: true)
             let call = client.start(request: payment)
-            while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
+            try await untilCounted(client, name)
             call.cancel()
             payment.handle = try await call.paymentHandle()
             _ = try await client.send(request: Request(url: "\(url)/release/\(name)"))
@@ -75,7 +108,7 @@ struct SwiftTest {
             let task = Task { try await call.response() }
             task.cancel()
             guard case .failure(RequestError.Cancelled) = await task.result else { return false }
-            while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
+            try await untilCounted(client, name)
             return true
         }
         try await test("a stored payment runs once") { client, name in

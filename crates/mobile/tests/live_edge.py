@@ -106,6 +106,8 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 303, location=f"/busy/{name}")
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
+        elif action == "locked":
+            self.do_GET()
         elif action == "pay-and-refuse":
             self.answer(b"expired", 401)
         elif action == "cut-refusal":
@@ -261,6 +263,14 @@ class Backend(BaseHTTPRequestHandler):
                 self.rfile.read()
         elif action == "account":
             self.answer(b"", 200 if self.headers["cookie"] == "session=1" else 401)
+        elif action == "locked":
+            is_known = self.headers["authorization"] == "Basic " + base64.b64encode(b"rider:secret").decode()
+            self.answer(b"", 200 if is_known else 401, **{"www-authenticate": 'Basic realm="rides"'})
+        elif action == "go":
+            self.answer(b"", 302, location=self.path.partition("?")[2].replace("_", "/"))
+        elif action == "zeros":
+            size, _, cut = name.partition("-")
+            self.answer(gzip.compress(bytes(int(size)))[: -int(cut or 0) or None], **{"content-encoding": "gzip"})
         elif action == "cached":
             self.counts[name] += 1
             self.answer(str(self.counts[name]).encode(), **{"cache-control": "max-age=600"})

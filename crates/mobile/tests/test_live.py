@@ -3,6 +3,7 @@
 import asyncio
 import io
 import itertools
+import os
 import unittest
 import uuid
 
@@ -82,6 +83,24 @@ class Live(unittest.IsolatedAsyncioTestCase):
             await call.write_all(failing())
         self.assertEqual(await self.first_count(), -1)
 
+    async def test_a_file_that_has_nothing_yet_is_not_taken_to_have_ended(self):
+        reading, writing = os.pipe()
+        os.set_blocking(reading, False)
+        os.write(writing, b"first")
+        self.addCleanup(os.close, writing)
+        call = self.client.upload(self.post("pay"))
+        with os.fdopen(reading, "rb") as pipe, self.assertRaises(BlockingIOError):
+            await call.write_all(pipe)
+        with self.assertRaises(RequestError.Cancelled):
+            await call.response()
+
+    async def test_a_piece_can_be_any_buffer(self):
+        call = self.client.upload(self.post("pay"))
+        await call.write_all([b"a", bytearray(b"b"), memoryview(b"cde")[::2]])
+        self.assertEqual((await call.response()).body, b"paid abce")
+        with self.assertRaises(TypeError):
+            await self.client.upload(self.post("pay")).write_all(b"not a list")
+
     async def test_an_upload_of_another_length_than_it_declared_fails(self):
         for size in [9, 11]:
             call = self.client.upload(self.post("pay", headers=[Header(name="content-length", value="10")]))
@@ -118,6 +137,21 @@ class Live(unittest.IsolatedAsyncioTestCase):
     async def test_a_payment_with_a_name_is_refused(self):
         with self.assertRaisesRegex(RequestError.NotProcessed, "give it no name"):
             await self.client.send(self.post("pay", latest="fare", add_key=True))
+
+    async def test_gzip_is_unpacked_in_bounded_pieces_and_a_cut_one_fails(self):
+        def zeros(name):
+            return self.client.start(Request(url=f"{URL}/zeros/{name}", gzip=True))
+
+        sizes = [len(chunk) async for chunk in zeros(100_000_000).body()]
+        self.assertEqual((sum(sizes), max(sizes) <= 2 << 20), (100_000_000, True))
+        with self.assertRaisesRegex(RequestError.OutcomeUnknown, "over 64 MiB"):
+            await zeros(100_000_000).response()
+        response = await zeros(0).response()
+        self.assertEqual(response.body, b"")
+        self.assertFalse({"content-encoding", "content-length"} & {header.name for header in response.head.headers})
+        for cut in [1, 8, 20]:
+            with self.assertRaisesRegex(RequestError.OutcomeUnknown, "gzip"):
+                await zeros(f"100000-{cut}").response()
 
     async def test_an_urgency_can_change_at_any_time_within_its_range(self):
         call = self.client.start(Request(url=f"{URL}/bytes/3000000"))

@@ -24,8 +24,7 @@ use crate::{Error, ErrorKind, Outcome};
 ///
 /// So a backend that has answered one gets no older one afterwards, with one exception: a request that has left, and
 /// that the backend has not answered, may still run late. That is one whose outcome is unknown, one that was
-/// cancelled, one that the edge has answered with 502 or 504, or a copy of one that is
-/// [`SafeToRunLate`](super::SafeToRunLate).
+/// cancelled, or a copy of one that is [`SafeToRunLate`](super::SafeToRunLate).
 ///
 /// A payment with a name is refused, since no payment stands in for another.
 #[derive(Clone)]

@@ -14,6 +14,8 @@
 //! - the last attempt was not processed,
 //! - it is a read, or a PUT or DELETE that is marked [`SafeToRunLate`], or
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
+//!
+#![doc = include_str!("details.md")]
 
 // From the request down: a `call` makes attempts, each on a `link` that its `route` gives it. The route's `navigator`
 // decides which that is.
