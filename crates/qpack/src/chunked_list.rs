@@ -2,6 +2,9 @@
 
 use std::ops::{Index, IndexMut};
 
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
 /// A list that grows `N` default items at a time, and never moves them.
 ///
 /// An edge keeps several lists for each client. A `Vec` would leave up to half of its room unused, and would
@@ -46,5 +49,18 @@ impl<T, const N: usize> IndexMut<usize> for ChunkedList<T, N> {
     #[inline]
     fn index_mut(&mut self, at: usize) -> &mut T {
         &mut self.0[at / N][at % N]
+    }
+}
+
+impl<T: Serialize, const N: usize> Serialize for ChunkedList<T, N> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|chunk| chunk.as_slice()))
+    }
+}
+
+impl<'de, T: Deserialize<'de>, const N: usize> Deserialize<'de> for ChunkedList<T, N> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let chunks = Vec::<Box<[T]>>::deserialize(deserializer)?.into_iter().map(Box::try_from);
+        chunks.collect::<Result<_, _>>().map(Self).map_err(|_| D::Error::custom("a chunk has another length"))
     }
 }

@@ -1,15 +1,17 @@
 //! Numbers that look alike and must not be mixed up (RFC 9204 sections 3.2.4 to 3.2.6).
 
+use serde::{Deserialize, Serialize};
+
 /// A QUIC stream ID.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
 /// An entry's absolute index: the number of inserts that came before it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Absolute(pub u64);
 
 /// A number of inserts: an Insert Count, a Required Insert Count, a Known Received Count or a Base.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct InsertCount(pub(crate) u64);
 
 /// An index counted back from an [`InsertCount`].

@@ -40,6 +40,7 @@ mod index;
 mod limits;
 mod list;
 mod minter;
+mod packable;
 mod planning;
 mod static_table;
 mod table;

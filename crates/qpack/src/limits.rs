@@ -1,9 +1,11 @@
 //! What a decoder advertises.
 
+use serde::{Deserialize, Serialize};
+
 use crate::field::ENTRY_OVERHEAD;
 
 /// The limits that a decoder announces in SETTINGS, and then enforces.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// `SETTINGS_QPACK_MAX_TABLE_CAPACITY`. An encoder must be told the peer's exact value, since
     /// insert counts wrap by it.

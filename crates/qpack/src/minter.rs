@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 
 /// A source of trace IDs, span IDs and request IDs that cost about a byte each on the wire.
@@ -65,7 +66,7 @@ impl Minter {
 }
 
 /// The secret that both ends derive IDs from.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Key(pub(crate) [u8; 16]);
 
 impl std::fmt::Debug for Key {

@@ -137,14 +137,16 @@ pub(crate) struct OneRttKeys {
     spent_at: u64,
     /// For the peer's late packets, with the time at which to drop it, once the peer has the current keys.
     previous: Option<(Box<dyn PacketKey>, Option<Time>)>,
-    /// Made in advance, so that the time taken to reject a packet says nothing of its phase (section 6.3).
-    next: PacketKeySet,
+    /// The peer's next key. It is made before any packet is looked at, so that the time taken to reject one says
+    /// nothing of its phase (section 6.3).
+    next: Option<Box<dyn PacketKey>>,
+    /// Those of the next keys.
     secrets: Box<Secrets>,
     forgeries: u64,
 }
 
 impl OneRttKeys {
-    pub(crate) fn new(Keys { local, remote }: Keys, mut secrets: Secrets) -> Self {
+    pub(crate) fn new(Keys { local, remote }: Keys, secrets: Secrets) -> Self {
         let mut keys = Self {
             header: [local.header, remote.header],
             current: PacketKeySet { local: local.packet, remote: remote.packet },
@@ -153,7 +155,7 @@ impl OneRttKeys {
             update_at: 0,
             spent_at: 0,
             previous: None,
-            next: secrets.next_packet_keys(),
+            next: None,
             secrets: Box::new(secrets),
             forgeries: 0,
         };
@@ -164,6 +166,10 @@ impl OneRttKeys {
     pub(crate) fn prefetch(&self) {
         self.header.iter().for_each(|key| prefetch(&**key));
         [&self.current.remote, &self.current.local].into_iter().for_each(|key| prefetch(&**key));
+    }
+
+    pub(crate) fn rest(&mut self) {
+        self.next = None;
     }
 
     pub(crate) fn phase(&self) -> bool {
@@ -186,17 +192,18 @@ impl OneRttKeys {
         number_at: usize,
         Numbering { path, marks, expected, next_sent }: Numbering<'_>,
     ) -> Result<Option<Opened<'a>>, TransportError> {
+        let phase = self.phase();
+        let next = &*self.next.get_or_insert_with(|| Secrets::clone(&self.secrets).next_packet_keys().remote);
         let Some(sealed) = Sealed::new(&*self.header[1], packet, number_at, expected) else {
             return Ok(None);
         };
         self.previous.take_if(|(_, until)| until.is_some_and(|until| until <= now));
-        let is_current = (sealed.header[0] & KEY_PHASE != 0) == self.phase();
+        let is_current = (sealed.header[0] & KEY_PHASE != 0) == phase;
         marks.follow(self.updates, next_sent);
         // Section 6.5: the packet number tells the last phase from the next.
         let previous = self.previous.as_ref().filter(|_| !is_current && sealed.number < marks.first_received);
         let is_next = !is_current && previous.is_none();
-        let key =
-            previous.map_or(if is_next { &self.next.remote } else { &self.current.remote }, |(key, _)| key);
+        let key = previous.map_or(if is_next { next } else { &self.current.remote }, |(key, _)| key);
         let Some(opened) = sealed.open_on(path, &**key) else {
             // Section 6.6.
             self.forgeries += 1;
@@ -253,7 +260,8 @@ impl OneRttKeys {
     }
 
     fn update(&mut self) {
-        let next = std::mem::replace(&mut self.next, self.secrets.next_packet_keys());
+        let next = self.secrets.next_packet_keys();
+        self.next = None;
         self.previous = Some((std::mem::replace(&mut self.current, next).remote, None));
         self.updates += 1;
         self.sealed = 0;

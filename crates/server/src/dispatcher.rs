@@ -11,6 +11,7 @@ use super::admission::{Resources, Waiter};
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
+use super::idlers::Idlers;
 use super::request_queue::{Class, RequestQueue, Turn};
 use super::tasks::Tasks;
 
@@ -25,6 +26,7 @@ pub(super) struct Dispatcher<S, F> {
     admitted: Option<(Exchange, Class)>,
     /// Only where the worker has a thread to itself.
     batching: Option<Batching>,
+    idlers: Idlers,
     /// When this round began.
     now: Instant,
     strained: bool,
@@ -40,6 +42,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
             tasks: Tasks::new(),
             admitted: None,
             batching,
+            idlers: Idlers::default(),
             now: driver::now(),
             strained: false,
         }
@@ -103,6 +106,20 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         self.tasks.poll_woken();
     }
 
+    /// Has idle connections give back their memory, unless time is shorter.
+    pub(super) fn rest_idlers(&mut self, cx: &mut Context<'_>) {
+        if self.strained {
+            return;
+        }
+        let idlers = self.idlers.poll(cx, self.now);
+        for connection in idlers.iter().flat_map(|handle| &self.connections[handle.0]) {
+            connection.session.lock().rest();
+        }
+        if !idlers.is_empty() && self.idlers.are_all_named() {
+            self.tasks.rest();
+        }
+    }
+
     /// Has `worker` woken when there is more to do, and says `false` if there is already.
     pub(super) fn park(&self, worker: &Waker) -> bool {
         self.resources.round_wanted.register(worker);
@@ -146,6 +163,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
                 connection.quota.account.settle(&mut state.h3);
                 // A late acknowledgement is then the worker's own doing, and copies would make it later.
                 state.h3.quic_mut().pause_repair(self.strained);
+                self.idlers.on_visit(now, session.handle);
                 self.batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
             }
             Notice::Status => {}

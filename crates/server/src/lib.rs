@@ -33,6 +33,7 @@ mod extensions;
 mod handover;
 mod handshake_queue;
 mod heads;
+mod idlers;
 mod interim;
 mod load;
 mod machine;

@@ -71,6 +71,11 @@ impl<F: Future<Output = ()>> Tasks<F> {
         self.woken.park(worker) && self.started.is_empty()
     }
 
+    /// Gives back the memory of the free entries.
+    pub(super) fn rest(&mut self) {
+        self.free.iter().for_each(|&index| self.entries[index].future = None);
+    }
+
     fn poll_batch(&mut self) {
         for index in self.batch.drain(..) {
             let Entry { future, signal, waker } = &mut self.entries[index];

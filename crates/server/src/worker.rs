@@ -244,6 +244,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         self.shake_hands(cx);
         self.dispatcher.run_requests();
         self.driver.end(cx, &mut self.dispatcher);
+        self.dispatcher.rest_idlers(cx);
         self.make_room(cx, None, 0);
         let newcomers = std::mem::take(&mut *self.resources.newcomers.lock());
         if !newcomers.is_empty() {

@@ -14,7 +14,7 @@ use larkwire::Body;
 use crate::support::{Answer, Site, connect, eventually, tile, with};
 
 const TILE_BYTES: usize = 50_000;
-const IDLE_PHONE_BYTES: isize = 31 * 1024;
+const IDLE_PHONE_BYTES: isize = 20 * 1024;
 
 #[tokio::test]
 async fn requests_allocate_little_and_idle_phones_keep_little() {

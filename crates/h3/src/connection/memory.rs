@@ -23,6 +23,19 @@ impl Connection {
         data + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 
+    /// Packs its header tables and gives back its spare room, for a connection that has been idle for a while.
+    /// The next request takes longer, and nothing else changes.
+    pub fn rest(&mut self) {
+        self.quic.rest();
+        self.encoder.rest();
+        self.decoder.rest();
+        self.requests.shrink_to_fit();
+        self.early_priorities.shrink_to_fit();
+        self.unread_heads.shrink_to_fit();
+        self.answered_writes.shrink_to_fit();
+        self.events.shrink_to_fit();
+    }
+
     /// Lets data for sending and unread data take so much memory each, within any lower limit that is configured.
     /// What is already written, or already granted to the peer, stays.
     pub fn set_memory_limits(&mut self, send: usize, receive: usize) {

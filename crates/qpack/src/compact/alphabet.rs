@@ -1,11 +1,13 @@
 //! Runs of characters from one alphabet, packed at that alphabet's width.
 
+use serde::{Deserialize, Serialize};
+
 use super::bits::{BitReader, Sink};
 use crate::Fault;
 use crate::wire::huffman;
 
 /// A set of characters, and how they are coded. The wire code is the position in [`Self::ALL`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Alphabet {
     /// Three digits in ten bits.
     Digits,

@@ -1,11 +1,13 @@
 //! Sets of a table's entries.
 
+use serde::{Deserialize, Serialize};
+
 /// The most entries that any table holds.
 pub(super) const MOST_CELLS: usize = 1024;
 const WORD_CELLS: u16 = u128::BITS as u16;
 
 /// A bit for each cell. Most tables use only the first few, which take no allocation.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct CellSet {
     first: u128,
     rest: Option<Box<Rest>>,

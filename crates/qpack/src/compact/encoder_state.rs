@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::cells::CellSet;
 use super::header::COUNT_REACH;
 use super::id::IdForm;
@@ -17,7 +19,7 @@ use crate::planning::{Message, Stats};
 use crate::{Field, Limits, Sensitivity};
 
 /// The encoder's copy of the table, and what the decoder may still need of it.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct EncoderState {
     pub(super) table: Table,
     pub(super) outstanding: Outstanding<Pins>,
@@ -28,7 +30,7 @@ pub(super) struct EncoderState {
 }
 
 /// What an unacknowledged block keeps from changing.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pins {
     /// The entries that it uses.
     pub(super) cells: CellSet,

@@ -1,5 +1,7 @@
 //! Identifiers of 64 to 128 bits. The same bits are recognised whichever way they are spelled.
 
+use serde::{Deserialize, Serialize};
+
 use super::alphabet::Alphabet;
 use super::bits::{BitReader, Sink};
 use super::number::Format;
@@ -7,7 +9,7 @@ use crate::Fault;
 use crate::minter::as_uuid;
 
 /// A way to spell an identifier.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum IdForm {
     /// 16 to 32 hex digits. If `trimmed`, leading zeros are dropped, as Jaeger does.
     Hex { digits: u8, upper: bool, trimmed: bool },

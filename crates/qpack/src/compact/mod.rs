@@ -32,6 +32,8 @@ pub(crate) use header::{Header, MARK};
 pub(crate) use instruction::{OPENING, apply, longest_instruction, read_opening};
 pub(crate) use table::{Table, Width};
 
+use serde::{Deserialize, Serialize};
+
 use crate::planning::outstanding::Outstanding;
 use crate::planning::{Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
@@ -41,7 +43,7 @@ use crate::{Fault, Limits};
 pub(crate) const MIN_TABLE_BYTES: usize = 256;
 
 /// The encoder's side of a connection that uses compact blocks.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Encoder {
     state: encoder_state::EncoderState,
     policy: policy::Policy,

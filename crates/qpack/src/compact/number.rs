@@ -3,13 +3,14 @@
 //! Each number has one spelling in each format, and only that spelling parses. Anything else
 //! (another letter case, an extra zero, the wrong weekday) is left to travel as text.
 
+use serde::{Deserialize, Serialize};
 use time::{Date, Month, UtcDateTime};
 
 use super::alphabet::Alphabet;
 use crate::Fault;
 
 /// A way to spell a number. The wire code is the position in [`Self::ALL`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Format {
     /// Decimal digits, padded with zeros to this width.
     Decimal(u8),

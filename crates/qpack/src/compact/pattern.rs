@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::alphabet::Alphabet;
 use super::bits::{BitReader, Count, Sink};
 use super::id::{IdForm, Origin};
@@ -10,7 +12,7 @@ use crate::Fault;
 use crate::field::same;
 
 /// Constant text with holes in it. With none, it is a plain value.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Pattern {
     pub(super) text: Box<[u8]>,
     /// Each hole with its offset in `text`, in order.
@@ -20,7 +22,7 @@ pub(super) struct Pattern {
 pub(super) const MAX_HOLES: usize = 48;
 
 /// What may stand at one place in a pattern.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Hole {
     /// A number, sent as its difference from `base`.
     Number {

@@ -6,6 +6,8 @@
 
 use std::borrow::Cow;
 
+use serde::{Deserialize, Serialize};
+
 use super::cells::{CellSet, MOST_CELLS};
 use super::pattern::{Hole, Pattern};
 use crate::Fault;
@@ -16,7 +18,7 @@ use crate::static_table::StaticIndex;
 
 pub(super) const VARIANTS: u8 = 32;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Column(pub(super) u16);
 
 impl Column {
@@ -43,7 +45,7 @@ impl Column {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Slot {
     pub(super) column: Column,
     pub(super) variant: u8,
@@ -62,7 +64,7 @@ impl Slot {
 }
 
 /// How many columns a table has. It holds twice as many entries.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Width(u16);
 
 impl Width {
@@ -79,7 +81,7 @@ impl Width {
     }
 }
 
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Entry {
     Name(Cow<'static, [u8]>),
     /// A value or a pattern. In the column of words, a run.
@@ -124,7 +126,7 @@ impl Entry {
 }
 
 /// An entry in its slot.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Stored {
     pub(super) entry: Entry,
     pub(super) slot: Slot,
@@ -135,7 +137,7 @@ pub(super) struct Stored {
 }
 
 /// Finds an entry again, in half the time that its slot would take.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Handle {
     pub(super) index: Absolute,
     pub(super) cell: u16,
@@ -148,7 +150,7 @@ impl Stored {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Table {
     cells: Cells,
     rows: Rows,
@@ -168,7 +170,7 @@ type Rows = ChunkedList<Row, 7>;
 pub(super) type Template = Box<[Forecast]>;
 
 /// One line of a template.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Forecast {
     pub(super) column: Column,
     pub(super) variant: u8,
@@ -177,10 +179,33 @@ pub(super) struct Forecast {
 }
 
 /// The cells of one column's variants.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(u8, u16)>", into = "Vec<(u8, u16)>")]
 struct Row {
     taken: u32,
     cells: [u16; VARIANTS as usize],
+}
+
+impl Row {
+    fn put(&mut self, variant: u8, cell: u16) {
+        self.taken |= 1 << variant;
+        self.cells[usize::from(variant)] = cell;
+    }
+}
+
+/// Packed, a row is the variants that are taken, each with its cell.
+impl From<Row> for Vec<(u8, u16)> {
+    fn from(row: Row) -> Self {
+        (0..VARIANTS).zip(row.cells).filter(|(variant, _)| row.taken >> variant & 1 == 1).collect()
+    }
+}
+
+impl From<Vec<(u8, u16)>> for Row {
+    fn from(variants: Vec<(u8, u16)>) -> Self {
+        let mut row = Self::default();
+        variants.into_iter().for_each(|(variant, cell)| row.put(variant, cell));
+        row
+    }
 }
 
 impl Table {
@@ -262,8 +287,7 @@ impl Table {
         self.cells.grow_to(usize::from(cell) + 1);
         let column = usize::from(slot.column.0);
         self.rows.grow_to(column + 1);
-        self.rows[column].taken |= 1 << slot.variant;
-        self.rows[column].cells[usize::from(slot.variant)] = cell;
+        self.rows[column].put(slot.variant, cell);
         self.occupied.insert(cell);
         self.size += entry.size();
         self.heap_bytes += entry.heap_bytes();
@@ -294,6 +318,6 @@ impl Table {
     }
 
     fn frame_bytes(cells: usize, rows: usize) -> usize {
-        Cells::memory_bytes(cells) + Rows::memory_bytes(rows) + CellSet::HEAP_BYTES
+        size_of::<Self>() + Cells::memory_bytes(cells) + Rows::memory_bytes(rows) + CellSet::HEAP_BYTES
     }
 }

@@ -5,6 +5,7 @@ mod standard;
 use bytes::Bytes;
 
 use crate::index::InsertCount;
+use crate::packable::Packable;
 use crate::table::Table;
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::{Literal, MAX_INTEGER_BYTES, Reader, Reassembler};
@@ -20,7 +21,9 @@ pub struct Decoder {
     limits: Limits,
     table: Table,
     /// Takes the place of `table` once the encoder stream opens as a compact one.
-    compact: Option<compact::Table>,
+    compact: Option<Packable<compact::Table>>,
+    /// Its insert count when it was last packed.
+    packed_inserts: InsertCount,
     encoder_stream: Reassembler,
     /// Streams that had to wait, until they are reported, decoded or cancelled.
     waiting: Vec<(StreamId, InsertCount)>,
@@ -65,6 +68,7 @@ impl Decoder {
             limits,
             table: Table::default(),
             compact: None,
+            packed_inserts: InsertCount::ZERO,
             encoder_stream: Reassembler::default(),
             waiting: Vec::new(),
             acknowledged: InsertCount::ZERO,
@@ -84,12 +88,12 @@ impl Decoder {
     pub fn on_encoder_stream(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let Self { encoder_stream, table, compact, limits, .. } = self;
         let applied = encoder_stream.feed(bytes, |input| match compact {
-            Some(table) => compact::apply(input, table),
+            Some(table) => compact::apply(input, table.open()),
             None if limits.compact
                 && table.insert_count() == InsertCount::ZERO
                 && input.peek()? == compact::OPENING =>
             {
-                compact::read_opening(input, limits).map(|table| *compact = Some(table))
+                compact::read_opening(input, limits).map(|table| *compact = Some(Packable::new(table)))
             }
             None => standard::apply(input, table, limits),
         });
@@ -138,7 +142,8 @@ impl Decoder {
                 (standard::decode(rest, prefix, &self.table, room)?, prefix.required > InsertCount::ZERO)
             }
             Start::Compact(header) => {
-                (compact::decode(rest, header, self.compact.as_ref(), room)?, header.uses_table())
+                let table = self.compact.as_mut().map(|table| &*table.open());
+                (compact::decode(rest, header, table, room)?, header.uses_table())
             }
         };
         if uses_table {
@@ -195,10 +200,23 @@ impl Decoder {
         self.encoder_stream.memory_bytes() > 0
     }
 
+    /// Takes less memory until its next use, which is then slower.
+    pub fn rest(&mut self) {
+        self.packed_inserts = self.inserts();
+        self.compact.iter_mut().for_each(Packable::pack);
+        self.waiting.shrink_to_fit();
+        self.instructions.shrink_to_fit();
+    }
+
     /// The heap that the decoder holds, rounded up. See [`Limits::memory_bound`].
     pub fn memory_bytes(&self) -> usize {
+        let compact = match &self.compact {
+            None => 0,
+            Some(Packable::Open(table)) => table.memory_bytes(),
+            Some(Packable::Packed { bytes, .. }) => bytes.len(),
+        };
         self.table.memory_bytes()
-            + self.compact.as_ref().map_or(0, compact::Table::memory_bytes)
+            + compact
             + self.encoder_stream.memory_bytes()
             + self.waiting.capacity() * size_of::<(StreamId, InsertCount)>()
             + self.instructions.capacity()
@@ -221,7 +239,10 @@ impl Decoder {
     }
 
     fn inserts(&self) -> InsertCount {
-        self.compact.as_ref().map_or(self.table.insert_count(), compact::Table::insert_count)
+        match &self.compact {
+            None => self.table.insert_count(),
+            Some(table) => table.peek().map_or(self.packed_inserts, compact::Table::insert_count),
+        }
     }
 
     fn forget(&mut self, stream: StreamId) {

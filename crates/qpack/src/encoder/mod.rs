@@ -9,6 +9,7 @@ use growth::Growth;
 use policy::{Policy, Source};
 use state::EncoderState;
 
+use crate::packable::Packable;
 use crate::planning::{Hints, Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::Reassembler;
@@ -34,7 +35,7 @@ pub struct Encoder {
 #[derive(Debug)]
 enum Mode {
     Standard { state: Box<EncoderState>, policy: Box<dyn Policy>, plan: Vec<Option<Source>> },
-    Compact(Box<compact::Encoder>),
+    Compact(Packable<compact::Encoder>),
 }
 
 impl Encoder {
@@ -97,8 +98,13 @@ impl Encoder {
         if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
             let (most, outstanding) = (self.flood_table_bytes, std::mem::take(&mut state.outstanding));
             let width = if self.is_peer_wide { compact::Width::of(most) } else { compact::Width::NARROW };
-            self.mode =
-                Mode::Compact(Box::new(compact::Encoder::new(capacity, most, width, limits, outstanding)));
+            self.mode = Mode::Compact(Packable::new(compact::Encoder::new(
+                capacity,
+                most,
+                width,
+                limits,
+                outstanding,
+            )));
         } else {
             (state.peer, state.max_capacity) = (limits, capacity);
         }
@@ -139,6 +145,7 @@ impl Encoder {
                 block::write(draft, fields, plan, block);
             }
             Mode::Compact(encoder) => {
+                let encoder = encoder.open();
                 if grow {
                     encoder.grow();
                 }
@@ -162,7 +169,7 @@ impl Encoder {
                 Mode::Standard { state, .. } => {
                     state.outstanding.apply(instruction, state.table.insert_count())
                 }
-                Mode::Compact(encoder) => encoder.apply(instruction),
+                Mode::Compact(encoder) => encoder.open().apply(instruction),
             }
         });
         applied.map_err(Error::DecoderStream)
@@ -172,7 +179,16 @@ impl Encoder {
     pub fn open_sections(&self) -> usize {
         match &self.mode {
             Mode::Standard { state, .. } => state.outstanding.len(),
-            Mode::Compact(encoder) => encoder.open_sections(),
+            Mode::Compact(encoder) => encoder.peek().map_or(0, compact::Encoder::open_sections),
+        }
+    }
+
+    /// Takes less memory until its next use, which is then slower. What it writes does not change.
+    pub fn rest(&mut self) {
+        if self.open_sections() == 0
+            && let Mode::Compact(encoder) = &mut self.mode
+        {
+            encoder.pack();
         }
     }
 

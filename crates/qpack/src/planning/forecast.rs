@@ -7,6 +7,7 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 
 use crate::chunked_list::ChunkedList;
 
@@ -28,7 +29,7 @@ const FEWEST_SETS: usize = 8;
 const MOST_SETS: usize = 64;
 
 /// The moment at which a list is encoded.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub(crate) now: u32,
     /// How many lists are unacknowledged.
@@ -47,7 +48,7 @@ impl Moment {
 }
 
 /// Identifies a value of one name. A collision costs bytes, never correctness.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
@@ -63,7 +64,7 @@ impl Fingerprint {
 }
 
 /// The past of one value.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
     first: u32,
     last: u32,
@@ -168,14 +169,14 @@ impl Usage {
 const COUNTED_REPEATS: u8 = 8;
 
 /// A number of further sightings.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Repeats {
     pub(crate) soon: f32,
     pub(crate) late: f32,
 }
 
 /// How the values of one name have behaved.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Habits {
     /// By kind of message, then by how often a value has been seen.
     stages: [[Stage; 3]; 2],
@@ -185,7 +186,7 @@ pub(crate) struct Habits {
 }
 
 /// The values that were seen some number of times, and how often they came after that.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct Stage {
     values: f32,
     repeats: Repeats,
@@ -237,7 +238,7 @@ impl Stage {
 }
 
 /// The usage of recent values that are not in the table, in a small set-associative cache.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     /// A power of two of them.
     sets: ChunkedList<[(u32, Usage); WAYS], FEWEST_SETS>,

@@ -1,6 +1,7 @@
 //! What a policy remembers about each field name.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::forecast::{Fingerprint, Habits};
 use crate::field::{is_credential, same};
@@ -21,9 +22,10 @@ pub(crate) struct Names<T> {
     previous: usize,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Name<T> {
     pub(crate) print: Fingerprint,
+    #[serde(skip)]
     pub(crate) statics: &'static [StaticIndex],
     pub(crate) credential: bool,
     pub(crate) habits: Habits,
@@ -41,7 +43,7 @@ impl<T: Default> Names<T> {
             self.all.retain(|name| keep(&name.state));
             self.kept = self.all.len();
             self.all.shrink_to(MAX_NAMES);
-            self.positions = self.all.iter().map(|name| name.text.clone()).zip(0..).collect();
+            self.positions = positions(&self.all);
         }
     }
 
@@ -73,4 +75,23 @@ impl<T: Default> Names<T> {
         }
         position
     }
+}
+
+impl<T: Serialize> Serialize for Names<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { all, positions: _, kept, previous } = self;
+        (all, kept, previous).serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Names<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (mut all, kept, previous): (Vec<Box<Name<T>>>, _, _) = Deserialize::deserialize(deserializer)?;
+        all.iter_mut().for_each(|name| name.statics = StaticIndex::with_name(&name.text));
+        Ok(Self { positions: positions(&all), all, kept, previous })
+    }
+}
+
+fn positions<T>(names: &[Box<Name<T>>]) -> FxHashMap<Box<[u8]>, usize> {
+    names.iter().map(|name| name.text.clone()).zip(0..).collect()
 }

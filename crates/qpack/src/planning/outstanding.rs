@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use super::risk::Risk;
 use crate::index::InsertCount;
 use crate::wire::instruction::DecoderInstruction;
@@ -15,7 +17,7 @@ const IDLE_SECTIONS: usize = 4;
 const REMEMBERED_CANCELLATIONS: usize = 255;
 
 /// The blocks and inserts that the decoder has not acknowledged. `P` says what a block pins.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Outstanding<P> {
     /// In the order sent, which is nearly the order acknowledged.
     sections: VecDeque<Open<P>>,
@@ -29,7 +31,7 @@ pub(crate) struct Outstanding<P> {
     known_received: InsertCount,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Open<P> {
     stream: StreamId,
     required: InsertCount,

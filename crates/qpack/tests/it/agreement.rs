@@ -34,6 +34,19 @@ fn blocks_of_a_wide_table_arrive_exactly() {
 }
 
 #[test]
+fn resting_at_any_moment_changes_no_byte() {
+    for (mode, seeds) in [(Mode::Compact, 60), (Mode::Wide, 8), (Mode::Standard, 5)] {
+        for seed in 0..seeds {
+            let (_, rested) = chaos::run_with(mode, seed, 300, |encoder, decoder| {
+                encoder.rest();
+                decoder.rest();
+            });
+            assert!(rested == chaos::run_with(mode, seed, 300, |_, _| ()).1, "{mode:?}, seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_peer_that_has_not_allowed_a_wide_table_is_sent_no_more_entries_than_a_narrow_one_holds() {
     let mut pair = Pair::new(Limits { table_bytes: 16 * 1024, ..limits(true) });
     let fields: Vec<_> = (0..200).map(|it| Field::new(format!("x-{it}"), format!("value-{it}"))).collect();

@@ -25,6 +25,16 @@ pub(crate) enum Mode {
 
 /// Sends `count` lists, and panics unless each arrives exactly or is reset.
 pub(crate) fn run(mode: Mode, seed: u64, count: u64) -> Stats {
+    run_with(mode, seed, count, |_, _| ()).0
+}
+
+/// The same with a `pause` between any two steps. It also returns all that the encoder wrote.
+pub(crate) fn run_with(
+    mode: Mode,
+    seed: u64,
+    count: u64,
+    pause: fn(&mut Encoder, &mut Decoder),
+) -> (Stats, Vec<u8>) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let is_compact = matches!(mode, Mode::Compact | Mode::Wide);
     let odd_size = rng.random_range(0..=65_536);
@@ -60,13 +70,15 @@ pub(crate) fn run(mode: Mode, seed: u64, count: u64) -> Stats {
         inserts: VecDeque::new(),
         feedback: VecDeque::new(),
         straggler: None,
+        pause,
+        written: Vec::new(),
         context: format!("{mode:?}, seed {seed}"),
     };
     while chaos.encoder.stats().sections < count {
         chaos.phase(count);
     }
     chaos.settle();
-    chaos.encoder.stats()
+    (chaos.encoder.stats(), chaos.written)
 }
 
 struct Chaos {
@@ -84,6 +96,8 @@ struct Chaos {
     feedback: VecDeque<u8>,
     /// A stream whose blocks are held back for a whole phase.
     straggler: Option<StreamId>,
+    pause: fn(&mut Encoder, &mut Decoder),
+    written: Vec<u8>,
     context: String,
 }
 
@@ -105,6 +119,7 @@ impl Chaos {
         for _ in 0..self.rng.random_range(1..150).min(count - self.encoder.stats().sections) {
             self.send();
             for _ in 0..3 {
+                (self.pause)(&mut self.encoder, &mut self.decoder);
                 if self.rng.random_bool(inserts) {
                     let len = self.cut(self.inserts.len());
                     self.deliver_inserts(len);
@@ -125,6 +140,7 @@ impl Chaos {
                 self.streams.remove(&stream);
                 self.decoder.cancel(stream);
             }
+            (self.pause)(&mut self.encoder, &mut self.decoder);
             self.check_limits();
         }
     }
@@ -165,6 +181,7 @@ impl Chaos {
         let hints = Hints { interactive: self.rng.random(), instruction_credit: credit };
         self.encoder.encode(stream, &fields, hints, &mut block, &mut inserts);
         assert!(inserts.len() <= credit, "{}: the credit is overdrawn", self.context);
+        self.written.extend(block.iter().chain(&inserts));
         self.inserts.extend(inserts);
         self.streams.entry(stream).or_default().blocks.push_back((block, as_decoded(&fields)));
     }

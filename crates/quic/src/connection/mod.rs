@@ -181,6 +181,14 @@ impl Quic {
         self.streams.prefetch();
     }
 
+    /// Gives back the memory that only saves a busy connection time. It changes nothing that the peer can see.
+    pub fn rest(&mut self) {
+        self.keys.iter_mut().for_each(OneRttKeys::rest);
+        self.paths_mut().for_each(|path| path.sent.rest());
+        self.streams.rest();
+        self.control.shrink_to_fit();
+    }
+
     /// Which end this is.
     pub fn side(&self) -> Side {
         self.side

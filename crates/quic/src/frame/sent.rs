@@ -76,6 +76,10 @@ impl<T> Default for Pending<T> {
 }
 
 impl<T: PartialEq> Pending<T> {
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub(crate) fn push(&mut self, frame: T) {
         if !self.0.contains(&frame) {
             self.0.push_back(frame);

@@ -280,6 +280,11 @@ impl SentPackets {
         self.frames.shrink_to(IDLE_ENTRIES);
     }
 
+    pub(crate) fn rest(&mut self) {
+        self.packets.shrink_to_fit();
+        self.frames.shrink_to_fit();
+    }
+
     /// The memory that it takes beyond an idle connection's.
     pub(crate) fn burst_bytes(&self) -> usize {
         self.packets.capacity().saturating_sub(IDLE_ENTRIES) * size_of::<SentPacket>()

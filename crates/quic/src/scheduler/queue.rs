@@ -141,6 +141,10 @@ impl Queue {
         self.waiting.shrink_to(4);
     }
 
+    pub(crate) fn rest(&mut self) {
+        self.waiting.shrink_to_fit();
+    }
+
     fn first_below(&self, level: u8) -> Option<&Entry> {
         self.waiting.get(self.position(start_of(level + 1)))
     }

@@ -197,6 +197,14 @@ impl Streams {
         self.events.shrink_to(8);
     }
 
+    /// Gives back all room that is not in use.
+    pub(crate) fn rest(&mut self) {
+        self.table.rest();
+        self.schedule.queue.rest();
+        self.control.shrink_to_fit();
+        self.events.shrink_to_fit();
+    }
+
     /// Checks that the peer may speak of one half of a stream, and opens that stream and those before it if they are
     /// the peer's (RFC 9000 sections 3.2 and 19.8).
     #[inline]

@@ -75,6 +75,10 @@ impl Table {
         }
     }
 
+    pub(super) fn rest(&mut self) {
+        self.streams.shrink_to_fit();
+    }
+
     #[inline]
     fn find(&self, id: StreamId) -> Result<usize, usize> {
         if self.streams.get(self.hint.get()).is_some_and(|(hinted, _)| *hinted == id) {

@@ -132,6 +132,15 @@ impl State {
         !self.slots.is_empty()
     }
 
+    /// As [`larkwire_h3::Connection::rest`].
+    pub fn rest(&mut self) {
+        self.slots.shrink_to_fit();
+        if !self.wrecked {
+            // The driver removes a wreck at its next packet or timer.
+            let _ = self.guard(|state| state.h3.rest());
+        }
+    }
+
     /// Runs `change`. If it panics, this connection ends and no other.
     pub(super) fn guard<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> std::thread::Result<T> {
         panic::catch_unwind(AssertUnwindSafe(|| change(self))).inspect_err(|_| self.wreck())

@@ -1,5 +1,7 @@
 //! The state and the estimates of cost that the parts of the policy share.
 
+use serde::{Deserialize, Serialize};
+
 use super::residents::Residents;
 use crate::compact::alphabet::Alphabet;
 use crate::index::Absolute;
@@ -10,12 +12,13 @@ use crate::planning::risk::Offer;
 pub(super) const INSERT_BITS: usize = 24;
 
 /// What every part of the policy works with.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Common {
     pub(super) moment: Moment,
     pub(super) history: History,
     pub(super) residents: Residents,
     /// The unacknowledged entries that the current block could use.
+    #[serde(skip)]
     pub(super) offers: Vec<Offer>,
 }
 

@@ -9,6 +9,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rustc_hash::FxHasher;
+use serde::{Deserialize, Serialize};
 
 use crate::compact::alphabet::Alphabet;
 use crate::compact::bits::scale_of;
@@ -61,7 +62,7 @@ impl ByteSet {
 }
 
 /// Tells which values are likely to share a pattern.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Outline {
     delimiters: u64,
     words: u64,

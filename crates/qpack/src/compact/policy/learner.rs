@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use super::claims::Claim;
 use super::common::{Common, INSERT_BITS};
 use super::generalise::{Outline, generalise};
@@ -21,7 +23,7 @@ const PROVING_SAMPLES: usize = 6;
 const HIT_HORIZON: f32 = 1.5;
 const MISS_HORIZON: f32 = 16.0;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Learner {
     /// Values that fitted no pattern, and values that did. They are kept apart so that a burst of
     /// one kind does not push out a rare value of the other.
@@ -29,7 +31,7 @@ pub(super) struct Learner {
     hits: Samples,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Samples {
     /// Oldest first.
     recent: VecDeque<Sample>,
@@ -41,7 +43,7 @@ struct Samples {
     patience: u8,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Sample {
     value: Vec<u8>,
     /// What it took to send.

@@ -11,6 +11,8 @@ mod residents;
 mod shapes;
 mod words;
 
+use serde::{Deserialize, Serialize};
+
 use self::claims::Claim;
 use self::common::{Common, INSERT_BITS, literal_bits};
 use self::learner::Learner;
@@ -25,16 +27,17 @@ use crate::Sensitivity;
 use crate::planning::forecast::{Moment, Usage};
 use crate::planning::names::{Name, Names};
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Policy {
     names: Names<Home>,
     common: Common,
+    #[serde(skip)]
     words: Words,
     shapes: Shapes,
 }
 
 /// Where one name lives in the table, and what is being learned about its values.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Home {
     /// The entry that holds the name.
     name: Option<Handle>,

@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut, Range};
 
+use serde::{Deserialize, Serialize};
+
 use crate::chunked_list::ChunkedList;
 use crate::compact::cells::CellSet;
 use crate::compact::encoder_state::Draft;
@@ -19,14 +21,14 @@ const NEWCOMER_DISCOUNT: f32 = 0.05;
 const SPENT: f32 = 0.012;
 
 /// What the policy knows about each entry, by its cell.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Residents {
     cells: ChunkedList<Resident, 7>,
     /// When a [claim](super::claims) last had to wait for pinned entries, and its gain.
     pub(super) waiting: Option<(u32, f32)>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Resident {
     pub(super) usage: Usage,
     /// Bits saved by each use.

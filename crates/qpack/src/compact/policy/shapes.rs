@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::{FxHashMap, FxHasher};
+use serde::{Deserialize, Serialize};
 
 use super::common::{Common, INSERT_BITS};
 use crate::compact::bits::Count;
@@ -14,11 +15,11 @@ use crate::compact::write::Plan;
 use crate::index::Absolute;
 use crate::planning::forecast::Usage;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Shapes(FxHashMap<u64, Shape>);
 
 /// One sequence of columns.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Shape {
     lines: Vec<Record>,
     usage: Usage,
@@ -29,7 +30,7 @@ struct Shape {
 }
 
 /// The past of one line.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Record {
     column: Column,
     latest: u8,
