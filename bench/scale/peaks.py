@@ -102,12 +102,16 @@ def overload(rig: Rig, args: Namespace) -> None:
         offered = sum(report["requests"] for report in reports) / seconds
         answers = statistics.mean(answers_by_second(reports)[seconds // 2 : seconds])
         # The stock client records no single waits, so its p99 is of the whole run, and counts failures.
+        course = ""
         taken, p99 = "", max(report["interactive_ms"]["p99"] for report in reports)
         if waits.exists():
-            answered = later_waits(waits, seconds / 2)
+            timed = answered_waits(waits)
+            answered = [ms for due, ms in timed if due >= seconds / 2]
             rate = len(answered) / (seconds / 2)
             taken = f"{rate:.0f}" + (f"={rate / small_peak.answers:.0%} of {small_peak}" if small_peak else "")
             p99 = statistics.quantiles(answered, n=100)[-1]
+            windows = ([ms for due, ms in timed if due // 5 == window] for window in range(seconds // 5))
+            course = "/".join(wait(statistics.quantiles(each, n=100)[-1]) for each in windows if len(each) > 1)
         return [
             f"{kind} {traffic.client} {traffic.link}",
             peak,
@@ -116,11 +120,13 @@ def overload(rig: Rig, args: Namespace) -> None:
             "/".join(f"{unanswered_share(reports, kind):.1%}" for kind in ("tile", "interactive")),
             taken,
             wait(p99),
+            course,
             max(sample.resident_kib for sample in samples) // 1024,
             sum((Counter(report["failures"]) for report in reports), Counter[str]()).most_common(3),
         ]
 
-    row("client", "peak/s", "offered", "answered", "lost tiles/small", "small taken/s", "their p99", "MiB", "failures")
+    small = "small taken/s", "their p99", "by 5 s"
+    row("client", "peak/s", "offered", "answered", "lost tiles/small", *small, "MiB", "failures")
     # One at a time: a neighbour's phones would slow the worker more in the overload than at the peak.
     kinds = [kind for kind in args.proxies or [] if kind.removesuffix(CACHING) in rig.edges] or ["edge"]
     for kind, client, link in itertools.product(kinds, args.clients, args.links or ["none"]):
@@ -133,12 +139,12 @@ def overload(rig: Rig, args: Namespace) -> None:
             row(*trial(kind, traffic, peak, small_peak, times))
 
 
-def later_waits(file: Path, from_s: float) -> list[float]:
-    """The waits in ms of the small requests that were answered, and were due this long after the first or later."""
+def answered_waits(file: Path) -> list[tuple[float, float]]:
+    """For each small request that was answered, how many seconds after the first it was due, and its wait in ms."""
     with file.open() as lines:
         rows = [(float(due), float(ms), answered) for due, ms, _, answered, *_ in csv.reader(lines)]
-    start = min(due for due, _, _ in rows) + 1000 * from_s
-    return [ms for due, ms, answered in rows if due >= start and answered == "true"]
+    start = min(due for due, _, _ in rows)
+    return [((due - start) / 1000, ms) for due, ms, answered in rows if answered == "true"]
 
 
 def find_peak(
