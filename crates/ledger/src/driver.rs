@@ -12,6 +12,7 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
@@ -32,6 +33,8 @@ pub(crate) struct Driver {
     jobs: mpsc::UnboundedSender<Job>,
     health: Arc<Mutex<Health>>,
     stop: Arc<Notify>,
+    /// The persistent work that a caller has waited for.
+    outcomes: TaskTracker,
     pub(crate) options: Options,
     /// See [`Session::is_file`].
     pub(crate) is_file: bool,
@@ -50,6 +53,7 @@ struct Job {
     op: Op,
     if_late: IfLate,
     reply: Option<oneshot::Sender<(View, Outcome)>>,
+    _outcome: Option<TaskTrackerToken>,
 }
 
 /// How a store that works answers just now.
@@ -80,8 +84,14 @@ impl Driver {
     pub(crate) async fn start(session: Session, options: Options) -> Result<Self, Error> {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let (opened, first_batch) = oneshot::channel();
-        let driver =
-            Self { jobs, health: Arc::default(), stop: Arc::default(), options, is_file: session.is_file() };
+        let driver = Self {
+            jobs,
+            health: Arc::default(),
+            stop: Arc::default(),
+            outcomes: TaskTracker::new(),
+            options,
+            is_file: session.is_file(),
+        };
         let is_simulated = session.is_simulated();
         let stop = driver.stop.clone();
         let worker = Worker {
@@ -160,8 +170,9 @@ impl Driver {
         if_late: IfLate,
     ) -> impl Future<Output = Result<(View, Outcome), Error>> {
         let (reply, answer) = oneshot::channel();
+        let _outcome = (if_late == IfLate::Persist).then(|| self.outcomes.token());
         // If the thread has panicked, the dropped `reply` reports it.
-        let _ = self.jobs.send(Job { op, if_late, reply: Some(reply) });
+        let _ = self.jobs.send(Job { op, if_late, reply: Some(reply), _outcome });
         async move {
             timeout(self.options.timeout, answer)
                 .await
@@ -176,6 +187,11 @@ impl Driver {
         self.submit(NOTHING, IfLate::Drop).await.map(drop)
     }
 
+    pub(crate) async fn store_outcomes(&self) {
+        self.outcomes.close();
+        self.outcomes.wait().await;
+    }
+
     /// Flushes, and ends the thread. If the flush fails, the thread goes on trying.
     pub(crate) async fn close(&self) -> Result<(), Error> {
         if !self.jobs.is_closed() {
@@ -187,7 +203,7 @@ impl Driver {
 
     /// Queues `op` to be tried until it commits.
     pub(crate) fn send(&self, op: Op) {
-        let _ = self.jobs.send(Job { op, if_late: IfLate::Persist, reply: None });
+        let _ = self.jobs.send(Job { op, if_late: IfLate::Persist, reply: None, _outcome: None });
     }
 
     fn failure(&self) -> Error {

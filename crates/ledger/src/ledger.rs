@@ -194,6 +194,11 @@ impl Ledger {
         join_all(self.shards.drivers.iter().map(Driver::flush)).await.into_iter().collect()
     }
 
+    /// Waits up to `limit` for the shards that have yet to get the outcome of a claim. Any other may stay out of reach.
+    pub async fn store_outcomes(&self, limit: Duration) {
+        let _ = timeout(limit, join_all(self.shards.drivers.iter().map(Driver::store_outcomes))).await;
+    }
+
     /// [Flushes](Self::flush) and disconnects, for every clone. Call it before the process exits, so that a SQLite
     /// ledger is left whole in its one file.
     pub async fn close(&self) -> Result<(), Error> {

@@ -4,17 +4,17 @@
 //! boundary. Only differences that carry no meaning are taken out. The backend always gets the request as it came.
 
 use std::fmt;
-use std::io::Read;
 
 use bytes::Bytes;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method, Uri};
+use http_body_util::BodyExt;
 use larkwire_ledger::Payment;
+use ring::digest::{Context, SHA256};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::body::{self, MAX_BODY_BYTES};
 use super::coding;
 use super::keyed::Keyed;
 use super::name::OPERATION_HEADERS;
@@ -25,6 +25,8 @@ use crate::head::Head;
 use crate::refusal::Refusal;
 use crate::whole::Whole;
 
+/// A body up to this long is compared by its meaning. A longer one must have the same bytes.
+const MAX_BODY_BYTES: usize = 256 * 1024;
 /// Each level of JSON is read once more, so deeper values count as they are written.
 const MAX_DEPTH: usize = 24;
 /// The same for multipart bodies within parts.
@@ -40,7 +42,7 @@ pub(super) async fn payment(
     turns: &Turns,
 ) -> Result<Payment, Refusal> {
     if body.len() > MAX_BODY_BYTES as u64 {
-        return Ok(long(head, &keyed.formats, body::sha256(body).await?.as_ref()));
+        return long(head, &keyed.formats, body).await;
     }
     if let Some(body) = body.bytes.in_memory()
         && body.len() <= SMALL_BODY_BYTES
@@ -49,50 +51,51 @@ pub(super) async fn payment(
         return Ok(digest(&head.method, &head.uri, &keyed.formats, body));
     }
     let lane = turns.lane(keyed.peer).await;
-    let body = body::bytes(body).await?;
+    let body = body.open().bytes(MAX_BODY_BYTES).await.map_err(|_| Refusal::NO_ROOM)?;
     let (method, uri, headers) = (head.method.clone(), head.uri.clone(), keyed.formats.clone());
     lane.run(move || digest(&method, &uri, &headers, &body)).await
 }
 
-/// A payment whose body is too long to be read for its meaning.
-fn long(head: &Head, headers: &HeaderMap, sha256: &[u8]) -> Payment {
-    let method = head.method.as_str();
-    let [path, query] = target(&head.uri);
+/// A payment whose body is too long to be read for its meaning. Other requests take their turns between its pieces.
+async fn long(head: &Head, headers: &HeaderMap, body: &Whole) -> Result<Payment, Refusal> {
+    let mut body = body.open();
+    let mut context = Context::new(&SHA256);
+    while let Some(frame) = body.frame().await {
+        if let Some(data) = frame.map_err(|_| Refusal::NO_ROOM)?.data_ref() {
+            context.update(data);
+        }
+    }
+    let sha256 = context.finish();
     // No short body is this long, so none can pass for the hash.
-    let stand_in = [&[0; MAX_BODY_BYTES], sha256].concat();
-    let payment =
-        Payment::new(method, head.uri.path_and_query().map_or("/", PathAndQuery::as_str), &stand_in);
-    with_operation(payment.meaning([method.as_bytes(), &path, &query, b"long", sha256]), headers)
+    let stand_in = [&[0; MAX_BODY_BYTES], sha256.as_ref()].concat();
+    Ok(of_parts(&head.method, &head.uri, headers, &stand_in, "long", sha256.as_ref()))
 }
 
 fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
-    let method = method.as_str();
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
-    let [path, query] = target(uri);
-    let inflated = inflate(headers, body);
+    let inflated = match &coding::applied(headers)[..] {
+        [] => None,
+        codings => coding::decode(codings, Bytes::copy_from_slice(body), MAX_INFLATED_BYTES),
+    };
     let content = inflated.as_deref().unwrap_or(body);
     let (form, canonical) = canonical_content(kind, content);
-    let payment =
-        Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body).meaning([
-            method.as_bytes(),
-            &path,
-            &query,
-            form.as_bytes(),
-            canonical.as_deref().unwrap_or(content),
-        ]);
-    with_operation(payment, headers)
+    of_parts(method, uri, headers, body, form, canonical.as_deref().unwrap_or(content))
 }
 
-fn with_operation(payment: Payment, headers: &HeaderMap) -> Payment {
+/// `content` is the canonical `body`, in the format that `form` names.
+fn of_parts(
+    method: &Method,
+    uri: &Uri,
+    headers: &HeaderMap,
+    body: &[u8],
+    form: &str,
+    content: &[u8],
+) -> Payment {
+    let [path, query] = target(uri);
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
-    payment.operation(OPERATION_HEADERS.into_iter().flat_map(values))
-}
-
-fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
-    let codings = Some(coding::applied(headers)).filter(|codings| !codings.is_empty())?;
-    let (decoder, mut inflated) = (coding::decoder(&codings, Bytes::copy_from_slice(body))?, Vec::new());
-    decoder.take(MAX_INFLATED_BYTES as u64 + 1).read_to_end(&mut inflated).ok()?;
-    (inflated.len() <= MAX_INFLATED_BYTES).then_some(inflated)
+    Payment::new(method.as_str(), uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
+        .meaning([method.as_str().as_bytes(), &path, &query, form.as_bytes(), content])
+        .operation(OPERATION_HEADERS.into_iter().flat_map(values))
 }
 
 /// The name of the body's format, and the body in its canonical form if that format has one.

@@ -63,6 +63,13 @@ pub(super) fn decoder(codings: &[Vec<u8>], data: Bytes) -> Option<Decoder> {
     })
 }
 
+/// `None` unless all of `data` decodes to at most `limit` bytes.
+pub(super) fn decode(codings: &[Vec<u8>], data: Bytes, limit: usize) -> Option<Vec<u8>> {
+    let mut decoded = Vec::new();
+    decoder(codings, data)?.take(limit as u64 + 1).read_to_end(&mut decoded).ok()?;
+    (decoded.len() <= limit).then_some(decoded)
+}
+
 /// The most that a [`decoder`] holds while it gives `length` bytes. A window is filled only as far as it is used,
 /// in steps that double.
 pub(super) fn decoder_bytes(codings: &[Vec<u8>], length: usize) -> usize {

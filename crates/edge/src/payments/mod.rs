@@ -1,6 +1,5 @@
 //! Runs a keyed request at most once: claim the key, forward, store the response, and only then answer.
 
-mod body;
 mod canonical;
 mod coding;
 mod credentials;
@@ -15,8 +14,6 @@ mod turns;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::{HeaderMap, Response, StatusCode};
@@ -24,7 +21,7 @@ use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
 use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::keyed::{Keyed, Proof};
@@ -55,8 +52,6 @@ pub(crate) struct Payments {
     pub(crate) terms: Terms,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     tasks: TaskTracker,
-    /// Whether the ledger has ever been too slow for a payment, whose outcome may then be only in its queue.
-    was_stalled: AtomicBool,
     advised_routes: Mutex<BTreeSet<String>>,
     turns: Turns,
     metrics: Arc<Metrics>,
@@ -65,15 +60,7 @@ pub(crate) struct Payments {
 impl Payments {
     pub(crate) fn new(ledger: Ledger, terms: Terms, settings: &File, metrics: Arc<Metrics>) -> Self {
         let turns = Turns::new(settings.worker_count(), settings.memory_budget());
-        Self {
-            ledger,
-            terms,
-            tasks: TaskTracker::new(),
-            was_stalled: false.into(),
-            advised_routes: Mutex::default(),
-            turns,
-            metrics,
-        }
+        Self { ledger, terms, tasks: TaskTracker::new(), advised_routes: Mutex::default(), turns, metrics }
     }
 
     /// The stamp to announce, once the ledger has been reached.
@@ -104,13 +91,7 @@ impl Payments {
     pub(crate) async fn finish(&self) {
         self.tasks.close();
         self.tasks.wait().await;
-        let deadline = Instant::now() + LEDGER_WAIT;
-        while self.was_stalled.load(Relaxed)
-            && Instant::now() < deadline
-            && self.ledger.flush().await.is_err()
-        {
-            sleep(Duration::from_millis(100)).await;
-        }
+        self.ledger.store_outcomes(LEDGER_WAIT).await;
     }
 
     /// Says what became of a payment, without running it.
@@ -133,15 +114,14 @@ impl Payments {
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
-            let decision = self.claim(&keyed, &payment, &route, &client).await;
-            let mut reply = Reply::new(client, route.share(&head));
-            match decision {
+            match self.claim(&keyed, &payment, &route, &client).await {
                 Ok(Decision::Claimed(claim)) => {
+                    let mut reply = Reply::new(client, route.share(&head));
                     let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
                     reply.finish(answer);
                 }
-                Ok(Decision::Refused(status)) => reply.answer(self.answer(status, &keyed).await),
-                Err(refusal) => reply.answer(Err(refusal)),
+                Ok(Decision::Refused(status)) => _ = client.send(self.answer(status, &keyed).await),
+                Err(refusal) => _ = client.send(Err(refusal)),
             }
         });
         answer.await.unwrap_or(Err(Refusal::IN_DOUBT))
@@ -178,7 +158,7 @@ impl Payments {
         // This claim may have been the first to reach the ledger, and to learn its terms.
         match (decision, admit()) {
             (Decision::Claimed(claim), Err(refusal)) => {
-                _ = self.committed(claim.release().await);
+                _ = claim.release().await;
                 Err(refusal)
             }
             (decision, _) => Ok(decision),
@@ -211,12 +191,12 @@ impl Payments {
                     refused.headers_mut().insert(payment::VERDICT, verdict.into());
                 }
                 // If this fails the ledger keeps trying. Either way this attempt did not run.
-                _ = self.committed(claim.release().await);
+                _ = claim.release().await;
                 return answer;
             }
             Forwarded::Ran(ended) => {
                 self.advise(&route.rules, ended.response.status());
-                self.store(claim, ended).await
+                store(claim, ended).await
             }
             Forwarded::Unknown(refusal) => {
                 claim.abandon();
@@ -247,31 +227,6 @@ impl Payments {
                  The flag is --refused-statuses"
             );
         }
-    }
-
-    /// A client gets a response only after the ledger has it, so that every later answer agrees.
-    async fn store(&self, claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
-        match is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it)) {
-            Some(stored) => self.committed(claim.complete(&stored).await)?,
-            None => match self.committed(claim.complete_unstored(response.status().as_u16()).await) {
-                // No retry can get this response, so it must not be lost to a stall. The claim still bars a second run.
-                Err(Refusal::NOT_STORED) => {}
-                committed => committed?,
-            },
-        }
-        Ok(response)
-    }
-
-    /// What the end of a claim means to its client.
-    fn committed(&self, ended: Result<(), Error>) -> Result<(), Refusal> {
-        ended.map_err(|error| match error {
-            // The ledger keeps trying, so a retry will be answered once it is back.
-            Error::Unavailable(_) | Error::Unusable(_) | Error::NeedsMigration => {
-                self.was_stalled.store(true, Relaxed);
-                Refusal::NOT_STORED
-            }
-            Error::Superseded | Error::Damaged => Refusal::IN_DOUBT,
-        })
     }
 
     /// The ledger warns of the outages that it knows of. Any other cause must not go unseen either.
@@ -308,6 +263,22 @@ impl Payments {
             Status::MayBeLost => Refusal::MAY_BE_LOST,
             Status::TooOld => Refusal::TOO_OLD,
         })
+    }
+}
+
+/// A client gets a response only after the ledger has it, so that every later answer agrees.
+async fn store(claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
+    let stored = is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it));
+    let ended = match &stored {
+        Some(stored) => claim.complete(stored).await,
+        None => claim.complete_unstored(response.status().as_u16()).await,
+    };
+    match ended {
+        Err(Error::Superseded | Error::Damaged) => Err(Refusal::IN_DOUBT),
+        // The ledger keeps trying, so a retry will be answered once it is back.
+        Err(_) if stored.is_some() => Err(Refusal::NOT_STORED),
+        // A response that no retry can get must not be lost to a stall. The claim still bars a second run.
+        Err(_) | Ok(()) => Ok(response),
     }
 }
 

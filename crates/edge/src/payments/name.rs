@@ -18,12 +18,7 @@ pub(super) struct Name(String);
 
 impl Name {
     pub(super) fn new(name: &str) -> Self {
-        Self(
-            name.chars()
-                .filter(char::is_ascii_alphabetic)
-                .map(|letter| letter.to_ascii_lowercase())
-                .collect(),
-        )
+        Self(name.replace(|sign: char| !sign.is_ascii_alphabetic(), "").to_ascii_lowercase())
     }
 
     pub(super) fn has_any(&self, parts: &[&str]) -> bool {

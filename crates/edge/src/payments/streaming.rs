@@ -3,7 +3,6 @@
 //! A head alone proves nothing, since a backend may send it before it commits. So an ordinary response is held
 //! back whole. Of a long one only the end is, and what its client has no room for waits in the spool.
 
-use std::io::Read;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -181,13 +180,6 @@ impl Reply {
         }
     }
 
-    /// Gives the client an answer that is not the backend's response to this attempt.
-    pub(super) fn answer(self, answer: Answer) {
-        if let Client::Waiting(client) = self.client {
-            let _ = client.send(answer);
-        }
-    }
-
     /// Only a full spool makes it wait for the client, which is left behind if it then takes nothing for `limit`.
     async fn pass_on(&mut self, data: &[u8], limit: Duration) {
         if self.is_waiting() || self.sent >= data.len() {
@@ -242,11 +234,8 @@ fn has_type(head: &Response<()>, names: &[&str]) -> bool {
 
 /// An object or an array shows its own end, which no part of one does.
 fn is_one_json_document(codings: &[Vec<u8>], data: Bytes) -> bool {
-    let mut text = Vec::new();
-    coding::decoder(codings, data)
-        .and_then(|decoder| decoder.take(MAX_UNFRAMED_BYTES as u64 + 1).read_to_end(&mut text).ok())
-        .is_some_and(|length| length <= MAX_UNFRAMED_BYTES)
-        && matches!(text.trim_ascii_start(), [b'{' | b'[', ..])
+    let text = coding::decode(codings, data, MAX_UNFRAMED_BYTES).unwrap_or_default();
+    matches!(text.trim_ascii_start(), [b'{' | b'[', ..])
         && serde_json::from_slice::<IgnoredAny>(&text).is_ok()
 }
 
