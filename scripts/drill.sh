@@ -13,10 +13,10 @@ cd "$(dirname "$0")/.."
 case ${1:-} in
 small)
     flags="--shards 1 --cities 3 --edges-per-city 3 --phones 300 --tiles-kept-percent 10 --tile-percent 10 --promises-only
-        --between-regions-ms 30 --ramp-seconds 0 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
+        --between-regions-ms 30 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
     ;;
-middle) flags="--shards 1 --cities 12 --edges-per-city 6 --phones 15000 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 20" ;;
-full) flags="--rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
+middle) flags="--shards 1 --cities 12 --edges-per-city 6 --busy-percent 65 --phones-per-process 500 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 20" ;;
+full) flags="--busy-percent 65 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
 *)
     echo "usage: scripts/drill.sh small|middle|full [FLAG...]" >&2
     exit 2

@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::part::note_command;
-use super::plan::Plan;
+use super::plan::{Plan, WAVES};
 use super::world::{INSTANT_PATH, words};
 use crate::history::Peak;
 use crate::report::Report;
@@ -31,15 +31,16 @@ const PAYMENT_GAP_MS: usize = 500;
 pub(super) struct Crews {
     stage: Stage,
     seed: u64,
+    /// How many shares of the crowd have begun.
+    shares: u32,
     processes: Vec<(String, Process)>,
 }
 
 impl Crews {
+    /// Starts all but the crowd.
     pub(super) fn start(plan: &Plan, stage: Stage) -> anyhow::Result<Self> {
-        let Plan {
-            phones, cities, link, rate_percent, tiles_kept_percent, tile_percent, ramp_seconds, ..
-        } = plan;
-        let mut crews = Self { stage, seed: plan.seed, processes: Vec::new() };
+        let Plan { phones, cities, link, .. } = plan;
+        let mut crews = Self { stage, seed: plan.seed, shares: 0, processes: Vec::new() };
         let cities = u32::from(*cities);
         // The first number of each crew is in the first city.
         let first = |crew: u32| phones.next_multiple_of(cities) + crew * SCOUTS_PER_CITY * cities;
@@ -52,17 +53,25 @@ impl Crews {
         crews.add(own, &format!("--workload={own}.workload --cold"))?;
         let rush_hour = "--link=city --loss-percent=5 --tile-percent=20 --rate-percent=50 --cold";
         crews.add(REGULARS, &format!("--phones={cities} {ENDLESS} {rush_hour}"))?;
-
-        let count = phones.div_ceil(plan.phones_per_process).max(2);
-        for share in 1..=count {
-            let keys = if share < count { "--client-keys=payments" } else { "" };
-            let flags = format!(
-                "--kind=trips --phones={phones} --share={share}/{count} {ENDLESS} --ramp-seconds={ramp_seconds} {link} \
-                --rate-percent={rate_percent} --tiles-kept-percent={tiles_kept_percent} --tile-percent={tile_percent} {keys}"
-            );
-            crews.add(&format!("crowd{share}"), &flags)?;
-        }
         Ok(crews)
+    }
+
+    /// Starts more of the crowd, up to about `wanted` phones in all, and gives how many it now has.
+    pub(super) fn grow(&mut self, plan: &Plan, wanted: u32) -> anyhow::Result<u32> {
+        let Plan { phones, link, rate_percent, tiles_kept_percent, tile_percent, .. } = plan;
+        let count = phones.div_ceil(plan.phones_per_process).max(2);
+        let each = phones / count;
+        while self.shares < (wanted / each).clamp(2, count) {
+            self.shares += 1;
+            let share = self.shares;
+            let keys = if share % 10 == 2 { "" } else { "--client-keys=payments" };
+            let flags = format!(
+                "--kind=trips --phones={phones} --share={share}/{count} {ENDLESS} {link} --rate-percent={rate_percent} \
+                --tiles-kept-percent={tiles_kept_percent} --tile-percent={tile_percent} {keys}"
+            );
+            self.add(&format!("crowd{share}"), &flags)?;
+        }
+        Ok(if self.shares == count { *phones } else { self.shares * each })
     }
 
     pub(super) fn ids(&self) -> Vec<u32> {
@@ -104,7 +113,7 @@ impl Crews {
     fn add(&mut self, name: &str, flags: &str) -> anyhow::Result<()> {
         let seed = self.seed;
         let args = words(&format!(
-            "fleet --map=map.json --ca=root.pem --server-name={SERVER_NAME} --threads=1 --sockets=256 --json \
+            "fleet --map=map.json --ca=root.pem --server-name={SERVER_NAME} --threads=1 --sockets=128 --json \
             --history={name}.jsonl --audit --seed={seed} {flags}"
         ));
         note_command(&self.stage, &args)?;
@@ -136,7 +145,7 @@ fn payments(plan: &Plan, first: u32) -> impl Iterator<Item = Value> {
     let each_act = u64::from(plan.act_seconds.max(plan.release_seconds))
         + u64::from(plan.rest_seconds)
         + RECOVERY_SECONDS;
-    let end_ms = 1000 * (u64::from(plan.warm_up_seconds) + (1 + plan.acts.len() as u64) * each_act);
+    let end_ms = 1000 * (WAVES * u64::from(plan.warm_up_seconds) + (1 + plan.acts.len() as u64) * each_act);
     let cities = u32::from(plan.cities);
     (0..cities).flat_map(move |city| {
         let first_ms = u64::from(city) * PAYMENT_GAP_MS as u64 / u64::from(cities);

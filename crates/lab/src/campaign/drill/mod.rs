@@ -23,15 +23,18 @@ use tokio::time::sleep;
 use self::acts::Director;
 use self::crews::Crews;
 use self::part::Job;
-use self::plan::seconds;
 pub use self::plan::{Act, Plan};
+use self::plan::{WAVES, seconds};
 pub use self::usage::Usage;
-use self::usage::{Census, Meter};
+use self::usage::{Census, CoreTime, Meter};
 use self::world::World;
 use super::store::doubts;
 use crate::history::{self, Blow, Event, Findings, Reach, Role, Writer, unix_ms};
 use crate::stage::Stage;
 use crate::workload::SERVER_NAME;
+
+/// The first wave has this many phones for each core.
+const FIRST_WAVE: u32 = 250;
 
 /// The results of a drill.
 #[derive(Debug, Serialize)]
@@ -40,6 +43,8 @@ pub struct Debrief {
     pub findings: Findings,
     /// What each kind of process took in the calm time.
     pub usage: Vec<Usage>,
+    /// How many phones were on whole trips.
+    pub phones: u32,
     /// The load then.
     pub requests_per_second: u64,
 }
@@ -50,6 +55,7 @@ struct Drill<'a> {
     world: World,
     history: Writer,
     usage: Vec<Usage>,
+    phones: u32,
 }
 
 /// Runs a drill with `program`, and tells `announce` of each step. Dropping the future stops every process.
@@ -65,14 +71,13 @@ pub async fn run(plan: &Plan, program: PathBuf, announce: impl Fn(&str)) -> anyh
     world.start_servers(plan).await?;
     let history = Writer::create(&stage.file("conductor.jsonl"), Role::Conductor)?;
     history.record(&Event::Map(world.map.clone()));
-    announce(&format!("starting {} phones", plan.phones));
     let crews = Crews::start(plan, stage.clone())?;
 
-    let mut drill = Drill { plan, crews, world, history, usage: Vec::new() };
+    let mut drill = Drill { plan, crews, world, history, usage: Vec::new(), phones: 0 };
     let played = drill.play(&announce).await;
     announce("sending every payment again");
     let finished = drill.finish().await;
-    let Drill { crews, world, history, usage, .. } = drill;
+    let Drill { crews, world, history, usage, phones, .. } = drill;
     drop((crews, world));
     for mishap in [played, finished].into_iter().filter_map(Result::err) {
         history.record(&Event::Mishap(format!("{mishap:#}")));
@@ -86,16 +91,18 @@ pub async fn run(plan: &Plan, program: PathBuf, announce: impl Fn(&str)) -> anyh
     announce("checking the histories");
     let findings = history::check_files(&files(&stage, "jsonl")?)?;
     let calm_requests = findings.tolls.first().map_or(0, |calm| calm.requests);
-    Ok(Debrief { findings, usage, requests_per_second: calm_requests / u64::from(plan.act_seconds.max(1)) })
+    Ok(Debrief {
+        findings,
+        usage,
+        phones,
+        requests_per_second: calm_requests / u64::from(plan.act_seconds.max(1)),
+    })
 }
 
 impl Drill<'_> {
     async fn play(&mut self, announce: &impl Fn(&str)) -> anyhow::Result<()> {
         let plan = self.plan;
-        for _ in 0..plan.warm_up_seconds {
-            sleep(seconds(1)).await;
-            self.crews.check_alive()?;
-        }
+        self.warm_up(announce).await?;
         announce("calm");
         let meter = Meter::start(&self.census().await?);
         let calm = Blow::now("calm", Reach::Calm, Vec::new());
@@ -108,12 +115,46 @@ impl Drill<'_> {
             // An edge's peaks end with its process.
             tokio::join!(self.record_peaks(), sleep(seconds(plan.rest_seconds))).0?;
             announce(&act.to_string());
+            let before = CoreTime::now()?;
             let mut director = Director { plan, world: &mut self.world, history: &self.history };
             director.play(act, &mut rng).await.with_context(|| format!("in {act}"))?;
+            announce(&format!("  the machine was {:.0}% busy", before.busy_since()?));
             self.crews.check_alive()?;
         }
         sleep(seconds(plan.rest_seconds)).await;
         Ok(())
+    }
+
+    /// Phones that are short of CPU miss their deadlines, which says nothing about the fleet. So each wave is sized
+    /// from what the last one cost. That errs on the safe side, since a first launch costs more than later stays.
+    async fn warm_up(&mut self, announce: &impl Fn(&str)) -> anyhow::Result<()> {
+        let plan = self.plan;
+        let (mut wanted, waves, idle) = match plan.busy_percent {
+            Some(_) => {
+                (FIRST_WAVE * std::thread::available_parallelism()?.get() as u32, WAVES, self.watch(3).await?)
+            }
+            None => (plan.phones, 1, 0.0),
+        };
+        for _ in 0..waves {
+            self.phones = self.crews.grow(plan, wanted)?;
+            announce(&format!("{} phones", self.phones));
+            self.watch(plan.warm_up_seconds - plan.warm_up_seconds / 3).await?;
+            let busy = self.watch(plan.warm_up_seconds / 3).await?;
+            announce(&format!("  the machine was {busy:.0}% busy"));
+            let room = (f64::from(plan.busy_percent.unwrap_or(100)) - idle) / (busy - idle).max(1.0);
+            wanted = (f64::from(self.phones) * room.min(3.0)) as u32;
+        }
+        Ok(())
+    }
+
+    /// Waits, and gives how busy the machine was meanwhile.
+    async fn watch(&mut self, for_seconds: u16) -> anyhow::Result<f64> {
+        let before = CoreTime::now()?;
+        for _ in 0..for_seconds {
+            sleep(seconds(1)).await;
+            self.crews.check_alive()?;
+        }
+        before.busy_since()
     }
 
     async fn finish(&mut self) -> anyhow::Result<()> {
@@ -163,8 +204,8 @@ impl fmt::Display for Debrief {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{}\nIn the calm time, at about {} requests a second",
-            self.findings, self.requests_per_second
+            "{}\nIn the calm time, with {} phones at about {} requests a second",
+            self.findings, self.phones, self.requests_per_second
         )?;
         writeln!(
             f,

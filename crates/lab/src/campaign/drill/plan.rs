@@ -12,6 +12,8 @@ use crate::map::{City, Map, Site};
 
 /// Each region has this many, with a ledger node and a backend in each.
 pub(super) const ZONES: usize = 3;
+/// How many times the crowd grows, if it is to fill the machine.
+pub(super) const WAVES: u64 = 3;
 const EDGE_PORT: u16 = 4434;
 /// The last byte of a city's addresses: its edges start from 1, and its ways to the ledger's nodes from here.
 const FIRST_WAY: usize = 200;
@@ -48,8 +50,11 @@ pub struct Plan {
     /// How many phones are on whole trips
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = value_parser!(u32).range(100..=1_000_000))]
     pub phones: u32,
-    /// How many of them share a process and its one thread. The last process's apps choose their own keys
-    #[arg(long, value_name = "N", default_value_t = 5_000, value_parser = value_parser!(u32).range(50..))]
+    /// Start only as many of them as keep the machine this busy. They then begin in three waves, each with a warm-up
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
+    pub busy_percent: Option<u8>,
+    /// How many of them share a process and its one thread. In every tenth process, apps choose their own keys
+    #[arg(long, value_name = "N", default_value_t = 1_000, value_parser = value_parser!(u32).range(50..))]
     pub phones_per_process: u32,
     /// Their link, as flags of `fleet` in one word
     #[arg(long, value_name = "FLAGS", default_value = "--link city", allow_hyphen_values = true)]
@@ -71,14 +76,11 @@ pub struct Plan {
         default_value = "release,lose-edge,lose-city,lose-zone,isolate-region,lose-region-ledger"
     )]
     pub acts: Vec<Act>,
-    /// The time over which the phones begin
-    #[arg(long, value_name = "S", default_value_t = 20)]
-    pub ramp_seconds: u16,
-    /// The time from the first phone's start until the calm time, which the acts are compared with
-    #[arg(long, value_name = "S", default_value_t = 50)]
+    /// The time from the phones' start until the calm time, which the acts are compared with
+    #[arg(long, value_name = "S", default_value_t = 35)]
     pub warm_up_seconds: u16,
     /// How long that calm time lasts, and each loss
-    #[arg(long, value_name = "S", default_value_t = 20)]
+    #[arg(long, value_name = "S", default_value_t = 15)]
     pub act_seconds: u16,
     /// The time over which the release's take-overs begin
     #[arg(long, value_name = "S", default_value_t = 60)]

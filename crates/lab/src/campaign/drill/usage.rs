@@ -74,3 +74,41 @@ fn memory_mib(id: u32) -> Option<f64> {
     let kib = |name| status.split_once(name)?.1.split_whitespace().next()?.parse::<f64>().ok();
     Some((kib("RssAnon:")? + kib("VmPTE:")?) / 1024.0)
 }
+
+/// The time that this process's cores have had, whoever used it.
+pub(super) struct CoreTime {
+    idle: u64,
+    all: u64,
+}
+
+impl CoreTime {
+    pub(super) fn now() -> anyhow::Result<Self> {
+        let status = fs::read_to_string("/proc/self/status")?;
+        let list =
+            status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap_or_default();
+        let mut names = Vec::new();
+        for range in list.trim().split(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            names.extend((first.parse::<u32>()?..=last.parse()?).map(|core| format!("cpu{core} ")));
+        }
+        let mut time = Self { idle: 0, all: 0 };
+        let stat = fs::read_to_string("/proc/stat")?;
+        for line in stat.lines().filter(|line| names.iter().any(|name| line.starts_with(name))) {
+            // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
+            for (column, ticks) in line.split_whitespace().skip(1).take(8).enumerate() {
+                let ticks: u64 = ticks.parse()?;
+                time.all += ticks;
+                time.idle += if matches!(column, 3 | 4) { ticks } else { 0 };
+            }
+        }
+        Ok(time)
+    }
+
+    /// How busy they have been since, in percent.
+    pub(super) fn busy_since(&self) -> anyhow::Result<f64> {
+        let now = Self::now()?;
+        Ok(100.0
+            - 100.0 * now.idle.saturating_sub(self.idle) as f64
+                / now.all.saturating_sub(self.all).max(1) as f64)
+    }
+}
