@@ -12,3 +12,5 @@ so it is refused.
 is refused, and so is a new wrapper of a body that could be written again.
 
 **Test.** `OkHttpUploadsTest.kt`: "a long one-shot upload is whole after OkHttp could not connect", and the test after it.
+
+The fix is superseded by [okhttp-uploads.md](../okhttp-uploads.md), which reads no body ahead. The tests stand.

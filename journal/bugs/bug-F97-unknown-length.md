@@ -12,3 +12,5 @@ Leaving every such body to OkHttp would have failed the payments of apps that co
 **Cost.** A thread for each such request. Network interceptors see a stand-in for the body.
 
 **Test.** `OkHttpBodiesTest.kt`: "a long upload of unknown length is streamed", with a heap of 256 MB.
+
+The fix is superseded by [okhttp-uploads.md](../okhttp-uploads.md), which reads no body ahead. The tests stand.

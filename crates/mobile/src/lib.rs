@@ -2,6 +2,7 @@
 //!
 //! Numbers are signed throughout, since Java cannot call Kotlin functions that take unsigned ones.
 
+mod blocking;
 mod call;
 mod error;
 mod gzip;
@@ -26,6 +27,7 @@ use larkwire::client::{EdgeHost, ReplayLimit, UntimedBody};
 use larkwire::payment::{QUERY, Query};
 use larkwire::{Timeouts, UploadProgress};
 
+pub use self::blocking::{ResponseEnd, ResponsePiece, ResponseStart};
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
 pub use self::handle::Handle;
@@ -402,9 +404,11 @@ impl Client {
             extensions.insert(upload.clone());
         }
         let (writer, body) = opened.unzip();
+        // Only the interceptor has a check, and it has just asked the system about a proxy.
+        let proxy = if check.is_some() { BypassProxy(true) } else { self.config.bypass_proxy };
         Call::start(check, writer, upload, request.streaming, |own| {
             extensions.extend(own);
-            request.send(self.for_request(), self.config.bypass_proxy, extensions, body)
+            request.send(self.for_request(), proxy, extensions, body)
         })
     }
 

@@ -1,9 +1,12 @@
 //! The one thread on which every client's work is done, so that none falls to an app's main thread.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
@@ -37,9 +40,55 @@ pub(crate) async fn run<T: Send + 'static>(work: impl Future<Output = T> + Send 
 /// A wake-up is a call into the app's language. It attaches to the JVM, and a
 /// coroutine without a dispatcher carries on inside it. None of that may hold up the connections.
 pub(crate) async fn for_app<T>(future: impl Future<Output = T>) -> T {
+    if IS_BLOCKING.get() {
+        return future.await;
+    }
     let mut future = pin!(future);
     poll_fn(|cx| future.as_mut().poll(&mut Context::from_waker(&Arc::new(Relay(cx.waker().clone())).into())))
         .await
+}
+
+thread_local! {
+    /// This thread is in [`block_for`], so any thread may wake it.
+    static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Parks an app's thread until `future` is ready, or for `wait_ms`.
+pub(crate) fn block_for<T>(wait_ms: i64, future: impl Future<Output = T>) -> Option<T> {
+    let limit = Duration::from_millis(wait_ms.try_into().unwrap_or(0));
+    let began = Instant::now();
+    let waker = Arc::new(Unpark(thread::current())).into();
+    let mut future = pin!(future);
+    let _blocking = Blocking::enter();
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Some(output);
+        }
+        thread::park_timeout(limit.checked_sub(began.elapsed())?);
+    }
+}
+
+struct Blocking;
+
+impl Blocking {
+    fn enter() -> Self {
+        IS_BLOCKING.set(true);
+        Self
+    }
+}
+
+impl Drop for Blocking {
+    fn drop(&mut self) {
+        IS_BLOCKING.set(false);
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
 }
 
 struct Relay(Waker);

@@ -81,7 +81,7 @@ suspend fun answersThroughOkHttp() {
     // OkHttp 3 has no one-shot bodies, and shows no trust manager.
     if (isOkHttp3) return
     val careful = logging { RequestBody::class.java.getMethod("isOneShot").invoke(it) == false }
-    same("a long one-shot upload is whole beside a logger", "200 9000000", careful, isTaken = false) {
+    same("a long one-shot upload is whole beside a logger", "200 9000000", careful) {
         fetch(get("/open/upload/$it").post(OneShot(90)))
     }
     test("a long one-shot upload that an interceptor has used up fails") { name ->

@@ -53,7 +53,7 @@ suspend fun bodiesThroughOkHttp() {
         val started = CompletableFuture<Unit>()
         val end = endOf { reader = Thread.currentThread(); started.complete(Unit); response.body()!!.source().readByte() }
         started.get()
-        while (reader.state == Thread.State.RUNNABLE) Thread.sleep(10)
+        while (reader.state == Thread.State.RUNNABLE && reader.stackTrace.none { it.methodName == "readWithin" }) Thread.sleep(10)
         Thread.sleep(200)
         response.close()
         end()
@@ -63,7 +63,7 @@ suspend fun bodiesThroughOkHttp() {
         call.execute().use { call.cancel().run { endOf { runBlocking { untilCount(name) } }() } }
     }
     val video = "200 300000000"
-    same("a long upload of unknown length is streamed", video, isTaken = false) { fetch(get("/open/upload/$it").post(Stream(3000))) }
+    same("a long upload of unknown length is streamed", video) { fetch(get("/open/upload/$it").post(Stream(3000))) }
     same("a short upload of unknown length is whole", "200 300000") { fetch(get("/open/upload/$it").post(Stream(3))) }
     val failing = object : RequestBody() {
         override fun contentType(): MediaType? = null

@@ -90,9 +90,14 @@ private fun onePort(): Pair<DatagramSocket, ServerSocket> {
 }
 
 /** Passes one client's UDP to the edge. TCP on its port goes only to `listener`. */
-fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String, listener: ServerSocket) -> Unit) {
+fun withoutTcp(
+    isPaused: () -> Boolean = { false },
+    isDeaf: () -> Boolean = { false },
+    to: String = config.edges[0],
+    block: (edge: String, listener: ServerSocket) -> Unit,
+) {
     val (socket, listener) = onePort()
-    val far = InetSocketAddress("127.0.0.1", config.edges[0].substringAfter(':').toInt())
+    val far = InetSocketAddress("127.0.0.1", to.substringAfter(':').toInt())
     thread(isDaemon = true) {
         val sockets = HashMap<java.net.SocketAddress, DatagramSocket>()
         fun DatagramSocket.each(pass: (DatagramPacket) -> Unit) = runCatching {
@@ -101,7 +106,7 @@ fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String, listen
         socket.each { packet ->
             val near = packet.socketAddress
             val onward = sockets.getOrPut(near) {
-                DatagramSocket(0, far.address).apply { thread(isDaemon = true) { each { socket.send(it.apply { socketAddress = near }) } } }
+                DatagramSocket(0, far.address).apply { thread(isDaemon = true) { each { if (!isDeaf()) socket.send(it.apply { socketAddress = near }) } } }
             }
             if (!isPaused()) onward.send(packet.apply { socketAddress = far })
         }

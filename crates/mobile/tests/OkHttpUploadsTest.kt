@@ -1,11 +1,17 @@
 // An upload arrives whole, or its call fails.
+import java.io.EOFException
+import java.io.IOException
 import java.net.InetAddress
+import java.net.ProtocolException
 import java.net.ServerSocket
-import kotlin.test.assertContains
+import java.util.concurrent.TimeUnit
 import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNull
+import kotlin.test.assertTrue
 import larkwire.Cause
+import larkwire.LarkwireInterceptor
 import larkwire.RequestException
 import okhttp3.*
 import okio.BufferedSink
@@ -21,6 +27,18 @@ private fun firstToNowhere(change: (Request) -> Request): Settings = {
         chain.proceed(change(request))
     }
 }
+
+private val onlyTheEdge = LarkwireInterceptor(client) { edge.endsWith(":${it.port()}") }
+
+private fun bodyOf(length: Long, write: BufferedSink.() -> Unit) = object : RequestBody() {
+    override fun contentType(): MediaType? = null
+
+    override fun contentLength() = length
+
+    override fun writeTo(sink: BufferedSink) = sink.write()
+}
+
+private fun BufferedSink.megabytes(count: Int) = repeat(count) { write(ByteArray(1_000_000)) }
 
 suspend fun uploadsThroughOkHttp() {
     for (action in listOf("early", "early-unsized", "early-long", "early-events", "early-lines")) {
@@ -42,19 +60,57 @@ suspend fun uploadsThroughOkHttp() {
     }
 
     test("a long one-shot upload is whole after OkHttp could not connect") { name ->
-        assertEquals("200 12000000", ours(settings = firstToNowhere { it }).fetch(get("/open/upload/$name").post(OneShot(120))))
+        assertEquals("200 12000000", ours(onlyTheEdge, firstToNowhere { it }).fetch(get("/open/upload/$name").post(OneShot(120))))
     }
-    test("a new wrapper of such an upload is refused") { name ->
-        val wrapping = firstToNowhere { request ->
-            val wrapper = object : RequestBody() {
-                override fun contentType(): MediaType? = null
+    test("so is a new wrapper of such an upload") { name ->
+        val wrapping = firstToNowhere { it.newBuilder().post(bodyOf(-1) { it.body()!!.writeTo(this) }).build() }
+        assertEquals("200 12000000", ours(onlyTheEdge, wrapping).fetch(get("/open/upload/$name").post(OneShot(120))))
+    }
+    test("a one-shot upload that an edge has refused is whole at the next try, or fails") { name ->
+        val elsewhere = ours(settings = again { it.newBuilder().url("$edge/open/upload/$name").build() })
+        val short = bodyOf(-1, okio.Buffer().writeUtf8("12.50")::readAll)
+        assertEquals("200 5", elsewhere.fetch(get("/upload/$name").post(short)))
+        if (!isOkHttp3) assertFailsWith<IOException> { elsewhere.fetch(get("/upload/$name").post(OneShot(120))) }
+    }
 
-                override fun writeTo(sink: BufferedSink) = request.body()!!.writeTo(sink)
-            }
-            request.newBuilder().post(wrapper).build()
+    same("an upload that is longer than the heap is whole", "200 300000000", { readTimeout(60, TimeUnit.SECONDS) }) {
+        fetch(get("/open/upload/$it").post(bodyOf(300_000_000) { megabytes(300) }))
+    }
+    val flawed = mapOf(
+        "fails" to bodyOf(-1) { megabytes(1).also { throw EOFException() } },
+        "closes its sink as it fails" to bodyOf(-1) { use { megabytes(1).also { throw EOFException() } } },
+        "fails after its last byte" to bodyOf(1_000_000) { use { megabytes(1).also { flush() }.also { throw EOFException() } } },
+        "is shorter than it says" to bodyOf(2_000_000) { megabytes(1) },
+        "is longer than it says" to bodyOf(1_000_000) { repeat(2) { runCatching { megabytes(1).also { flush() } } } },
+    )
+    for ((flaw, body) in flawed) {
+        test("a long body that $flaw fails its call, and reaches no backend") { name ->
+            val failure = assertFailsWith<IOException> { ours().fetch(get("/open/pay/$name").post(body)) }
+            assertTrue(failure is EOFException || failure is ProtocolException, "$failure")
+            assertEquals("200 paid 12.50" to 1, ours().fetch(post("/open/pay/$name")) to count(name))
         }
-        val outcome = outcomeOf { ours(settings = wrapping).fetch(get("/open/upload/$name").post(OneShot(120))) }
-        assertEquals(Cause.INVALID_REQUEST, assertIs<RequestException.NotProcessed>(outcome).kind)
-        assertContains(outcome.reason, "new call")
+    }
+    for (size in listOf(1, 10)) {
+        val body = bodyOf(size * 1_000_000L) { megabytes(size) }
+        test("an upload of $size MB is its call's one write") { name ->
+            doubtOf { ours(settings = again { it }).fetch(get("/open/crash/$name").post(body)) }
+            assertEquals("500 failed", ours(settings = again { it }).fetch(get("/open/fail/$name").post(body)))
+            assertEquals(2, count(name))
+        }
+        test("an upload of $size MB is sent again after a 401") { name ->
+            assertEquals(9 + size * 1_000_000 to 1, ours(settings = freshToken).fetch(get("/open/challenged/$name").post(body)).length to count(name))
+        }
+    }
+    test("after a 401 a long upload is known by its bytes") { name ->
+        fun retriedAs(change: (String) -> String) = ours(settings = again { it.withContent(change).newBuilder().header("Authorization", "fresh").build() })
+        val upload = post("/open/challenged/$name", "x".repeat(1_000_000))
+        doubtOf { retriedAs { it.dropLast(1) + "y" }.fetch(upload) }
+        assertEquals(1_000_009 to 1, retriedAs { it }.fetch(upload).length to count(name))
+    }
+    test("a payment that is too long to hold is not sent") { name ->
+        for (length in listOf(-1, 300_000_000L)) {
+            val outcome = outcomeOf { ours().fetch(pay("/pay/$name").post(bodyOf(length) { megabytes(300) })) }
+            assertEquals(Cause.TOO_LARGE, assertIs<RequestException.NotProcessed>(outcome).kind)
+        }
     }
 }

@@ -96,6 +96,18 @@ suspend fun streams() {
             runCatching { body.sink.close() }.exceptionOrNull()?.let { assertIs<IOException>(it) }
         }
     }
+    test("a duplex body that is closed just after its call was cancelled, as Wire does, never ends as a whole one") { name ->
+        repeat(10) {
+            val body = Duplex("half\n")
+            val call = ours().open("/open/echo/$name-$it", body)
+            call.execute().use { response ->
+                response.body()!!.source().readUtf8Line()
+                call.cancel()
+                body.sink.close()
+                assertEquals(-1, untilCount("$name-$it"))
+            }
+        }
+    }
     test("the read timeout runs once a duplex body is closed") { name ->
         val closing = object : RequestBody() {
             override fun contentType(): MediaType? = null

@@ -54,7 +54,8 @@ class Backend(BaseHTTPRequestHandler):
     records: ClassVar[defaultdict[str, list[str]]] = defaultdict(list)
     edges: ClassVar[dict[str, subprocess.Popen[str]]] = {}
     renew: Callable[[], None]
-    start_edge: Callable[[], str]
+    start_edge: Callable[[str], str]
+    start_link: Callable[[], str]
 
     def do_POST(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
@@ -249,7 +250,9 @@ class Backend(BaseHTTPRequestHandler):
             self.counts[f"{name} is released"] = 1
             self.answer(b"")
         elif action == "start-edge":
-            self.answer(self.start_edge().encode())
+            self.answer(self.start_edge(name).encode())
+        elif action == "start-link":
+            self.answer(self.start_link().encode())
         elif action == "renew":
             self.renew()
             self.answer(b"")
@@ -395,12 +398,18 @@ def main(larkwire: str, folder_name: str, *command: str) -> int:
         edge_command = (larkwire, "edge", "--config", str(folder / "edge.toml"))
         with serving(*edge_command) as (edge, process), ExitStack() as siblings:
 
-            def start_edge() -> str:
-                address, sibling = siblings.enter_context(serving(*edge_command))
+            def start_edge(kind: str) -> str:
+                config = folder / "edge.toml"
+                if kind == "forgetful":
+                    (folder / "forgetful.toml").write_text(config.read_text() + 'http3.idle_timeout = "5s"\n')
+                    config = folder / "forgetful.toml"
+                address, sibling = siblings.enter_context(serving(larkwire, "edge", "--config", str(config)))
                 Backend.edges[address] = sibling
                 return address
 
             Backend.start_edge = staticmethod(start_edge)
+            link_command = (larkwire, "link", "--listen", "127.0.0.1:0", "--to", edge, "--link", "clean")
+            Backend.start_link = staticmethod(lambda: siblings.enter_context(serving(*link_command))[0])
             Backend.renew = staticmethod(lambda: renew(folder, process))
             files = {"ROOT_PEM": (folder / "ca.pem").read_text(), "CRL_PEM": (folder / "crl.pem").read_text()}
             environment = {**os.environ, **files, "EDGE": edge, "PIN": pin(folder / "key.pem")}

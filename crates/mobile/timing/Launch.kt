@@ -27,7 +27,11 @@ private fun DatagramSocket.next() = DatagramPacket(ByteArray(2048), 2048).also(:
 /** Returns a port that leads to `edge` over UDP and TCP. */
 private fun relay(edge: InetSocketAddress): Int {
     val listener = ServerSocket(0, 50, loopback)
-    val socket = DatagramSocket(listener.localSocketAddress)
+    val socket = try {
+        DatagramSocket(listener.localSocketAddress)
+    } catch (_: BindException) {
+        return listener.use { relay(edge) }
+    }
     val flows = HashMap<SocketAddress, DatagramSocket>()
     untilClosed {
         val packet = socket.next()

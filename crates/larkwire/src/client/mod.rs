@@ -189,6 +189,17 @@ impl Client {
         Call::bodiless(&self.routes, request)?.early_peer().await
     }
 
+    /// The edge that is connected now, if it seems alive and speaks for the request's host. This needs no runtime.
+    #[doc(hidden)]
+    pub fn connected_peer(&self, head: &http::request::Parts) -> Option<Peer> {
+        let link = self.routes.to_edges()?.current()?;
+        if !link.takes_requests() || link.may_have_idled_out() || self.is_offline() {
+            return None;
+        }
+        authority::check(head, &link, self.routes.context()).ok()?;
+        Some(Peer::of(&link, self.routes.context()))
+    }
+
     /// Sends no new request over a connection that has shown `peer`'s certificates, and resumes no TLS session with it.
     ///
     /// A connection, and each that is resumed from it, keeps a certificate that its server has since replaced.

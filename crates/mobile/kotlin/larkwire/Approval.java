@@ -196,7 +196,7 @@ final class Approval {
             } catch (IOException failure) {
                 throw new NoTcp(failure, ACCEPTED_NANOS);
             }
-            plain.setSoTimeout(limits.readTimeoutMillis());
+            plain.setSoTimeout(shorter(limits.readTimeoutMillis(), limits.connectTimeoutMillis()));
             plain.setTcpNoDelay(true);
             socket = (SSLSocket) factory.createSocket(plain, name, peer.getPort(), true);
             try {
@@ -219,6 +219,11 @@ final class Approval {
             }
             return true;
         }
+    }
+
+    /** A read timeout that outlasts tunnels is too long for a handshake. Zero is no limit. */
+    private static int shorter(int oneMs, int otherMs) {
+        return oneMs == 0 || otherMs == 0 ? Math.max(oneMs, otherMs) : Math.min(oneMs, otherMs);
     }
 
     /** Whether a handshake met silence or a cut, which says nothing of the certificate. */

@@ -1,25 +1,29 @@
 package larkwire;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import okio.Buffer;
 import okio.Sink;
 import okio.Timeout;
 
-/** A duplex request's body, which the app writes while it reads the response. A write waits for room. */
+/** A request's body that leaves as it is written. A write waits for room, and closing it says that the body is whole. */
 final class BodySink implements Sink {
     private static final long PIECE_BYTES = 64 << 10;
 
     private final BlockingCall call;
+    private final Progress progress;
     private final LongConsumer whenClosed;
     private final Timeout timeout = new Timeout();
     private long bodyBytes;
     private volatile Long closedAt;
     private volatile boolean hasFailed;
+    private volatile boolean hasTimedOut;
 
-    BodySink(BlockingCall call, long writeTimeoutMs, LongConsumer whenClosed) {
+    BodySink(BlockingCall call, long writeTimeoutMs, Progress progress, LongConsumer whenClosed) {
         this.call = call;
+        this.progress = progress;
         this.whenClosed = whenClosed;
         timeout.timeout(writeTimeoutMs, TimeUnit.MILLISECONDS);
     }
@@ -27,6 +31,10 @@ final class BodySink implements Sink {
     /** Whether a write has found the call at its end. */
     boolean hasFailed() {
         return hasFailed;
+    }
+
+    boolean hasTimedOut() {
+        return hasTimedOut;
     }
 
     /** The read timeout runs only once the request has ended: until then a server may rightly wait. */
@@ -37,14 +45,23 @@ final class BodySink implements Sink {
     @Override
     public void write(Buffer source, long count) throws IOException {
         for (long left = count; left > 0; left -= PIECE_BYTES) {
-            try {
-                call.write(source.readByteArray(Math.min(left, PIECE_BYTES)), BodySource.patience(timeout));
-            } catch (LarkwireException ended) {
-                hasFailed = true;
-                throw ended;
-            }
+            send(source.readByteArray(Math.min(left, PIECE_BYTES)));
         }
         bodyBytes += count;
+    }
+
+    private void send(byte[] piece) throws IOException {
+        LarkwireException refusal;
+        try {
+            refusal = call.write(piece, progress.during(BodySource.within(BodySource.patience(timeout))));
+        } catch (InterruptedIOException late) {
+            hasTimedOut = true;
+            throw late;
+        }
+        if (refusal != null) {
+            hasFailed = true;
+            throw refusal;
+        }
     }
 
     /** Each write has already left. */

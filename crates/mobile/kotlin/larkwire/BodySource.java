@@ -85,6 +85,18 @@ final class BodySource implements Source {
         return timeout.hasDeadline() ? Math.min(limit, timeout.deadlineNanoTime() - System.nanoTime()) : limit;
     }
 
+    /** A wait that times out once {@code nanos} have passed from now. */
+    static Patience within(long nanos) {
+        long began = System.nanoTime();
+        return () -> {
+            long left = nanos - (System.nanoTime() - began);
+            if (left <= 0) {
+                throw new InterruptedIOException("timeout");
+            }
+            return TimeUnit.NANOSECONDS.toMillis(left) + 1;
+        };
+    }
+
     /** Gets the next chunk or the body's end, or else sets the failure. */
     private void fetch(long nanos) {
         try {
@@ -104,7 +116,16 @@ final class BodySource implements Source {
 
     /** As in OkHttp, the read timeout runs only while a read waits. */
     private byte[] next(long nanos) throws IOException {
-        return readTimeoutMs == 0 ? call.read(nanos) : call.read(nanos, readTimeoutMs, sentForMs);
+        long began = System.nanoTime();
+        Patience ofTheSource = within(nanos);
+        return call.read(readTimeoutMs == 0 ? ofTheSource : () -> {
+            long leftMs = readTimeoutMs - Math.min(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began), sentForMs.getAsLong());
+            if (leftMs <= 0) {
+                String reason = "the response's body made no progress for " + readTimeoutMs + " ms";
+                throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
+            }
+            return Math.min(leftMs, ofTheSource.waitMs());
+        });
     }
 
     /** Returns false at the body's end. */
@@ -149,7 +170,7 @@ final class BodySource implements Source {
     private void drain() {
         long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS);
         try (BlockingCall drained = call) {
-            while (bodyBytes <= MAX_KEPT_BYTES && take(drained.read(deadline - System.nanoTime()))) {
+            while (bodyBytes <= MAX_KEPT_BYTES && take(drained.read(within(deadline - System.nanoTime())))) {
                 unread.clear();
             }
         } catch (IOException unfinished) {

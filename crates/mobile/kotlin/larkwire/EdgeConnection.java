@@ -55,12 +55,15 @@ final class EdgeConnection implements Connection {
             throws IOException, Objection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
-                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url), false);
+                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url), false, null,
+                owner.placeOf(chain, client));
         Client larkwire = owner.client();
         // Network interceptors could check only the remembered certificates, and the server may have renewed them.
         boolean isRead = chain.request().method().equals("GET") || chain.request().method().equals("HEAD");
-        Peer peer = isRead && client.networkInterceptors().isEmpty()
-                ? ExtrasKt.awaitEarlyPeer(larkwire, origin, cancellation::isDue) : null;
+        Peer peer = ExtrasKt.connectedPeer(larkwire, origin);
+        if (peer == null && isRead && client.networkInterceptors().isEmpty()) {
+            peer = ExtrasKt.awaitEarlyPeer(larkwire, origin, cancellation::isDue);
+        }
         peer = peer != null ? peer : peer(owner, url, origin, false, cancellation);
         Approval approval = Approval.find(chain, client, peer);
         boolean isRenewed = false;
@@ -80,20 +83,15 @@ final class EdgeConnection implements Connection {
             }
             approval = Approval.find(chain, client, peer);
         }
-        try {
-            return new EdgeConnection(larkwire, client, chain, cancellation, peer, approval.await(peer, cancellation));
-        } catch (Objection objection) {
-            throw owner.eligibility().warnOnce("sslSocketFactory", url, objection);
-        }
+        return new EdgeConnection(larkwire, client, chain, cancellation, peer, approval.await(peer, cancellation));
     }
 
     private static Peer peer(LarkwireInterceptor owner, HttpUrl url, Request origin, boolean isLive, Cancellation cancellation)
             throws IOException, Objection {
         Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, isLive, cancellation::isDue);
         if (peer == null) {
-            Objection objection = Objection.foreign("the edge's certificate does not name " + url.host()
+            throw Objection.foreign("the edge's certificate does not name " + url.host()
                     + ". If the edges serve that host, list it in Config.edgeHosts");
-            throw owner.eligibility().warnOnce("host", url, objection);
         }
         return peer;
     }
@@ -112,6 +110,10 @@ final class EdgeConnection implements Connection {
                 return String.valueOf(refusal.getMessage());
             }
         });
+    }
+
+    OkHttpClient client() {
+        return client;
     }
 
     void reached(Metrics metrics) throws UnknownHostException {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import javax.net.SocketFactory;
@@ -24,8 +25,8 @@ import okhttp3.TlsVersion;
 
 /** Decides which requests Larkwire can send without setting aside anything that the app asked of OkHttp. */
 final class Eligibility {
-    /** A request body is copied into memory, so a longer one is left to OkHttp. */
-    static final long MAX_BODY_BYTES = 8 << 20;
+    /** For each level of the log. An app can ask for any number of hosts. */
+    private static final int MAX_LOGGED = 64;
     private static final String NEEDS_NO_LOOKUP = "([^=]*=\\s*)?(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
 
     private final Config config;
@@ -34,6 +35,7 @@ final class Eligibility {
     private final Supplier<List<String>> edges;
     private final Set<String> pins;
     private final Set<String> warned = ConcurrentHashMap.newKeySet();
+    private final Set<String> foreign = ConcurrentHashMap.newKeySet();
 
     /** Loaded on the first call's thread, since it reads the platform's roots. */
     private static final class Defaults {
@@ -61,27 +63,25 @@ final class Eligibility {
     void check(Chain chain, OkHttpClient client) throws IOException, Objection {
         okhttp3.Request request = chain.request();
         if (!request.isHttps() || takes != null && !takes.test(request.url())) {
-            throw Objection.foreign("its URL is not one that the interceptor takes. Send it with a client that lacks"
-                    + " the interceptor, or have the filter pass it if the edges serve it");
+            throw Objection.foreign("its URL is not one that the interceptor takes. If the edges serve it, install the"
+                    + " interceptor for that host, or have its filter pass it");
         }
         if (request.header("Upgrade") != null) {
-            throw warnOnce("Upgrade", request.url(), new Objection(Cause.INVALID_REQUEST, "it needs an upgrade"));
-        }
-        if (request.body() != null && !isDuplex(request.body()) && request.body().contentLength() > MAX_BODY_BYTES) {
-            throw tooLong(request.url());
+            throw new Objection(Cause.INVALID_REQUEST, "it needs an upgrade");
         }
         String setting = unhonouredSetting(chain, client, request.url());
         if (setting != null) {
-            Objection objection = new Objection(Cause.INVALID_REQUEST, "Larkwire cannot honour its " + setting);
-            throw warnOnce(setting, request.url(), objection);
+            throw new Objection(Cause.INVALID_REQUEST, "Larkwire cannot honour its " + setting);
         }
     }
 
-    Objection warnOnce(String setting, HttpUrl url, Objection objection) {
-        if (warned.add(setting)) {
-            Logger.getLogger("larkwire").warning("A request to " + url.host() + " is left to OkHttp: " + objection.getMessage());
+    /** Logs why a request is left to OkHttp, once for each origin and reason. */
+    void logLeft(HttpUrl url, Objection objection) {
+        String message = "A request to " + url.scheme() + "://" + url.host() + ":" + url.port() + " is left to OkHttp: " + objection.getMessage();
+        Set<String> logged = objection.isForeign ? foreign : warned;
+        if (logged.size() < MAX_LOGGED && logged.add(message)) {
+            Logger.getLogger("larkwire").log(objection.isForeign ? Level.INFO : Level.WARNING, message);
         }
-        return objection;
     }
 
     /** Whoever holds the network can silence the edges, so the fallback must be pinned if they are. */
@@ -96,10 +96,6 @@ final class Eligibility {
                     + " and the certificatePinner has no pins for that host. Add them");
         }
         return isPinned;
-    }
-
-    Objection tooLong(HttpUrl url) {
-        return warnOnce("length", url, new Objection(Cause.TOO_LARGE, "its body is over 8 MiB"));
     }
 
     static boolean isDuplex(RequestBody body) {

@@ -22,8 +22,9 @@ import okio.Source;
 
 /** One request over Larkwire. */
 final class Exchange {
-    private static final Pattern OF_THE_CONNECTION =
-            Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding");
+    private static final Pattern NOT_SENT =
+            Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding|" + Places.HEADER);
+    private static final Pattern LENGTH = Pattern.compile("[0-9]{1,18}");
     private static final Header NOT_PROCESSED = new Header("larkwire-verdict", "invalid");
     /** A longer 401 is not known to be whole. */
     private static final long MAX_CHALLENGE_BYTES = 256 << 10;
@@ -35,8 +36,16 @@ final class Exchange {
     private final Cancellation cancellation;
     private boolean wasKeyed;
     private Challenge challenge;
-    /** Null unless the request is duplex. */
+    /** These are set when the request is admitted. */
+    private Write write;
+    private Writes.Attempt attempt;
+    /** These are set when it leaves. */
+    private BlockingCall call;
+    private Progress progress;
+    private long sentAt;
+    /** Null unless the request's body leaves as it is written. */
     private BodySink sink;
+    private boolean isDuplex;
 
     /** A whole response, for an interceptor that sends its request again. */
     static final class Kept {
@@ -92,17 +101,6 @@ final class Exchange {
         return wasKeyed;
     }
 
-    static ByteString read(RequestBody body) throws IOException {
-        Buffer content = new Buffer();
-        if (body != null) {
-            body.writeTo(content);
-            if (body.contentLength() >= 0 && body.contentLength() != content.size()) {
-                throw new ProtocolException("expected " + body.contentLength() + " bytes but received " + content.size());
-            }
-        }
-        return content.readByteString();
-    }
-
     /** With a null {@code key} it stays as it is. */
     static okhttp3.Request withKey(okhttp3.Request request, String key) {
         if (key == null || key.equals(request.header(Marks.KEY))) {
@@ -127,42 +125,21 @@ final class Exchange {
         if (host != null && !host.equalsIgnoreCase(authority(request.url()))) {
             throw Writes.refusal(request, "a network interceptor has changed its Host header. Put that host in its URL");
         }
-        Payment payment = writes.check(request).isWrite ? writes.payment() : null;
-        boolean isDuplex = Eligibility.isDuplex(request.body());
-        ByteString content = payment != null ? payment.contentOf(request) : isDuplex ? null : read(request.body());
-        Writes.Attempt attempt = writes.admit(request, Write.byLarkwire(request, appsBody, content), isFollowUp);
-        if (attempt.replay != null) {
-            okhttp3.Response again = attempt.replay.head.newBuilder().request(request).build();
-            return withBody(again, attempt.replay.body.size(), new Buffer().write(attempt.replay.body)).build();
-        }
-
-        long sentAt = System.currentTimeMillis();
-        events.requestBegan(request);
-        if (request.body() != null && !isDuplex) {
-            events.requestBodyEnded(content.size());
-        }
-        okhttp3.Request keyed = withKey(request, attempt.key);
-        Request converted = isDuplex
-                ? convert(keyed, attempt, null, 0)
-                : convert(keyed, attempt, content.toByteArray(), chain.readTimeoutMillis());
-        if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
-            throw new LarkwireException(new RequestException.Cancelled());
-        }
-        attempt.leaves();
-        BlockingCall call = new BlockingCall(connection.start(converted, isDuplex ? BodyShape.DUPLEX : BodyShape.WHOLE), cancellation::isDue);
-        if (isDuplex) {
-            beginDuplex(chain, call);
-        }
-        Head received;
+        ResponseStart start;
         try {
-            received = isDuplex ? duplexHead(chain, call) : call.head();
-        } catch (LarkwireException failed) {
-            attempt.failed(failed.getOutcome(), call.handle());
-            challenge = call.challenge();
-            call.close();
-            events.responseFailed(failed);
+            send(chain, appsBody, isFollowUp);
+            if (attempt.replay != null) {
+                okhttp3.Response again = attempt.replay.head.newBuilder().request(request).build();
+                return withBody(again, attempt.replay.body.size(), new Buffer().write(attempt.replay.body)).build();
+            }
+            start = awaitHead(chain);
+        } catch (IOException | RuntimeException | Error failed) {
+            if (call != null) {
+                call.close();
+            }
             throw failed;
         }
+        Head received = start.getHead();
         wasKeyed = received.getHandle() != null;
         if (isRefusal(received)) {
             attempt.wasRefused(received.getStatus(), received.getHandle());
@@ -170,7 +147,8 @@ final class Exchange {
             attempt.wasAnswered(received.getStatus(), received.getHandle());
         }
         try {
-            return noteChallenge(attempt, respond(chain, call, attempt, head(chain, call, received, sentAt)));
+            progress.end();
+            return noteChallenge(attempt, respond(chain, head(chain, received, start.getMetrics())));
         } catch (IOException failed) {
             call.close();
             throw writes.conclude(failed);
@@ -180,25 +158,101 @@ final class Exchange {
         }
     }
 
-    /** The body keeps the sink, and writes to it whenever it likes. What it throws says nothing of this request. */
-    private void beginDuplex(Chain chain, BlockingCall call) throws IOException {
-        sink = new BodySink(call, chain.writeTimeoutMillis(), events::requestBodyEnded);
+    /** Has the request admitted, and unless it is answered from memory, sends it with all of a body that is not duplex. */
+    private void send(Chain chain, RequestBody appsBody, boolean isFollowUp) throws IOException {
+        okhttp3.Request request = chain.request();
+        Marks marks = writes.check(request);
+        Payment payment = marks.isWrite ? writes.payment() : null;
+        isDuplex = Eligibility.isDuplex(request.body());
+        if (payment != null || request.body() == null) {
+            leave(chain, appsBody, isFollowUp, payment == null ? ByteString.EMPTY : payment.contentOf(request));
+            return;
+        }
         try {
-            chain.request().body().writeTo(Okio.buffer(sink));
+            if (isDuplex) {
+                leave(chain, appsBody, isFollowUp, null);
+                // The body keeps the sink, and writes to it whenever it likes.
+                request.body().writeTo(Okio.buffer(sink));
+                return;
+            }
+            boolean isNeededWhole = writes.compares() || writes.isKeyed() || marks.key != null;
+            Outbox outbox = new Outbox(isNeededWhole ? Outbox.MAX_WHOLE_BYTES : Outbox.SMALL_BYTES, () -> {
+                leave(chain, appsBody, isFollowUp, null);
+                return attempt.replay == null ? sink : Okio.blackhole();
+            });
+            ByteString content = outbox.take(request.body());
+            if (content == null) {
+                write.hasEnded(outbox.sha256());
+            } else {
+                leave(chain, appsBody, isFollowUp, content);
+            }
         } catch (IOException | RuntimeException failed) {
-            // A write fails once the call has ended, and its head or its failure says why.
-            if (!sink.hasFailed()) {
-                call.close();
+            if (sink != null && sink.hasTimedOut()) {
+                String reason = "the request's body made no progress within the write timeout";
+                throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
+            }
+            // A write fails once the call has ended, and its head or its failure says why. What else a body throws is its own.
+            if (sink == null || !sink.hasFailed()) {
                 throw failed;
             }
         }
     }
 
-    private Head duplexHead(Chain chain, BlockingCall call) throws IOException {
-        long limit = chain.readTimeoutMillis();
-        Head head = call.head(() -> limit != 0 && sink.closedForMillis() > limit);
-        cancellation.liftTimeout();
-        return head;
+    /** With no {@code content}, the body follows through {@link #sink}. */
+    private void leave(Chain chain, RequestBody appsBody, boolean isFollowUp, ByteString content) throws IOException {
+        okhttp3.Request request = chain.request();
+        write = Write.byLarkwire(request, appsBody, content);
+        attempt = writes.admit(request, write, isFollowUp);
+        if (attempt.replay != null) {
+            return;
+        }
+        sentAt = System.currentTimeMillis();
+        events.requestBegan(request);
+        if (request.body() != null && content != null) {
+            events.requestBodyEnded(content.size());
+        }
+        Urgency urgency = Marks.tag(request, Urgency.class);
+        Request converted = convert(chain, content, urgency == null ? null : urgency.get());
+        if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
+            throw new LarkwireException(new RequestException.Cancelled());
+        }
+        attempt.leaves();
+        BodyShape shape = content != null ? BodyShape.WHOLE : isDuplex ? BodyShape.DUPLEX : BodyShape.UPLOAD;
+        call = new BlockingCall(connection.start(converted, shape), cancellation::isDue);
+        if (urgency != null) {
+            urgency.govern(call, converted.getUrgency());
+        }
+        progress = new Progress(call, isDuplex ? null : Marks.tag(request, UploadListener.class));
+        if (content == null) {
+            sink = new BodySink(call, chain.writeTimeoutMillis(), progress, events::requestBodyEnded);
+        }
+    }
+
+    private ResponseStart awaitHead(Chain chain) throws IOException {
+        // The library keeps the deadline of any request that is not duplex.
+        long limitMs = isDuplex ? chain.readTimeoutMillis() : 0;
+        try {
+            ResponseStart start = call.head(progress.during(() -> {
+                long leftMs = limitMs == 0 ? Long.MAX_VALUE : limitMs - sink.closedForMillis();
+                if (leftMs <= 0) {
+                    String reason = "no response came within the read timeout";
+                    throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
+                }
+                return leftMs;
+            }));
+            if (isDuplex) {
+                cancellation.liftTimeout();
+            }
+            return start;
+        } catch (LarkwireException failed) {
+            attempt.failed(failed.getOutcome(), call.handle());
+            challenge = call.challenge();
+            events.responseFailed(failed);
+            throw failed;
+        } catch (RuntimeException ofTheListener) {
+            attempt.failed(new RequestException.Cancelled(), call.handle());
+            throw ofTheListener;
+        }
     }
 
     /** A server that is no edge can pass on the verdict of a call of its own. */
@@ -209,24 +263,25 @@ final class Exchange {
         return wasKeyed && received.getHandle().hasLedger() || !owner.client().edges().isEmpty();
     }
 
-    private Request convert(okhttp3.Request request, Writes.Attempt attempt, byte[] content, long timeoutMs) {
+    private Request convert(Chain chain, ByteString content, Integer urgency) throws IOException {
+        okhttp3.Request request = withKey(chain.request(), attempt.key);
         List<Header> headers = new ArrayList<>();
         for (int index = 0; index < request.headers().size(); index++) {
             String name = request.headers().name(index);
-            if (!OF_THE_CONNECTION.matcher(name).matches()) {
+            if (!NOT_SENT.matcher(name).matches()) {
                 headers.add(new Header(name, request.headers().value(index)));
             }
         }
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
-        return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, attempt.handle,
-                attempt.isPayment(), attempt.isRepeatable(), owner.eligibility().lists(request.url()), false);
+        return new Request(url.toString(), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
+                isDuplex ? 0L : chain.readTimeoutMillis(), attempt.handle, attempt.isPayment(), attempt.isRepeatable(),
+                owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()));
     }
 
-    private okhttp3.Response head(Chain chain, BlockingCall call, Head received, long sentAt) throws IOException {
+    private okhttp3.Response head(Chain chain, Head received, Metrics metrics) throws IOException {
         if (received.getStatus() == 407) {
             throw new ProtocolException("got 407 with no proxy in use");
         }
-        Metrics metrics = call.metrics();
         owner.record(chain.call(), metrics);
         connection.reached(metrics);
         return new okhttp3.Response.Builder()
@@ -241,8 +296,7 @@ final class Exchange {
                 .build();
     }
 
-    private okhttp3.Response respond(Chain chain, BlockingCall call, Writes.Attempt attempt, okhttp3.Response head)
-            throws IOException {
+    private okhttp3.Response respond(Chain chain, okhttp3.Response head) throws IOException {
         events.headReceived(connection, head);
         BodySource.Listener listener = new BodySource.Listener() {
             @Override
@@ -263,10 +317,10 @@ final class Exchange {
         };
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
-        long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
-        BodySource body = new BodySource(call, cancellation, listener, sink == null && attempt.needsKeeping(),
-                chain.readTimeoutMillis(), () -> sink == null ? Long.MAX_VALUE : sink.closedForMillis());
-        if (length == 0 && sink == null) {
+        long length = stated != null && LENGTH.matcher(stated).matches() ? Long.parseLong(stated) : -1;
+        BodySource body = new BodySource(call, cancellation, listener, !isDuplex && attempt.needsKeeping(),
+                chain.readTimeoutMillis(), () -> isDuplex ? sink.closedForMillis() : Long.MAX_VALUE);
+        if (length == 0 && !isDuplex) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);
         }

@@ -1,33 +1,23 @@
 // Kotlin conveniences over the generated bindings. Copy this folder into the app beside them.
 package larkwire
 
+import com.sun.jna.CallbackThreadInitializer
+import com.sun.jna.Native
 import java.io.IOException
-import java.io.InterruptedIOException
-import java.lang.ref.WeakReference
 import java.net.Proxy
 import java.net.ProxySelector
 import java.net.URI
 import java.security.KeyStore
-import java.util.concurrent.ScheduledThreadPoolExecutor
 import java.util.function.BooleanSupplier
-import java.util.function.LongSupplier
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
 import kotlin.io.encoding.Base64
-import kotlin.time.Duration.Companion.nanoseconds
 import kotlinx.coroutines.CoroutineScope
-import kotlinx.coroutines.CoroutineStart
-import kotlinx.coroutines.Job
-import kotlinx.coroutines.SupervisorJob
-import kotlinx.coroutines.TimeoutCancellationException
-import kotlinx.coroutines.asCoroutineDispatcher
 import kotlinx.coroutines.async
-import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.firstOrNull
 import kotlinx.coroutines.flow.flow
-import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
-import kotlinx.coroutines.withTimeout
 import kotlinx.coroutines.withTimeoutOrNull
 
 private fun platformTrust(): X509TrustManager {
@@ -41,10 +31,15 @@ fun platformRoots(): String = platformTrust().acceptedIssuers.joinToString("") {
     "-----BEGIN CERTIFICATE-----\n${Base64.Pem.encode(it.encoded)}\n-----END CERTIFICATE-----\n"
 }
 
-/** Tells the library where the system has a proxy. */
+/** JNA would otherwise attach the waking thread to the JVM, and detach it, each time that it resumes a coroutine. */
+private fun keepWakersAttached() =
+    Native.setCallbackThreadInitializer(uniffiRustFutureContinuationCallbackImpl, CallbackThreadInitializer(true, false, "larkwire wake"))
+
+/** Tells the library where the system has a proxy. It is set up with the first [Client]. */
 internal object SystemProxy : ProxyLookup {
     init {
         setProxyLookup(this)
+        keepWakersAttached()
     }
 
     fun installed(bypass: Boolean) = bypass
@@ -74,11 +69,14 @@ fun Call.body(): Flow<ByteArray> = flow {
     }
 }
 
-/** Writes each of [pieces] to a call from [Client.open], and finishes it. If they fail or are cancelled, so is the request. */
+/**
+ * Writes each of [pieces] to a call from [Client.open] or [Client.upload], and finishes it. If they fail or are cancelled, so is
+ * the request. It returns early if the server has answered and takes no more, and the response then says why.
+ */
 suspend fun Call.writeAll(pieces: Flow<ByteArray>) {
     try {
-        pieces.collect { write(it) }
-        finish()
+        val refused = pieces.firstOrNull { !offer(it) }
+        if (refused == null) finish()
     } catch (failure: Throwable) {
         cancel()
         throw failure
@@ -111,6 +109,13 @@ private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
 }
 
 @Throws(IOException::class)
+internal fun connectedPeer(client: Client, request: Request): Peer? = try {
+    client.connectedPeer(request)
+} catch (outcome: RequestException) {
+    throw LarkwireException(outcome)
+}
+
+@Throws(IOException::class)
 internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer? =
     unlessCancelled(isCancelled) { if (isLive) client.livePeer(request) else client.peer(request) }
 
@@ -133,118 +138,14 @@ private fun <T> unlessCancelled(isCancelled: BooleanSupplier, step: suspend () -
     result.await()
 }
 
-/** A [Call] for Java, which cannot call suspending functions. Any thread may close it. */
-class BlockingCall(private val call: Call, private val isCancelled: BooleanSupplier) : AutoCloseable {
-    private var offset = 0L
-    private val watcher: Job = watch(WeakReference(this))
-
-    init {
-        watcher.start()
-    }
-
-    @Throws(IOException::class)
-    fun head(): Head = await { call.head() }
-
-    /** The same, but it cancels the request once [isLate]. */
-    @Throws(IOException::class)
-    fun head(isLate: BooleanSupplier): Head = await {
-        var head: Head? = null
-        while (head == null) {
-            if (isLate.asBoolean) throw RequestException.OutcomeUnknown(Cause.TIMEOUT, "no response came within the read timeout", null)
-            head = withTimeoutOrNull(CANCEL_POLL_MS) { call.head() }
-        }
-        head
-    }
-
-    /** The next part of the body, or null at its end. If none comes within [nanos], the request is cancelled. */
-    @JvmOverloads
-    @Throws(IOException::class)
-    fun read(nanos: Long = Long.MAX_VALUE): ByteArray? = within(nanos) { call.read(offset) }?.also { offset += it.size }
-
-    /** The same, but it also fails once it has waited for [limitMs] since the request ended, which was [sentForMs] ago. */
-    @Throws(IOException::class)
-    fun read(nanos: Long, limitMs: Long, sentForMs: LongSupplier): ByteArray? = within(nanos) {
-        var leftMs = limitMs
-        while (leftMs > 0) {
-            withTimeoutOrNull(leftMs) { listOf(call.read(offset)) }?.let { return@within it.single() }
-            leftMs = limitMs - sentForMs.asLong
-        }
-        throw RequestException.OutcomeUnknown(Cause.TIMEOUT, "the response's body made no progress for $limitMs ms", null)
-    }?.also { offset += it.size }
-
-    /** If there is no room within [nanos], the request is cancelled. If the write is refused, the response can still be read. */
-    @Throws(IOException::class)
-    fun write(bytes: ByteArray, nanos: Long) {
-        val refusal = within(nanos) {
-            try {
-                call.write(bytes)
-                null
-            } catch (refusal: RequestException) {
-                refusal
-            }
-        }
-        if (refusal != null) throw LarkwireException(refusal)
-    }
-
-    private fun <T> within(nanos: Long, step: suspend () -> T): T = try {
-        await { withTimeout(nanos.nanoseconds) { step() } }
-    } catch (_: TimeoutCancellationException) {
-        throw InterruptedIOException("timeout")
-    }
-
-    @Synchronized
-    fun finish() {
-        if (!call.uniffiIsDestroyed) call.finish()
-    }
-
-    @Throws(IOException::class)
-    fun trailers(): List<Header> = await { call.trailers() }
-
-    /** The handle that the request was sent with, if any, once [head] has returned or failed. */
-    fun handle(): Handle? {
-        var wasInterrupted = false
-        while (true) {
-            try {
-                return runBlocking { call.paymentHandle() }.also { if (wasInterrupted) Thread.currentThread().interrupt() }
-            } catch (_: InterruptedException) {
-                wasInterrupted = true
-            }
-        }
-    }
-
-    fun challenge(): Challenge? = call.challenge()
-
-    fun metrics(): Metrics? = call.metrics()
-
-    @Synchronized
-    override fun close() {
-        cancel()
-        call.close()
-    }
-
-    @Synchronized
-    private fun cancel() {
-        watcher.cancel()
-        if (!call.uniffiIsDestroyed) call.cancel()
-    }
-
-    private fun <T> await(step: suspend CoroutineScope.() -> T): T = try {
-        blocking(step)
-    } catch (failure: Exception) {
-        cancel()
-        throw if (call.uniffiIsDestroyed) LarkwireException(RequestException.Cancelled()) else failure
-    }
-
-    private companion object {
-        /** A thread of its own, since an app may block all of a shared pool in the very calls that are to end. */
-        val watchers = ScheduledThreadPoolExecutor(1) { Thread(it, "larkwire cancel").apply { isDaemon = true } }
-            .apply { removeOnCancelPolicy = true }
-            .let { CoroutineScope(it.asCoroutineDispatcher() + SupervisorJob()) }
-
-        /** OkHttp gives an interceptor no callback for cancellation. A call that the app has lost is not kept. */
-        fun watch(watched: WeakReference<BlockingCall>) = watchers.launch(start = CoroutineStart.LAZY) {
-            do delay(CANCEL_POLL_MS) while (watched.get()?.isCancelled?.asBoolean == false)
-            watched.get()?.cancel()
+/** Waits for a [step] that is about to end. An interrupt is kept for later. */
+internal fun <T> uninterruptibly(step: suspend () -> T): T {
+    var wasInterrupted = false
+    while (true) {
+        try {
+            return runBlocking { step() }.also { if (wasInterrupted) Thread.currentThread().interrupt() }
+        } catch (_: InterruptedException) {
+            wasInterrupted = true
         }
     }
 }

@@ -5,12 +5,15 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What OkHttp does not show an interceptor. Fields are found by type, which differs less by version than names do. */
 final class Internals {
     private static final Map<Class<?>, Field[]> FIELDS = new ConcurrentHashMap<>();
+    private static final Map<List<Object>, Optional<Method>> METHODS = new ConcurrentHashMap<>();
 
     private Internals() {}
 
@@ -76,14 +79,23 @@ final class Internals {
 
     /** Calls a method that only some versions have. Returns null if this one lacks it. */
     static Object call(Object target, Class<?> owner, String name, Class<?>[] types, Object... arguments) {
+        Optional<Method> method = METHODS.computeIfAbsent(Arrays.asList(owner, name), unused -> method(owner, name, types));
+        try {
+            return method.isPresent() ? method.get().invoke(target, arguments) : null;
+        } catch (IllegalAccessException impossible) {
+            throw new AssertionError(impossible);
+        } catch (InvocationTargetException failure) {
+            throw new IllegalStateException(failure.getCause());
+        }
+    }
+
+    private static Optional<Method> method(Class<?> owner, String name, Class<?>[] types) {
         try {
             Method method = owner.getDeclaredMethod(name, types);
             method.setAccessible(true);
-            return method.invoke(target, arguments);
-        } catch (NoSuchMethodException | IllegalAccessException absent) {
-            return null;
-        } catch (InvocationTargetException failure) {
-            throw new IllegalStateException(failure.getCause());
+            return Optional.of(method);
+        } catch (NoSuchMethodException absent) {
+            return Optional.empty();
         }
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.X509TrustManager;
 import okhttp3.Dispatcher;
@@ -34,10 +35,15 @@ public final class LarkwireInterceptor implements Interceptor {
 
     /** Above the calls that a phone has open. OkHttp's own limit is five a host, so a ride's call would queue behind tiles. */
     private static final int CALLS_AT_ONCE = 256;
+    /** OkHttp's default read and write timeouts. They are there to find a dead connection, which Larkwire does by itself. */
+    private static final int OKHTTP_TIMEOUT_MS = 10_000;
+    /** Larkwire's own default. It outlasts a tunnel, and an edge's wait for its backend. */
+    private static final int TIMEOUT_MS = 75_000;
 
     private final Client client;
     private final Fallback fallback;
     private final Eligibility eligibility;
+    private final Places places;
     private final Map<okhttp3.Call, Metrics> metrics = Collections.synchronizedMap(new WeakHashMap<>());
     private final Map<okhttp3.Call, Handle> handles = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -55,6 +61,7 @@ public final class LarkwireInterceptor implements Interceptor {
         this.client = client;
         this.fallback = fallback;
         this.eligibility = new Eligibility(client.config(), client::edges, takes);
+        this.places = new Places(client);
     }
 
     /**
@@ -62,6 +69,8 @@ public final class LarkwireInterceptor implements Interceptor {
      *
      * <p>It puts the interceptor before all others, where it sees all that they do, and lets the builder's dispatcher run
      * 256 calls at once. So call it after any {@code dispatcher(...)}, and once for each host.
+     *
+     * <p>A read or write timeout of 10 s, which is OkHttp's default, becomes 75 s. To have 10 s, set it afterwards.
      */
     public static LarkwireInterceptor install(OkHttpClient.Builder builder, Client client, String host) {
         return install(builder, client, host, null);
@@ -81,7 +90,14 @@ public final class LarkwireInterceptor implements Interceptor {
         LarkwireInterceptor interceptor = new LarkwireInterceptor(client, url -> Fallback.isAt(origin, url), fallback);
         builder.interceptors().add(0, interceptor);
         Trust.setUnlessChosen(builder);
-        Dispatcher dispatcher = builder.build().dispatcher();
+        OkHttpClient settings = builder.build();
+        if (settings.readTimeoutMillis() == OKHTTP_TIMEOUT_MS) {
+            builder.readTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        }
+        if (settings.writeTimeoutMillis() == OKHTTP_TIMEOUT_MS) {
+            builder.writeTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        }
+        Dispatcher dispatcher = settings.dispatcher();
         dispatcher.setMaxRequests(Math.max(dispatcher.getMaxRequests(), CALLS_AT_ONCE));
         dispatcher.setMaxRequestsPerHost(Math.max(dispatcher.getMaxRequestsPerHost(), CALLS_AT_ONCE));
         return interceptor;
@@ -121,6 +137,19 @@ public final class LarkwireInterceptor implements Interceptor {
     /** Null if it has none. */
     Fallback fallback() {
         return fallback;
+    }
+
+    Places places() {
+        return places;
+    }
+
+    /** The place of the chain's request in the order of its latest value, or null if it names none. */
+    Latest placeOf(Chain chain, OkHttpClient http) throws IOException {
+        String name = chain.request().header(Places.HEADER);
+        if (name != null && !name.equals(chain.call().request().header(Places.HEADER))) {
+            throw Writes.refusal(chain.request(), "an interceptor has set " + Places.HEADER + ", too late to fix its order. Set it before newCall");
+        }
+        return name == null ? null : places.of(chain.call(), http.dispatcher());
     }
 
     Eligibility eligibility() {

@@ -1,10 +1,15 @@
 package larkwire;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import larkwire.LarkwireInterceptor.Kind;
 
 /** What a request says of itself. A read says nothing: a redirect's GET inherits a payment's marks, and has no use for them. */
 final class Marks {
     static final String KEY = "Idempotency-Key";
+    private static final int MAX_METHODS = 32;
+    /** The library's answers. Each stage of a call asks. */
+    private static final Map<String, Boolean> IS_READ = new ConcurrentHashMap<>();
 
     final boolean isWrite;
     final Handle handle;
@@ -13,7 +18,7 @@ final class Marks {
     final Kind kind;
 
     Marks(okhttp3.Request request) {
-        isWrite = !LarkwireKt.isRead(request.method());
+        isWrite = !isRead(request.method());
         handle = isWrite ? tag(request, Handle.class) : null;
         key = isWrite ? request.header(KEY) : null;
         kind = isWrite ? tag(request, Kind.class) : null;
@@ -23,8 +28,12 @@ final class Marks {
         return handle != null || key != null || kind == Kind.PAYMENT;
     }
 
+    private static boolean isRead(String method) {
+        return IS_READ.size() < MAX_METHODS ? IS_READ.computeIfAbsent(method, LarkwireKt::isRead) : LarkwireKt.isRead(method);
+    }
+
     /** OkHttp files the argument of {@code tag(Object)} under Object. */
-    private static <T> T tag(okhttp3.Request request, Class<T> type) {
+    static <T> T tag(okhttp3.Request request, Class<T> type) {
         T typed = request.tag(type);
         return typed == null && type.isInstance(request.tag()) ? type.cast(request.tag()) : typed;
     }

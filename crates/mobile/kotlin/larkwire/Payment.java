@@ -55,7 +55,7 @@ final class Payment {
         }
         boolean isFirstReading = content == null;
         try {
-            if (fixedBy(own.body()).equals(Exchange.read(body))) {
+            if (fixedBy(own.body()).equals(Outbox.readPayment(body))) {
                 return content;
             }
         } catch (ProtocolException spent) {
@@ -68,7 +68,7 @@ final class Payment {
 
     private ByteString fixedBy(RequestBody body) throws IOException {
         if (content == null) {
-            content = Exchange.read(body);
+            content = Outbox.readPayment(body);
         }
         return content;
     }

@@ -73,6 +73,7 @@ final class Transport implements Interceptor {
             Transport transport = install(chain);
             if (!transport.owners.contains(owner)) {
                 transport.owners.add(0, owner);
+                owner.places().of(chain.call(), transport.client.dispatcher());
                 if (owner.eligibility().lists(chain.call().request().url())) {
                     transport.writes.becomeOurs();
                 }
@@ -193,9 +194,6 @@ final class Transport implements Interceptor {
         } catch (IOException failure) {
             throw writes.conclude(failure);
         } finally {
-            if (upload != null) {
-                upload.rest();
-            }
             turn.unlock();
         }
     }
@@ -254,9 +252,6 @@ final class Transport implements Interceptor {
                 }
                 payment.checkTarget(request);
             }
-            if (upload != null) {
-                upload.resumeFor(body);
-            }
             Objection objection = null;
             for (LarkwireInterceptor owner : owners) {
                 try {
@@ -265,18 +260,26 @@ final class Transport implements Interceptor {
                     if (!raised.isForeign) {
                         writes.becomeOurs();
                     }
-                    objection = raised;
+                    // The owner of its host knows best.
+                    objection = objection == null || objection.isForeign ? raised : objection;
                 }
             }
             if (payment != null) {
-                String reason = "a request with a handle, an Idempotency-Key or the tag PAYMENT is never left to OkHttp, but "
-                        + objection.getMessage();
-                throw new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));
+                throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
             }
+            if (request.header(Places.HEADER) != null) {
+                throw neverLeft(Places.HEADER, objection);
+            }
+            owners.get(0).eligibility().logLeft(request.url(), objection);
         } catch (IOException failure) {
             throw new Final(failure);
         }
         return connect.intercept(chain);
+    }
+
+    private static LarkwireException neverLeft(String mark, Objection objection) {
+        String reason = "a request with " + mark + " is never left to OkHttp, but " + objection.getMessage();
+        return new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));
     }
 
     /** The stage between the network interceptors and OkHttp's own exchange. */
@@ -303,21 +306,15 @@ final class Transport implements Interceptor {
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
         if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && new Marks(chain.request()).key == null
+                && chain.request().header(Places.HEADER) == null
                 && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
-            reachOrFallBack(owner);
+            reachOrFallBack(owner, chain.request().url());
         }
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
         writes.becomeOurs();
-        if (body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0) {
-            if (upload == null || !upload.canStandFor(body)) {
-                if (upload != null) {
-                    upload.abandon();
-                }
-                upload = new Upload(body, cancellation);
-            }
-            if (!upload.endsWithin(Eligibility.MAX_BODY_BYTES)) {
-                throw owner.eligibility().tooLong(chain.request().url());
-            }
+        boolean isUnsized = body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0;
+        if (isUnsized && (upload == null || !upload.standsFor(body))) {
+            upload = new Upload(body);
         }
         Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
         okhttp3.Response response = NetworkChain.run(
@@ -331,13 +328,15 @@ final class Transport implements Interceptor {
     }
 
     /** An edge that is not trusted is no reason to go elsewhere. */
-    private void reachOrFallBack(LarkwireInterceptor owner) throws IOException {
+    private void reachOrFallBack(LarkwireInterceptor owner, HttpUrl url) throws IOException {
         try {
             ExtrasKt.reach(owner.client(), cancellation::isDue);
         } catch (LarkwireException failure) {
             RequestException outcome = failure.getOutcome();
             if (outcome instanceof RequestException.NotProcessed && ((RequestException.NotProcessed) outcome).getKind() == Cause.NETWORK) {
                 writes.becomeOurs();
+                String reason = "no edge can be reached, so it goes to " + owner.fallback().host();
+                owner.eligibility().logLeft(url, new Objection(Cause.NETWORK, reason));
                 throw new Fallback.Wanted(owner.fallback());
             }
             throw failure;
@@ -345,7 +344,7 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Request withUpload(okhttp3.Request request) {
-        boolean isBegun = upload != null && upload.canStandFor(request.body());
+        boolean isBegun = upload != null && upload.standsFor(request.body());
         return isBegun ? request.newBuilder().method(request.method(), upload).build() : request;
     }
 

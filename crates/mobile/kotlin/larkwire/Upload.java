@@ -2,9 +2,6 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import okhttp3.MediaType;
 import okhttp3.RequestBody;
 import okio.Buffer;
@@ -13,37 +10,20 @@ import okio.ForwardingSink;
 import okio.Okio;
 
 /**
- * A request's body of unknown length, of which only the start is held in memory.
+ * Stands in for a request's body of unknown length.
  *
- * <p>Such a body can often be written just once, and it may prove too long for Larkwire. So a thread of its own writes
- * it, and waits there until OkHttp has a connection for the rest.
+ * <p>Such a body can often be written just once, and no length shows that a second try is short. So a copy answers for it,
+ * and one that says it is one-shot and has left no whole copy fails.
  */
 final class Upload extends RequestBody {
-    private static final long PART_BYTES = 64 << 10;
-    /** How long one that nobody has asked for is kept for a retry. Nothing tells an interceptor that none will come. */
-    private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
-    private static final Object END = new Object();
-
     private final RequestBody body;
-    private final Cancellation cancellation;
-    /** Buffers, and then {@link #END} or what the body threw. */
-    private final BlockingQueue<Object> parts = new ArrayBlockingQueue<>(4);
-    private final Buffer start = new Buffer();
-    private volatile boolean isAbandoned;
-    /** When its last pass ended, or null during one. */
-    private Long restingSince;
-    /** OkHttp or Larkwire has asked for its bytes, as OkHttp by itself would have asked the body. */
-    private boolean wasAsked;
-    private boolean hasEnded;
-    /** The start has been let go. */
-    private boolean isSpent;
+    private final Buffer copy = new Buffer();
+    private Copy state = Copy.UNWRITTEN;
 
-    Upload(RequestBody body, Cancellation cancellation) {
+    private enum Copy { UNWRITTEN, PARTIAL, LOST, WHOLE }
+
+    Upload(RequestBody body) {
         this.body = body;
-        this.cancellation = cancellation;
-        Thread writer = new Thread(this::write, "larkwire upload");
-        writer.setDaemon(true);
-        writer.start();
     }
 
     /** The body that {@code body} stands in for, or else itself. */
@@ -55,41 +35,8 @@ final class Upload extends RequestBody {
         return body != null && Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
     }
 
-    boolean canStandFor(RequestBody other) {
-        return body == other && !isSpent && (hasEnded || !isAbandoned);
-    }
-
-    boolean endsWithin(long limit) throws IOException {
-        while (!hasEnded && start.size() <= limit) {
-            takePart();
-        }
-        return hasEnded;
-    }
-
-    /** Its pass is over. A retry needs it, since the body may be unable to give its start again. */
-    synchronized void rest() {
-        restingSince = System.nanoTime();
-        isAbandoned |= isSpent;
-    }
-
-    /** Fails if {@code next} may draw on the same source, which has then lost its start to this. */
-    synchronized void resumeFor(RequestBody next) throws IOException {
-        if (canStandFor(next)) {
-            restingSince = null;
-        } else if (!wasAsked && next != null && next.contentLength() < 0) {
-            String reason = "the request was not sent, since an earlier try has read the start of an upload that this"
-                    + " one may lack. Send it in a new call, with a new body";
-            throw new LarkwireException(new RequestException.NotProcessed(Cause.INVALID_REQUEST, reason));
-        }
-    }
-
-    private synchronized boolean isWanted() {
-        isAbandoned |= restingSince != null && (System.nanoTime() - restingSince > REST_NANOS || cancellation.isDue());
-        return !isAbandoned;
-    }
-
-    void abandon() {
-        isAbandoned = true;
+    boolean standsFor(RequestBody other) {
+        return body == other;
     }
 
     @Override
@@ -104,77 +51,45 @@ final class Upload extends RequestBody {
 
     @Override
     public void writeTo(BufferedSink sink) throws IOException {
-        wasAsked = true;
-        if (isSpent) {
-            if (isOneShot()) {
-                throw new ProtocolException("the request's one-shot body has already been written");
-            }
-            body.writeTo(sink);
+        if (state == Copy.WHOLE) {
+            sink.writeAll(copy.clone());
             return;
         }
-        isSpent = !hasEnded;
-        sink.writeAll(isSpent ? start : start.clone());
-        while (!hasEnded) {
-            takePart();
-            sink.writeAll(start);
-            if (parts.isEmpty()) {
-                sink.flush();
-            }
+        if (state != Copy.UNWRITTEN && isOneShot()) {
+            throw new ProtocolException("the request's one-shot body has already been written");
         }
-    }
-
-    private void takePart() throws IOException {
-        Object part = cancellation.await(parts::poll);
-        if (part instanceof Throwable) {
-            wasAsked = isSpent = true;
-        }
-        if (part instanceof IOException) {
-            throw (IOException) part;
-        } else if (part instanceof Error) {
-            throw (Error) part;
-        } else if (part instanceof RuntimeException) {
-            throw (RuntimeException) part;
-        } else if (part instanceof Throwable) {
-            throw new IOException((Throwable) part);
-        } else if (part == END) {
-            hasEnded = true;
-        } else {
-            start.writeAll((Buffer) part);
-        }
-    }
-
-    private void write() {
-        BufferedSink sink = Okio.buffer(new ForwardingSink(Okio.blackhole()) {
+        state = Copy.PARTIAL;
+        copy.clear();
+        BufferedSink copying = Okio.buffer(new ForwardingSink(sink) {
             @Override
             public void write(Buffer source, long count) throws IOException {
-                for (long left = count; left > 0; left -= PART_BYTES) {
-                    Buffer part = new Buffer();
-                    part.write(source, Math.min(left, PART_BYTES));
-                    if (!offer(part)) {
-                        throw new IOException("the request has ended");
-                    }
+                if (state == Copy.PARTIAL && copy.size() + count <= Outbox.MAX_WHOLE_BYTES) {
+                    source.copyTo(copy, 0, count);
+                } else {
+                    lose();
+                }
+                try {
+                    super.write(source, count);
+                } catch (IOException failure) {
+                    // The body may catch this, and return as if it had ended.
+                    lose();
+                    throw failure;
                 }
             }
+
+            /** The sink is its caller's to close. */
+            @Override
+            public void close() {}
         });
-        try {
-            body.writeTo(sink);
-            sink.close();
-            offer(END);
-        } catch (Throwable failure) {
-            offer(failure);
+        body.writeTo(copying);
+        copying.close();
+        if (state == Copy.PARTIAL) {
+            state = Copy.WHOLE;
         }
     }
 
-    private boolean offer(Object part) {
-        while (isWanted()) {
-            try {
-                if (parts.offer(part, 1, TimeUnit.SECONDS)) {
-                    return true;
-                }
-            } catch (InterruptedException byTheBody) {
-                // Only being abandoned ends this thread, or its reader would wait for ever.
-            }
-        }
-        return false;
+    private void lose() {
+        state = Copy.LOST;
+        copy.clear();
     }
 }

@@ -10,8 +10,8 @@ final class Write {
     private final HttpUrl url;
     /** From before the network interceptors, which often wrap it anew on each pass. */
     private final RequestBody body;
-    /** Of the body's bytes. Null if they are unknown until they have left. */
-    private final ByteString digest;
+    /** Of the body's bytes. Null until all of them have been seen. */
+    private volatile ByteString digest;
     private final boolean isByLarkwire;
 
     private Write(okhttp3.Request request, RequestBody body, ByteString digest, boolean isByLarkwire) {
@@ -22,13 +22,18 @@ final class Write {
         this.isByLarkwire = isByLarkwire;
     }
 
-    /** A duplex body has no {@code content}. */
+    /** A body that leaves as it is written has no {@code content}. */
     static Write byLarkwire(okhttp3.Request request, RequestBody body, ByteString content) {
         return new Write(request, body, content == null ? null : content.sha256(), true);
     }
 
     static Write byOkHttp(okhttp3.Request request, RequestBody body) {
         return new Write(request, body, null, false);
+    }
+
+    /** Its body has left as it was written, to its end. */
+    void hasEnded(ByteString sha256) {
+        digest = sha256;
     }
 
     boolean isByLarkwire() {

@@ -322,6 +322,11 @@ final class Writes {
         return payment != null || key != null;
     }
 
+    /** Whether the next write will be compared with an earlier one, for which its bytes are needed. */
+    synchronized boolean compares() {
+        return place == Place.CHALLENGED || place == Place.TAKEN;
+    }
+
     synchronized int mayHaveRun() {
         return mayHaveRun;
     }
