@@ -14,7 +14,7 @@ Only `finish` ends the body. A dropped writer is an error for the request, and s
 
 OkHttp does not time reads while a duplex body is open, and stops the call timeout at the head. With the read timeout passed on as for other requests, a quiet rider's stream would end after 10 s.
 
-Bodies over 8 MiB that are not duplex are still left to OkHttp, now with a warning.
+Bodies over 8 MiB that are not duplex were still left to OkHttp. That is superseded by [okhttp-uploads.md](okhttp-uploads.md).
 
 ## The fallback host
 
@@ -29,4 +29,4 @@ A client with pins falls back only to a host with pins ([F522](bugs/bug-F522-fal
 An idle client is never offline, so each request would have to find the silence anew. One wait for an edge therefore goes on after its callers have left.
 
 `install` takes one host and not a filter, since one fallback for several hosts would answer for the wrong one. It leaves the timeouts alone: OkHttp's
-default of 10 s cannot be told from an app's choice of it.
+default of 10 s cannot be told from an app's choice of it. That is superseded by [whole-ride.md](whole-ride.md).

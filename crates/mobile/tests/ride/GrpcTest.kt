@@ -1,0 +1,188 @@
+// grpc-java's stubs on GrpcChannel against grpcio: through Larkwire, and through plain OkHttp, which must agree.
+package ride
+
+import io.grpc.CallOptions
+import io.grpc.Channel
+import io.grpc.ClientCall
+import io.grpc.Context
+import io.grpc.Metadata
+import io.grpc.MethodDescriptor
+import io.grpc.MethodDescriptor.MethodType
+import io.grpc.Status
+import io.grpc.Status.Code
+import io.grpc.stub.ClientCalls
+import java.io.InputStream
+import java.lang.ref.WeakReference
+import java.util.concurrent.CopyOnWriteArrayList
+import java.util.concurrent.TimeUnit
+import kotlin.test.assertContentEquals
+import kotlin.test.assertEquals
+import kotlin.test.assertTrue
+import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.channels.toList
+import larkwire.Client
+import larkwire.Handle
+import larkwire.LarkwireInterceptor
+import larkwire.Request
+import larkwire.grpc.GrpcChannel
+import okhttp3.Call
+import okhttp3.EventListener
+import okhttp3.Protocol
+import okhttp3.Response
+
+private object Text : MethodDescriptor.Marshaller<String> {
+    override fun stream(value: String) = value.byteInputStream()
+
+    override fun parse(stream: InputStream) = stream.readBytes().decodeToString()
+}
+
+private fun method(name: String, type: MethodType) =
+    MethodDescriptor.newBuilder(Text, Text).setFullMethodName("test.Kinds/$name").setType(type).build()
+
+private val one = method("One", MethodType.UNARY)
+private val split = method("Split", MethodType.SERVER_STREAMING)
+private val join = method("Join", MethodType.CLIENT_STREAMING)
+private val both = method("Both", MethodType.BIDI_STREAMING)
+private val kinds = listOf(one, split, join, both)
+
+private val text = Metadata.Key.of("x-echo", Metadata.ASCII_STRING_MARSHALLER)
+private val binary = Metadata.Key.of("x-echo-bin", Metadata.BINARY_BYTE_MARSHALLER)
+
+private class Open(val call: ClientCall<String, String>) : ClientCall.Listener<String>() {
+    val messages = kotlinx.coroutines.channels.Channel<String>(Int.MAX_VALUE)
+    val ready = kotlinx.coroutines.channels.Channel<Unit>(1)
+    val end = CompletableDeferred<Pair<Status, Metadata>>()
+
+    fun sendAll(vararg all: String) = apply {
+        all.forEach(call::sendMessage)
+        call.halfClose()
+    }
+
+    suspend fun result() = messages.toList() to end.await().first.code
+
+    override fun onMessage(message: String) {
+        messages.trySend(message)
+        call.request(1)
+    }
+
+    override fun onReady() {
+        ready.trySend(Unit)
+    }
+
+    override fun onClose(status: Status, trailers: Metadata) {
+        messages.close()
+        end.complete(status to trailers)
+    }
+}
+
+private fun Channel.open(kind: MethodDescriptor<String, String>, options: CallOptions = CallOptions.DEFAULT, headers: Metadata = Metadata()) =
+    Open(newCall(kind, options)).apply {
+        call.start(this, headers)
+        call.request(1)
+    }
+
+private fun within(seconds: Long) = CallOptions.DEFAULT.withDeadlineAfter(seconds, TimeUnit.SECONDS)
+
+private class Seen : EventListener() {
+    val protocols = CopyOnWriteArrayList<Protocol>()
+    val calls = CopyOnWriteArrayList<WeakReference<Call>>()
+
+    override fun callStart(call: Call) {
+        calls += WeakReference(call)
+    }
+
+    override fun responseHeadersEnd(call: Call, response: Response) {
+        protocols.addIfAbsent(response.protocol)
+    }
+}
+
+suspend fun grpcCalls() {
+    val edge = System.getenv("EDGES").substringBefore(',')
+    val larkwire = Client(configFor(listOf(edge)))
+    val seen = Seen()
+    val http = trustingBuilder().eventListener(seen).also { LarkwireInterceptor.install(it, larkwire, edge) }.build()
+    val channel = GrpcChannel(http, "https://$edge")
+    val plain = trustingBuilder().readTimeout(75, TimeUnit.SECONDS).writeTimeout(75, TimeUnit.SECONDS).build()
+    GrpcChannel(plain, "https://$edge").everyKind("plain OkHttp")
+    channel.everyKind("Larkwire")
+
+    step("a unary call with a handle runs once") { name ->
+        val handle = larkwire.prepare(Request("https://$edge/test.Kinds/One", "POST"))
+        for (each in listOf(handle, Handle.parse(handle.stored()))) {
+            val options = CallOptions.DEFAULT.withOption(GrpcChannel.TAG, each)
+            assertEquals("count $name", ClientCalls.blockingUnaryCall(channel, one, options, "count $name"))
+        }
+        assertEquals(listOf("ran"), records(name))
+    }
+    step("a writer that ignores isReady fails its stream, and not the phone's memory") { name ->
+        val open = channel.open(both).apply { call.sendMessage("hang $name") }
+        val megabyte = "x".repeat(1 shl 20)
+        repeat(1000) { if (!open.end.isCompleted) open.call.sendMessage(megabyte) }
+        assertEquals(emptyList<String>() to Code.RESOURCE_EXHAUSTED, open.result())
+    }
+    step("all of gRPC went over HTTP/3, and no call is left running or in memory") {
+        assertEquals(listOf(Protocol.QUIC), seen.protocols)
+        until { http.dispatcher.runningCallsCount() == 0 }
+        until { System.gc().run { seen.calls.all { it.get() == null } } }
+    }
+}
+
+private suspend fun Channel.everyKind(way: String) {
+    for (kind in kinds) {
+        val about = "over $way, ${kind.type}"
+        step("$about carries empty, small and large messages, with metadata and trailers") {
+            for (message in listOf("", "hello", "x".repeat(3_000_000))) {
+                val headers = Metadata().apply { put(text, "a b") }.apply { put(binary, byteArrayOf(0, -1)) }
+                val open = open(kind, headers = headers).sendAll(message)
+                assertTrue(listOf(message) to Code.OK == open.result(), "${open.end.await()}")
+                assertEquals("a b", open.end.await().second[text])
+                assertContentEquals(byteArrayOf(0, -1), open.end.await().second[binary])
+            }
+        }
+        step("$about gets the server's status and message") {
+            val status = open(kind).sendAll("fail").end.await().first
+            assertEquals(Code.FAILED_PRECONDITION to "no café + 100%", status.code to status.description)
+        }
+        step("$about tells the server its deadline, and keeps it") { name ->
+            assertTrue(open(kind, within(1000)).sendAll("deadline").result().first.single().toInt() in 800..1000)
+            assertEquals(emptyList<String>() to Code.DEADLINE_EXCEEDED, open(kind, within(1)).sendAll("hang $name").result())
+        }
+        step("$about is cancelled at the server, by its caller or its context") { name ->
+            for (way in listOf("caller", "context")) {
+                val context = Context.current().withCancellation()
+                val open = context.call { open(kind) }.apply { call.sendMessage("hang $way$name") }
+                if (kind.type.clientSendsOneMessage()) open.call.halfClose()
+                until { records(way + name).isNotEmpty() }
+                if (way == "caller") open.call.cancel("enough", null) else context.cancel(null)
+                assertEquals(emptyList<String>() to Code.CANCELLED, open.result())
+                until { records(way + name) == listOf("began", "ended") }
+            }
+        }
+    }
+    val many = List(500) { "$it" }
+    step("over $way, streams keep the order of many messages") {
+        assertEquals(many, ClientCalls.blockingServerStreamingCall(this@everyKind, split, CallOptions.DEFAULT, many.joinToString(",")).asSequence().toList())
+        assertEquals(listOf(many.joinToString(",")) to Code.OK, open(join).sendAll(*many.toTypedArray()).result())
+    }
+    step("over $way, each message is answered before the next, and a failure ends a stream that is still open") {
+        val open = open(both)
+        for (message in many) assertEquals(message, open.call.sendMessage(message).run { open.messages.receive() })
+        open.call.sendMessage("fail")
+        assertEquals(emptyList<String>() to Code.FAILED_PRECONDITION, open.result())
+    }
+    step("over $way, a writer that waits for isReady can send any amount") {
+        val open = open(both)
+        val message = "x".repeat(100_000)
+        var echoes = 0
+        repeat(300) {
+            while (!open.call.isReady) open.ready.receive()
+            open.call.sendMessage(message)
+            while (open.messages.tryReceive().isSuccess) echoes++
+        }
+        assertEquals(300 to Code.OK, open.sendAll().result().run { echoes + first.size to second })
+    }
+    step("over $way, an unknown method and a message that is too long have their statuses") {
+        assertEquals(Code.UNIMPLEMENTED, open(method("None", MethodType.UNARY)).sendAll("").result().second)
+        assertEquals(Code.RESOURCE_EXHAUSTED, open(one, CallOptions.DEFAULT.withMaxInboundMessageSize(4)).sendAll("hello").result().second)
+    }
+}
