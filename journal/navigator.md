@@ -87,8 +87,12 @@ Only the first and last were weighed against tests, and none but the last was bu
 
 ## A write after a rest
 
-A ping goes first, and a reset then costs a handshake. A fixed rest of 2 s would double the wait of an app that reports every 4 s, so the rest is one
-and a half times the gap between its writes, from 2 to 10 s. An app that writes at a steady pace thus still loses one write to a crash.
+A ping goes first, and a reset then costs a handshake. A fixed rest of 2 s would double the wait of an app that reports every 4 s, so the rest
+follows the gap between its writes. An app that writes at a steady pace thus still loses one write to a crash.
+
+It was first one and a half gaps, from 2 to 10 s, and its test had only steady writes. **That set the main number.** Rush hour's writes come at random, and its phones connect
+5 s ahead, so over 1% of small requests were held. Their p99 on `city` was 280 ms against 214 for 0.3.0, and 268 against 149 with no tiles or loss. The simulator lacks
+this layer, and showed 181. It is now eight gaps, from 2 to 10 s, and 10 s on a connection that has yet to be used. A least rest of 3 s failed the test of restarts.
 
 ## Drains
 

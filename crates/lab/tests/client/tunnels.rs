@@ -9,6 +9,8 @@ use larkwire::proto::Config;
 use larkwire::server::Interim;
 use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
 use larkwire_lab::link::LinkSpec;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
 use crate::network::Packet;
@@ -227,6 +229,24 @@ async fn writes_at_the_apps_usual_pace_are_not_held() {
             pass(gap_ms).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_are_writes_at_random_moments_from_an_app_that_connected_ahead() {
+    let world = world(1);
+    let held = join_all((0..50).map(async |seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let phone = world.connected_phone().await;
+        pass(5000).await;
+        let mut held = 0;
+        for _ in 0..40 {
+            pass((-1000.0 * (1.0 - random.random::<f64>()).ln()) as u64).await;
+            held += usize::from(timed_write(&phone).await.unwrap() > world.link.rtt * 3 / 2);
+        }
+        held
+    }));
+    let held: usize = held.await.iter().sum();
+    assert!(held <= 10, "{held} of 2,000 were held, which would set their p99");
 }
 
 type Firewall = fn(&Packet) -> bool;

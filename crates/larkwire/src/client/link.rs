@@ -37,6 +37,8 @@ const MAX_READS: usize = 16;
 const SHORTEST_REST: Duration = Duration::from_secs(2);
 /// This long is a rest whatever that pace, and also while open requests have the edge pinged now and then.
 const LONGEST_REST: Duration = Duration::from_secs(10);
+/// A rest is so many times the longest recent gap between writes. Under 1% of writes may be held even if they come at random.
+const GAPS_IN_A_REST: u32 = 8;
 
 /// A shared handle to a connection. The connection closes after the last handle and the last request.
 #[derive(Clone)]
@@ -69,7 +71,7 @@ struct Usage {
     requests: u64,
     last_request: Moment,
     last_write: Option<Instant>,
-    /// The time between the last two writes.
+    /// The longest recent time between two writes.
     write_gap: Duration,
 }
 
@@ -273,9 +275,11 @@ impl Link {
     pub(super) fn write_follows_a_rest(&self) -> bool {
         let Some(connection) = self.quic() else { return false };
         let usage = *self.usage.lock();
-        let usual = match connection.open_requests() {
-            0 => (usage.write_gap * 3 / 2).clamp(SHORTEST_REST, LONGEST_REST),
-            _ => LONGEST_REST,
+        // An app that connects ahead does so to have its first request go at once.
+        let has_fallen_idle = usage.requests > 0 && connection.open_requests() == 0;
+        let usual = match has_fallen_idle {
+            true => (usage.write_gap * GAPS_IN_A_REST).clamp(SHORTEST_REST, LONGEST_REST),
+            false => LONGEST_REST,
         };
         connection.heard_at().elapsed() + usage.last_request.time_asleep() > usual
     }
