@@ -157,3 +157,18 @@ Four cores hold two proxies at a time. The edge has no cache yet.
 100,000 phones that have yet to launch take 282 MiB. A phone with a connection takes 90 to 140 kB, most of it in the real client, and more when the fleet
 is short of CPU. A request with tiny tiles took 200 µs, and one with real tiles 460. So 100,000 phones on whole trips need about 12 GB, and 30 to 70 cores: CPU is the limit, and
 `--rate-percent` and `--tile-percent` are its levers. That is extrapolated from 2,000 phones.
+
+## After urgency, launches and early data
+
+This is cbce79b7, on real sockets and a busy machine, with seeds 31 to 33. It still [held too many writes](navigator.md#a-write-after-a-rest).
+
+| Small p99 in ms, median (worst) | Whole trips | Best peer, from the first run | Rush hour | Best peer, in the same run | Rush hour's floor |
+| --- | --- | --- | --- | --- | --- |
+| `city` | 393 (448) | 3,355 | | | |
+| The same with `priority` | 419 (442) | 2,134 | | | |
+| `airport` | 443 (467) | 4,600 | 337 (1,072) | 1,041 (1,058) | 185 |
+| `indoors-weak` | 3,760 (3,899) | 8,806 | 3,582 (3,637) | 4,170 (4,329) | 1,698 |
+| `train-b` | 6,996 (8,856) | 20,152 | 6,836 (10,011) | 13,631 (14,082) | 4,080 |
+| `train-a` | 26,903 (28,230) | 37,913 | 28,459 (29,327) | 43,385 (57,639) | 21,135 |
+
+Over the four recordings, with waits capped at 15 s, that is 0.37 of the best peer on whole trips and 0.61 in rush hour. The aim is 0.5, and rush hour's floor is 0.38. In 47 of its 72 runs the link's packets left late, by up to 41 ms.
