@@ -28,4 +28,5 @@ The price: a counting body shows false progress in a repeat. And a body that thr
 
 A body is now first asked for its bytes once there is an edge, as OkHttp asks once it has a connection. So the thread, its minute of waiting and the refusal of
 [F265](bugs/bug-F265-retried-upload-lost-its-start.md) are gone. A body of unknown length still has a stand-in, which keeps a copy of up to 8 MiB for a retry.
+At first it let a body that was cut short write itself again, as OkHttp does. That was wrong: [F758](bugs/bug-F758-retried-upload-sent-its-rest.md).
 At worst an upload so holds 16 MiB, and 300 MB pass through a heap of 256.

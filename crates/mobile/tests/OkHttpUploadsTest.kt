@@ -72,6 +72,21 @@ suspend fun uploadsThroughOkHttp() {
         assertEquals("200 5", elsewhere.fetch(get("/upload/$name").post(short)))
         if (!isOkHttp3) assertFailsWith<IOException> { elsewhere.fetch(get("/upload/$name").post(OneShot(120))) }
     }
+    test("so is one that does not say that it is one-shot") { name ->
+        fun retried(megabytes: Int, change: Request.Builder.(RequestBody) -> Unit = {}): String {
+            var left = megabytes * 100
+            val body = bodyOf(-1) { while (left-- > 0) write(ByteArray(10_000)) }
+            return ours(settings = again { it.newBuilder().url("$edge/open/upload/$name").apply { change(body) }.build() }).fetch(get("/upload/$name").post(body))
+        }
+        assertEquals("200 8000000", retried(8))
+        assertFailsWith<IOException> { retried(100) }
+        assertFailsWith<IOException> { retried(100) { post(bodyOf(-1, it::writeTo)) } }
+    }
+    test("a long upload of unknown length is sent again after a 401 only if it is as long") { name ->
+        var left = 10
+        assertFailsWith<IOException> { ours(settings = freshToken).fetch(get("/open/guarded-upload/$name").post(bodyOf(-1) { megabytes(left--) })) }
+        assertEquals("200 10000000", ours(settings = freshToken).fetch(get("/open/guarded-upload/$name").post(bodyOf(-1) { megabytes(10) })))
+    }
 
     same("an upload that is longer than the heap is whole", "200 300000000", { readTimeout(60, TimeUnit.SECONDS) }) {
         fetch(get("/open/upload/$it").post(bodyOf(300_000_000) { megabytes(300) }))

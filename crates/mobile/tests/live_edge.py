@@ -59,8 +59,8 @@ class Backend(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
-        if action == "upload":
-            return self.take_upload()
+        if action in ("upload", "guarded-upload"):
+            return self.take_upload(200 if action == "upload" or self.headers["authorization"] == "fresh" else 401)
         if action.startswith("echo"):
             return self.echo(action, name)
         if action.startswith("early"):
@@ -157,14 +157,14 @@ class Backend(BaseHTTPRequestHandler):
         while not self.counts[f"{name} is released"]:
             time.sleep(0.02)
 
-    def take_upload(self) -> None:
+    def take_upload(self, status: int) -> None:
         """Answers with its size."""
         if size := int(self.headers["content-length"] or 0):
-            return self.answer(str(len(self.rfile.read(size))).encode())
+            return self.answer(str(len(self.rfile.read(size))).encode(), status)
         while part := int(self.rfile.readline(), 16):
             size += len(self.rfile.read(part + 2)) - 2
         self.rfile.readline()
-        return self.answer(str(size).encode())
+        return self.answer(str(size).encode(), status)
 
     def echo(self, action: str, name: str) -> None:
         """Sends each chunk back as it comes. It counts their bytes, or -1 if the request is cut short."""

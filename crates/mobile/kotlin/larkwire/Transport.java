@@ -252,6 +252,9 @@ final class Transport implements Interceptor {
                 }
                 payment.checkTarget(request);
             }
+            if (upload != null && isUnsized(body)) {
+                upload.checkNotCutShort();
+            }
             Objection objection = null;
             for (LarkwireInterceptor owner : owners) {
                 try {
@@ -312,9 +315,8 @@ final class Transport implements Interceptor {
         }
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
         writes.becomeOurs();
-        boolean isUnsized = body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0;
-        if (isUnsized && (upload == null || !upload.standsFor(body))) {
-            upload = new Upload(body);
+        if (isUnsized(body) && (upload == null || !upload.standsFor(body))) {
+            upload = new Upload(body, cancellation);
         }
         Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
         okhttp3.Response response = NetworkChain.run(
@@ -341,6 +343,10 @@ final class Transport implements Interceptor {
             }
             throw failure;
         }
+    }
+
+    private static boolean isUnsized(RequestBody body) throws IOException {
+        return body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0;
     }
 
     private okhttp3.Request withUpload(okhttp3.Request request) {

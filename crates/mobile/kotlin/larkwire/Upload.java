@@ -12,18 +12,22 @@ import okio.Okio;
 /**
  * Stands in for a request's body of unknown length.
  *
- * <p>Such a body can often be written just once, and no length shows that a second try is short. So a copy answers for it,
- * and one that says it is one-shot and has left no whole copy fails.
+ * <p>Such a body can often be written just once, and need not say so. So it is read to its end, even if its request fails,
+ * and a copy answers a retry. One that is too long for that is written again only if its length is known by then.
  */
 final class Upload extends RequestBody {
     private final RequestBody body;
+    private final Cancellation cancellation;
     private final Buffer copy = new Buffer();
-    private Copy state = Copy.UNWRITTEN;
+    private Reading reading = Reading.NOT_BEGUN;
+    /** How much the first reading has given. */
+    private long length;
 
-    private enum Copy { UNWRITTEN, PARTIAL, LOST, WHOLE }
+    private enum Reading { NOT_BEGUN, UNFINISHED, FINISHED }
 
-    Upload(RequestBody body) {
+    Upload(RequestBody body, Cancellation cancellation) {
         this.body = body;
+        this.cancellation = cancellation;
     }
 
     /** The body that {@code body} stands in for, or else itself. */
@@ -39,6 +43,14 @@ final class Upload extends RequestBody {
         return body == other;
     }
 
+    /** Fails if the body's source may have lost its start. Another body of unknown length may be a new wrapper of it. */
+    void checkNotCutShort() throws ProtocolException {
+        if (reading == Reading.UNFINISHED) {
+            throw new ProtocolException("an earlier try has read only the start of an upload of unknown length, which this one"
+                    + " may lack. Send it in a new call, or give it a contentLength");
+        }
+    }
+
     @Override
     public MediaType contentType() {
         return body.contentType();
@@ -51,45 +63,92 @@ final class Upload extends RequestBody {
 
     @Override
     public void writeTo(BufferedSink sink) throws IOException {
-        if (state == Copy.WHOLE) {
+        checkNotCutShort();
+        if (reading == Reading.NOT_BEGUN) {
+            reading = Reading.UNFINISHED;
+            new Pass(sink).run();
+        } else if (length <= Outbox.MAX_WHOLE_BYTES) {
             sink.writeAll(copy.clone());
-            return;
-        }
-        if (state != Copy.UNWRITTEN && isOneShot()) {
+        } else if (isOneShot()) {
             throw new ProtocolException("the request's one-shot body has already been written");
-        }
-        state = Copy.PARTIAL;
-        copy.clear();
-        BufferedSink copying = Okio.buffer(new ForwardingSink(sink) {
-            @Override
-            public void write(Buffer source, long count) throws IOException {
-                if (state == Copy.PARTIAL && copy.size() + count <= Outbox.MAX_WHOLE_BYTES) {
-                    source.copyTo(copy, 0, count);
-                } else {
-                    lose();
-                }
-                try {
-                    super.write(source, count);
-                } catch (IOException failure) {
-                    // The body may catch this, and return as if it had ended.
-                    lose();
-                    throw failure;
-                }
-            }
-
-            /** The sink is its caller's to close. */
-            @Override
-            public void close() {}
-        });
-        body.writeTo(copying);
-        copying.close();
-        if (state == Copy.PARTIAL) {
-            state = Copy.WHOLE;
+        } else {
+            new Pass(sink).run();
         }
     }
 
-    private void lose() {
-        state = Copy.LOST;
-        copy.clear();
+    /** One writing of the body. */
+    private final class Pass extends ForwardingSink {
+        private long written;
+        /** The sink's. It is thrown once there is no more to copy, and again if the body catches it. */
+        private IOException failure;
+
+        Pass(BufferedSink sink) {
+            super(sink);
+        }
+
+        void run() throws IOException {
+            BufferedSink buffered = Okio.buffer(this);
+            body.writeTo(buffered);
+            buffered.close();
+            checkWanted();
+            if (reading == Reading.UNFINISHED) {
+                reading = Reading.FINISHED;
+                length = written;
+            }
+            if (failure != null) {
+                throw failure;
+            }
+            if (written != length) {
+                throw new ProtocolException("the request's body had " + length + " bytes, and now has " + written);
+            }
+        }
+
+        private boolean isCopying() {
+            return reading == Reading.UNFINISHED && written <= Outbox.MAX_WHOLE_BYTES;
+        }
+
+        private void checkWanted() throws IOException {
+            if (failure != null && (!isCopying() || cancellation.isDue())) {
+                throw failure;
+            }
+        }
+
+        @Override
+        public void write(Buffer source, long count) throws IOException {
+            Buffer piece = new Buffer();
+            piece.write(source, count);
+            written += count;
+            if (isCopying()) {
+                // A shared segment would hold 8 KiB for each small write.
+                piece.copyTo(copy.outputStream());
+            } else {
+                copy.clear();
+            }
+            unlessFailed(() -> super.write(piece, count));
+        }
+
+        @Override
+        public void flush() throws IOException {
+            unlessFailed(super::flush);
+        }
+
+        private void unlessFailed(Step step) throws IOException {
+            try {
+                if (failure == null) {
+                    step.run();
+                }
+            } catch (IOException failed) {
+                failure = failed;
+            }
+            checkWanted();
+        }
+
+        /** The sink is its caller's to close. */
+        @Override
+        public void close() {}
+    }
+
+    private interface Step {
+        void run() throws IOException;
     }
 }
