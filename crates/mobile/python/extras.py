@@ -4,55 +4,60 @@ import contextlib
 import ctypes
 import inspect
 import io
+import itertools
 import os
 import threading
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any
 
 
-def _relay_wake_ups(module: dict[str, Any]) -> None:
-    library = module["_UniffiLib"]
+def _await_by_wake_ups(module: dict[str, Any]) -> None:
+    library, checked = module["_UniffiLib"], module["_uniffi_rust_call_with_error"]
     library.larkwire_next_wake_up.restype = ctypes.c_uint64
-    waiters = module["_UniffiContinuationHandleMap"]
-    resume: Callable[..., None] = module["_uniffi_set_future_result"]
-    callback_type = module["_UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK"]
-    module["_uniffi_continuation_callback"] = ctypes.cast(library.larkwire_post_wake_up, callback_type)
-
-    def relay() -> None:
-        while True:
-            waiter, poll = divmod(library.larkwire_next_wake_up(), 2)
-            loop, future = waiters.remove(waiter)
-            with contextlib.suppress(RuntimeError):  # its loop has closed
-                loop.call_soon_threadsafe(resume, future, poll)
-
-    def start() -> None:
-        threading.Thread(target=relay, name="larkwire", daemon=True).start()
-
-    def start_after_fork() -> None:
-        waiters._lock = threading.Lock()  # one of the parent's threads may have held it
-        start()
-
-    start()
-    if hasattr(os, "register_at_fork"):
-        os.register_at_fork(after_in_child=start_after_fork)
-
-
-def _free_abandoned_results(module: dict[str, Any]) -> None:
-    """UniFFI frees a result's memory only when it is read, and a cancelled caller never reads it."""
-    call, checked = module["_uniffi_rust_call_async"], module["_uniffi_rust_call_with_error"]
+    library.larkwire_poll.argtypes = (ctypes.c_void_p, ctypes.c_uint64, ctypes.c_uint64)
+    library.larkwire_poll.restype = ctypes.c_bool
+    waiters: dict[int, asyncio.Future[None]] = {}
+    numbers = itertools.count()
     Step = Callable[..., Any]
 
-    async def call_and_free(future: int, poll: Step, complete: Step, free: Step, lift: Step, errors: object) -> Any:
+    async def call(future: int, poll: Step, complete: Step, free: Step, lift: Step, errors: object) -> Any:
+        waiter = next(numbers)
         try:
-            return await call(future, poll, complete, lambda _: None, lift, errors)
+            while True:
+                woken = waiters[waiter] = asyncio.get_running_loop().create_future()
+                if library.larkwire_poll(poll, future, waiter):
+                    return lift(checked(errors, complete, future))
+                await woken
         except (asyncio.CancelledError, GeneratorExit):
+            # UniFFI frees a result's memory only when it is read.
             with contextlib.suppress(Exception):  # the result is an error, or there is none yet
                 lift(checked(errors, complete, future))
             raise
         finally:
+            waiters.pop(waiter, None)
             free(future)
 
-    module["_uniffi_rust_call_async"] = call_and_free
+    def resume(woken: asyncio.Future[None]) -> None:
+        if not woken.done():
+            woken.set_result(None)
+
+    def wake(waiter: int) -> None:
+        if (woken := waiters.pop(waiter, None)) is not None:
+            with contextlib.suppress(RuntimeError):  # its loop has closed
+                woken.get_loop().call_soon_threadsafe(resume, woken)
+
+    def relay() -> None:
+        while True:
+            wake(library.larkwire_next_wake_up())
+
+    def start() -> None:
+        threading.Thread(target=relay, name="larkwire", daemon=True).start()
+
+    module["wake_directly"]()
+    module["_uniffi_rust_call_async"] = call
+    start()
+    if hasattr(os, "register_at_fork"):
+        os.register_at_fork(after_in_child=start)
 
 
 def _never_copy_pointers(module: dict[str, Any]) -> None:
@@ -140,7 +145,6 @@ def _extend_call(module: dict[str, Any]) -> None:
 
 
 _extend_call(globals())
-_relay_wake_ups(globals())
+_await_by_wake_ups(globals())
 _pickle_errors(globals())
 _never_copy_pointers(globals())
-_free_abandoned_results(globals())

@@ -40,6 +40,7 @@ pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 use self::reach::Lookout;
+pub use self::runtime::wake_directly;
 
 uniffi::setup_scaffolding!("larkwire");
 

@@ -4,22 +4,41 @@
 //! Rust the process aborts, so Rust never calls Python.
 #![expect(unsafe_code, reason = "ctypes needs unmangled names")]
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, PoisonError};
+
+use uniffi::RustFuturePoll;
 
 use crate::per_process::PerProcess;
 
 static WAKE_UPS: PerProcess<(Mutex<VecDeque<u64>>, Condvar)> = PerProcess::new();
 
-/// Stands in for UniFFI's continuation callback. `waiter` is a counter, and `poll` is 0 or 1.
+thread_local! {
+    static IS_READY: Cell<bool> = const { Cell::new(false) };
+}
+
+type Continuation = extern "C" fn(u64, RustFuturePoll);
+
+/// Polls `future` with UniFFI's `poll`, and says whether it is ready. If it is not, `waiter` is posted when it may be.
 #[unsafe(no_mangle)]
-extern "C" fn larkwire_post_wake_up(waiter: u64, poll: i8) {
+extern "C" fn larkwire_poll(poll: extern "C" fn(u64, Continuation, u64), future: u64, waiter: u64) -> bool {
+    IS_READY.set(false);
+    poll(future, continuation, waiter);
+    IS_READY.get()
+}
+
+extern "C" fn continuation(waiter: u64, poll: RustFuturePoll) {
+    // UniFFI says so only from within a poll, or when a future that nothing awaits is freed.
+    if poll == RustFuturePoll::Ready {
+        return IS_READY.set(true);
+    }
     let (queue, posted) = WAKE_UPS.get_or_default();
-    queue.lock().unwrap_or_else(PoisonError::into_inner).push_back(waiter << 1 | u64::from(poll != 0));
+    queue.lock().unwrap_or_else(PoisonError::into_inner).push_back(waiter);
     posted.notify_one();
 }
 
-/// Waits for the next wake-up, and returns its waiter with the poll's result as the lowest bit.
+/// Waits for the next wake-up, and returns its waiter.
 #[unsafe(no_mangle)]
 extern "C" fn larkwire_next_wake_up() -> u64 {
     let (queue, posted) = WAKE_UPS.get_or_default();

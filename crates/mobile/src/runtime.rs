@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -91,10 +92,22 @@ impl Wake for Unpark {
     }
 }
 
+static WAKES_DIRECTLY: AtomicBool = AtomicBool::new(false);
+
+/// For the bindings' own use: a wake-up in this language only queues work, so it needs no spare thread.
+#[uniffi::export]
+pub fn wake_directly() {
+    WAKES_DIRECTLY.store(true, Ordering::Relaxed);
+}
+
 struct Relay(Waker);
 
 impl Wake for Relay {
     fn wake(self: Arc<Self>) {
-        runtime().spawn_blocking(move || self.0.wake_by_ref());
+        if WAKES_DIRECTLY.load(Ordering::Relaxed) {
+            self.0.wake_by_ref();
+        } else {
+            runtime().spawn_blocking(move || self.0.wake_by_ref());
+        }
     }
 }

@@ -114,7 +114,11 @@ final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Senda
 
 /// Tells the library where the system has a proxy.
 final class SystemProxy: ProxyLookup {
-    private static let installation: Void = setProxyLookup(lookup: SystemProxy())
+    /// It runs before the first client is made.
+    private static let installation: Void = {
+        setProxyLookup(lookup: SystemProxy())
+        wakeDirectly()
+    }()
 
     static func installed(_ bypass: Bool) -> Bool {
         _ = installation
