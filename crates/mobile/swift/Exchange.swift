@@ -63,6 +63,9 @@ final class Exchange {
         if request.declaresHandle && request.payment == nil {
             throw refusal("the header larkwire-handle is damaged: set the request's `payment` instead")
         }
+        if installation.limitsNetworks(request) {
+            throw refusal("Larkwire cannot keep a request off cellular, expensive or constrained networks: allow them all")
+        }
         let showsBody = isAppleFoundation && (request.httpBody != nil || request.httpBodyStream != nil)
         if delivery.task is URLSessionUploadTask && !request.isRead && !showsBody {
             throw refusal("Foundation does not show this upload task's body to a protocol: use a data task, with httpBody or httpBodyStream")

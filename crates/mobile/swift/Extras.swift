@@ -86,11 +86,12 @@ final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Senda
 
     private let stream: InputStream
     private let queue = DispatchQueue(label: "larkwire.body")
+    private var hasOpened = false
     private var buffer = [UInt8](repeating: 0, count: 64 * 1024)
 
     init(_ stream: InputStream) { self.stream = stream }
 
-    deinit { stream.close() }
+    deinit { if hasOpened { stream.close() } }
 
     func makeAsyncIterator() -> StreamPieces { self }
 
@@ -103,13 +104,21 @@ final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Senda
     }
 
     private func read() throws -> Data? {
-        if stream.streamStatus == .notOpen { stream.open() }
-        // One that is closed has been used before, and must not pass for an empty one.
-        let count = [.closed, .error].contains(stream.streamStatus) ? -1 : stream.read(&buffer, maxLength: buffer.count)
+        if !hasOpened {
+            // Another reader may have had some of it, and the rest must not pass for the whole.
+            guard stream.streamStatus == .notOpen else { throw UsedStream() }
+            stream.open()
+            hasOpened = true
+        }
+        let count = stream.read(&buffer, maxLength: buffer.count)
         // On Linux, `streamError` crashes if there is none.
         if count < 0 { throw (isAppleFoundation ? stream.streamError : nil) ?? CocoaError(.fileReadUnknown) }
         return count == 0 ? nil : Data(bytes: buffer, count: count)
     }
+}
+
+private struct UsedStream: Error, CustomStringConvertible {
+    let description = "the stream has been opened before: make a new one for each request"
 }
 
 /// Tells the library where the system has a proxy.

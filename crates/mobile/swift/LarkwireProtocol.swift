@@ -18,6 +18,19 @@ struct Installation {
     func lists(_ url: URL?) -> Bool {
         url?.scheme?.lowercased() == "https" && hosts.contains(url?.host?.lowercased() ?? "")
     }
+
+    /// Only the system knows which networks these settings rule out.
+    func limitsNetworks(_ request: URLRequest) -> Bool {
+        #if canImport(FoundationNetworking)
+        let others: [Bool] = []
+        #else
+        let others = [
+            request.allowsExpensiveNetworkAccess, configuration.allowsExpensiveNetworkAccess,
+            request.allowsConstrainedNetworkAccess, configuration.allowsConstrainedNetworkAccess,
+        ]
+        #endif
+        return !request.allowsCellularAccess || !configuration.allowsCellularAccess || others.contains(false)
+    }
 }
 
 /// Sends a session's requests through a ``Client``.
@@ -53,7 +66,10 @@ public class LarkwireProtocol: URLProtocol {
 
     override public class func canInit(with request: URLRequest) -> Bool {
         // The system would send a payment as a plain write.
-        request.declaresHandle || installation?.lists(request.url) == true
+        if request.declaresHandle { return true }
+        guard let installation, installation.lists(request.url) else { return false }
+        // Nor does it know the client's pins. What neither can send rightly is taken, and refused.
+        return !installation.limitsNetworks(request) || request.isPayment || !installation.client.config().pins.isEmpty
     }
 
     override public class func canInit(with task: URLSessionTask) -> Bool {

@@ -118,6 +118,15 @@ func testUrlSession() async throws {
         let urls = ["https://API.test/", "https://backup.test/", "http://api.test/", "https://other.test/"]
         return urls.map { own.canInit(with: URLRequest(url: URL(string: $0)!)) } == [true, true, false, false]
     }
+    try await test("a request that must keep off cellular is left to the system, unless it has pins or is a payment") { client, name in
+        var config = client.config()
+        config.pins = [environment["PIN"]!]
+        let plain = session(client) { $0.allowsCellularAccess = false }
+        let pinned = session(try Client(config: config)) { $0.allowsCellularAccess = false }
+        let endings = await [pinned.ending(get("/bytes/1")), plain.ending(post("/pay/\(name)", ["Idempotency-Key": name]))]
+        let own = plain.configuration.protocolClasses![0] as! URLProtocol.Type
+        return !own.canInit(with: get("/bytes/1")) && same(endings, Array(repeating: "not processed: invalidRequest", count: 2))
+    }
     try await test("a cookie follows a redirect, and stays in its own session") { client, name in
         let rider = session(client)
         let stranger = session(client)
@@ -184,12 +193,13 @@ func testUrlSession() async throws {
     try await test("a streamed body arrives whole, and one that fails or is used up does not arrive") { client, name in
         let session = session(client)
         let large = InputStream(data: Data(count: 20_000_000))
+        let begun = InputStream(data: Data(count: 9))
+        begun.open()
         var endings: [String] = []
-        for stream in [large, InputStream(data: Data()), large, InputStream(fileAtPath: "/no/such/file")!] {
+        for stream in [large, InputStream(data: Data()), large, begun, InputStream(fileAtPath: "/no/such/file")!] {
             endings.append(await session.ending(post("/open/\(stream === large ? "upload" : "pay")/\(name)", stream: stream)))
-            while large.streamStatus != .closed { await Task.yield() }
         }
-        return same(endings, ["200 20000000", "200 paid ", "unknown", "unknown"])
+        return same(endings, ["200 20000000", "200 paid ", "unknown", "unknown", "unknown"])
     }
     try await test("an upload task is never sent without its body") { client, name in
         do {

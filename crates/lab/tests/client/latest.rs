@@ -180,3 +180,19 @@ async fn a_payment_with_a_name_is_refused_and_replaces_nothing() {
     phone.client.send(earlier).await.unwrap();
     assert_eq!(world.seen().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_that_waits_has_the_client_find_an_edge_as_any_other_request_does() {
+    let mut world = World::new(1, async |_, _| ok()).on_both_wires();
+    let phone = world.phone_of([0], |builder| builder.silence_limit(Duration::from_secs(300)));
+    phone.client.send(position(&phone, 0)).await.unwrap();
+    phone.radio.set_firewall(Some(|_| false));
+    let _caught = phone.fetch(position(&phone, 1));
+    pass(100).await;
+    let next = phone.fetch(position(&phone, 2));
+    // The link over TCP, which nothing uses yet, is closed.
+    pass(7000).await;
+    _ = tokio::time::timeout(Duration::from_secs(1), world.drain(0)).await;
+    world.start(0);
+    tokio::time::timeout(Duration::from_secs(30), next).await.expect("it still waits").unwrap().unwrap();
+}

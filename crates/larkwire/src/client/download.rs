@@ -4,8 +4,10 @@
 //! been handed to the app. Such a request is sent again, and goes on where it stopped if the new response matches.
 //! The first stays open until then, since an edge that is only suspected may yet finish it.
 
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use super::hedge::Answer;
 use super::link::Link;
 use super::metrics::Meter;
 use super::retry::left_behind;
+use super::route::{Need, Route};
 use super::sources::{Identity, Read, Sources, changed};
 use super::success;
 use crate::deadline::{Deadline, after};
@@ -33,7 +36,16 @@ type Next = Option<Result<Frame<Bytes>, Error>>;
 /// Runs `call` to its response.
 pub(super) async fn fetch(call: Call) -> Result<Response<Body>, Error> {
     let Some((latest, departure)) = call.latest.clone() else { return fetch_now(call).await };
-    Box::pin(latest.in_turn(&departure, call.deadline, fetch_now(call))).await
+    let meanwhile = keep_a_link(call.route.clone(), call.deadline);
+    Box::pin(latest.in_turn(&departure, call.deadline, meanwhile, fetch_now(call))).await
+}
+
+/// A request on a dead link is given up only while another link answers, so one that waits behind it needs that link.
+async fn keep_a_link(route: Arc<Route>, deadline: Instant) -> Infallible {
+    loop {
+        _ = route.link(Need::answering_by(deadline)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 async fn fetch_now(mut call: Call) -> Result<Response<Body>, Error> {

@@ -1,6 +1,7 @@
 //! Requests of which only the newest matters. The reasons are in journal/latest-values.md.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -98,10 +99,16 @@ impl Latest {
         &self,
         departure: &Departure,
         deadline: Instant,
+        meanwhile: impl Future<Output = Infallible>,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let work = async {
-            let Some(_turn) = Deadline::at(deadline).bound(self.line.turn.lock()).await else {
+            let turn = tokio::select! {
+                biased;
+                turn = Deadline::at(deadline).bound(self.line.turn.lock()) => turn,
+                never = meanwhile => match never {},
+            };
+            let Some(_turn) = turn else {
                 let cause = "the deadline passed while an earlier request of the same name was open";
                 return Err(Error::new(Outcome::NotProcessed, ErrorKind::Timeout, cause));
             };
