@@ -19,6 +19,9 @@ const GRACE: Duration = Duration::from_secs(2);
 /// How soon a client first pings, once a request has been acknowledged and not answered. An edge that dies just
 /// then owes nothing, so only a ping can show it.
 const FIRST_PING: Duration = Duration::from_millis(100);
+/// After a silence this long, a client pings at that pace for as long again, while it awaits answers. The peer's timers
+/// have backed off, and only an acknowledgement shows it a loss soon.
+const CONVALESCENCE: Duration = Duration::from_secs(2);
 /// Short enough to keep a NAT mapping alive.
 const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(20);
 /// A client's requests outlast this many times the link's longest recent stall...
@@ -53,6 +56,7 @@ pub(super) struct Liveness {
     pace: Duration,
     /// The longest recent silence that the peer ended, and when.
     longest_stall: (Duration, Instant),
+    convalescent_until: Instant,
     /// The requests that opened before this have been held to the silence limit already.
     silence_checked_to: Instant,
     /// No request's deadline is earlier. One timer serves them all, since few ever expire.
@@ -75,6 +79,7 @@ impl Liveness {
             has_pinged_since_progress: false,
             pace: Duration::ZERO,
             longest_stall: (Duration::ZERO, now),
+            convalescent_until: now,
             silence_checked_to: now,
             next_sweep: None,
             waking_until: None,
@@ -222,6 +227,9 @@ impl Connection {
             unanswered_since.filter(|&since| is_watching && self.quic.unanswered_since() != Some(since))
         {
             let stall = now.saturating_duration_since(since.max(liveness.listening_since));
+            if stall >= CONVALESCENCE {
+                liveness.convalescent_until = now + CONVALESCENCE;
+            }
             let (longest, ended) = liveness.longest_stall;
             if stall >= longest || now > ended + STALL_MEMORY {
                 liveness.longest_stall = (stall, now);
@@ -336,6 +344,10 @@ impl Connection {
             (self.config.ping_interval, last_contact.saturating_duration_since(last_progress));
         let interval = if self.is_server() {
             usual
+        } else if last_contact < self.liveness.convalescent_until
+            && self.requests.values().any(|request| request.is_incomplete())
+        {
+            FIRST_PING.min(usual)
         } else if let Some(since) = self.silence_began() {
             if last_contact < since + LONG_SILENCE { usual } else { usual.max(LONG_SILENCE_PING_INTERVAL) }
         } else if !self.requests.values().any(|request| request.is_incomplete()) {

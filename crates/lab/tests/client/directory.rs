@@ -116,22 +116,32 @@ impl Fleet {
         p95(&format!("{what}: {in_time} of {} in 5 s", phones.len()), times)
     }
 
-    /// The 95th percentile of all that a first launch sends and gets, beyond the handshake that it needs anyway.
+    /// The 95th percentile of what a first launch sends and gets until it is in its city, beyond the handshake that it
+    /// needs anyway. It prints the parts of the first 15 s too.
     async fn cost(&self) -> usize {
-        let costs = join_all(self.first_launches(400).iter().map(async |phone| {
+        let phones = self.first_launches(400);
+        let costs = join_all(phones.iter().enumerate().map(async |(city, phone)| {
             let bytes = count_bytes(phone);
             phone.client.connect().await.unwrap();
-            pass(15_000).await;
-            *bytes.lock()
-        }))
-        .await;
+            let mut on_arrival = None;
+            let end = Instant::now() + Duration::from_secs(15);
+            while on_arrival.is_none() && Instant::now() < end {
+                if self.is_in(phone, city) {
+                    on_arrival = Some(bytes.lock().beyond_first_handshake());
+                }
+                pass(10).await;
+            }
+            tokio::time::sleep_until(end).await;
+            (on_arrival.unwrap_or(usize::MAX), *bytes.lock())
+        }));
+        let (on_arrival, costs): (Vec<_>, Vec<_>) = costs.await.into_iter().unzip();
         p95("the first handshake", costs.iter().map(|cost| cost.first_handshake).collect());
         p95("probes", costs.iter().map(|cost| cost.probes).collect());
         p95("the rest of that link", costs.iter().map(|cost| cost.first_link).collect());
         p95("other handshakes", costs.iter().map(|cost| cost.other_handshakes).collect());
         p95("the rest of those", costs.iter().map(|cost| cost.other_links).collect());
-        let sum = |it: &Bytes| it.probes + it.first_link + it.other_handshakes + it.other_links;
-        p95("all but the first handshake", costs.iter().map(sum).collect())
+        p95("all but the first handshake", costs.iter().map(Bytes::beyond_first_handshake).collect());
+        p95("the same, until it is in its city", on_arrival)
     }
 
     fn first_launches(&self, count: usize) -> Vec<Phone> {
@@ -163,6 +173,12 @@ struct Bytes {
     first_link: usize,
     other_handshakes: usize,
     other_links: usize,
+}
+
+impl Bytes {
+    fn beyond_first_handshake(&self) -> usize {
+        self.probes + self.first_link + self.other_handshakes + self.other_links
+    }
 }
 
 fn count_bytes(phone: &Phone) -> Arc<Mutex<Bytes>> {
@@ -206,9 +222,14 @@ async fn a_phone_finds_its_city_among_forty_and_starts_there_until_it_flies() {
     assert!(fleet.arrivals("launch after a flight", &phones, 16).await.as_secs() < 5);
 
     // The app lives through a flight, and is told of no new network.
-    pass(3_600_000).await;
+    pass(400_000).await;
     phones.iter().enumerate().for_each(|(city, phone)| fleet.carry(phone, city + 3));
     assert!(fleet.arrivals("return after a flight", &phones, 3).await.as_secs() < 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn finding_its_city_costs_a_phone_under_20_kb() {
+    assert!(Fleet::new(400, 40, LinkSpec::city()).cost().await < 20_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -270,31 +291,47 @@ async fn the_phones_of_a_seeds_own_city_spread_over_its_edges() {
     assert!(counts.iter().all(|count| (1..55).contains(count)), "{counts:?}");
 }
 
+type IsLost = fn(usize) -> bool;
+/// Each with the longest wait and the farthest refuge, in milliseconds.
+const LOSSES: [(&str, IsLost, u64, u64); 3] = [
+    ("zone", |edge| edge % 40 % 3 == 2 && edge / 40 % 3 == 0, 700, 0),
+    ("city", |edge| edge % 40 == 5, 1200, 30),
+    ("region", |edge| edge % 40 % 3 == 2, 2500, 130),
+];
+
 #[tokio::test(start_paused = true)]
 async fn a_phone_that_loses_its_zone_its_city_or_its_region_is_soon_served_from_the_nearest_that_is_left() {
-    type IsLost = fn(usize) -> bool;
-    let losses: [(&str, IsLost, u64, u64); 3] = [
-        ("zone", |edge| edge % 40 % 3 == 2 && edge / 40 % 3 == 0, 700, 0),
-        ("city", |edge| edge % 40 == 5, 1200, 30),
-        ("region", |edge| edge % 40 % 3 == 2, 2500, 130),
-    ];
-    for (what, is_lost, most_ms, farthest_ms) in losses {
-        let mut fleet = Fleet::new(400, 40, LinkSpec::clean());
-        let mut phones = fleet.residents(5, 90).await;
-        phones.retain(|phone| is_lost(phone.edge()));
-        (0..400).filter(|edge| is_lost(*edge)).for_each(|edge| fleet.world.kill(edge));
-        let killed = Instant::now();
-        let waits = join_all(phones.iter().map(async |phone| {
-            phone.fetch(get()).await.unwrap().unwrap();
-            killed.elapsed()
-        }));
-        assert!(p99(&format!("a lost {what}"), waits.await) < Duration::from_millis(most_ms));
-        join_all(phones.iter().map(|phone| fleet.arrival(phone, 5))).await;
+    for (what, is_lost, most_ms, farthest_ms) in LOSSES {
         assert!(
-            phones.iter().all(|phone| distance(5, phone.edge() % 40) <= Duration::from_millis(farthest_ms))
+            lose(what, LinkSpec::clean(), 90, is_lost, farthest_ms).await < Duration::from_millis(most_ms)
         );
-        assert!(HashSet::<_>::from_iter(phones.iter().map(Phone::edge)).len() >= 3);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "it only gives figures"]
+async fn losses_on_a_lossy_link() {
+    for (what, is_lost, _, _) in LOSSES {
+        lose(what, LinkSpec::city(), 900, is_lost, 200).await;
+    }
+}
+
+/// Gives the p99 of a read that each phone makes as its edge is lost.
+async fn lose(what: &str, link: LinkSpec, phones: usize, is_lost: IsLost, farthest_ms: u64) -> Duration {
+    let mut fleet = Fleet::new(400, 40, link);
+    let mut phones = fleet.residents(5, phones).await;
+    phones.retain(|phone| is_lost(phone.edge()));
+    (0..400).filter(|edge| is_lost(*edge)).for_each(|edge| fleet.world.kill(edge));
+    let killed = Instant::now();
+    let waits = join_all(phones.iter().map(async |phone| {
+        phone.fetch(get()).await.unwrap().unwrap();
+        killed.elapsed()
+    }));
+    let wait = p99(&format!("a lost {what}"), waits.await);
+    join_all(phones.iter().map(|phone| fleet.arrival(phone, 5))).await;
+    assert!(phones.iter().all(|phone| distance(5, phone.edge() % 40) <= Duration::from_millis(farthest_ms)));
+    assert!(HashSet::<_>::from_iter(phones.iter().map(Phone::edge)).len() >= 3);
+    wait
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! No request fails for a tunnel, a restarted edge or a network that drops some of UDP. All settings are the defaults.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -109,8 +111,15 @@ async fn the_app_sees_a_tunnel_as_offline_and_a_dead_edge_as_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn little_is_sent_while_offline_and_nothing_once_no_request_waits() {
+    send_little_while_offline(1000, 480).await;
+    // The handshake's last flight is then repeated too.
+    send_little_while_offline(0, 900).await;
+}
+
+async fn send_little_while_offline(connected_ms: u64, most_a_second: u64) {
     let world = world(3);
     let phone = world.connected_phone().await;
+    pass(connected_ms).await;
     phone.radio.set_in_tunnel(true);
     let mut fetches = Vec::new();
     let mut ask_for = async |seconds| {
@@ -128,7 +137,7 @@ async fn little_is_sent_while_offline_and_nothing_once_no_request_waits() {
         "{packets} packets and {rate} bytes a second go into a tunnel, with {} hellos",
         phone.radio.hellos_sent()
     );
-    assert!(rate < 1200);
+    assert!(rate < most_a_second);
 
     fetches.iter().for_each(|fetch| fetch.abort());
     pass(3000).await;
@@ -387,6 +396,28 @@ async fn an_app_that_itself_sends_only_a_trickle_stays_on_quic() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_write_is_answered_soon_after_a_pause_though_a_run_of_losses_follows() {
+    static TO_LOSE: AtomicU32 = AtomicU32::new(6);
+    let world = World::new(1, async |_, _| {
+        pass(300).await;
+        ok()
+    });
+    let phone = world.connected_phone().await;
+    phone.fetch(unkeyed_post()).await.unwrap().unwrap();
+    world.internet.pause(address(0));
+    let write = phone.fetch(unkeyed_post());
+    pass(8000).await;
+    world.internet.resume(address(0));
+    let woke = Instant::now();
+    pass(290).await;
+    phone.radio.set_firewall(Some(|packet| {
+        packet.is_upward || TO_LOSE.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_err()
+    }));
+    write.await.unwrap().unwrap();
+    assert!(woke.elapsed() < 3 * SECOND / 2, "{:?}", woke.elapsed());
+}
+
 /// The first `sick` of three edges act as an edge does whose backends answer nothing for 20 s.
 fn sick_world(sick: usize) -> World {
     let recovery = Instant::now() + 20 * SECOND;
@@ -417,6 +448,18 @@ async fn a_read_or_a_write_takes_its_phone_from_sick_edges_to_one_that_serves() 
             );
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_at_first_has_no_way_round_a_sick_edge_takes_one_that_opens_later() {
+    let world = sick_world(1);
+    let phone = world.phone_of([0], |builder| builder);
+    let read = phone.fetch(get());
+    pass(1000).await;
+    phone.client.set_edges([address(0), address(1)]).unwrap();
+    let opened = Instant::now();
+    assert_eq!(read.await.unwrap().unwrap(), "ok");
+    assert!(opened.elapsed() < SECOND, "{:?}", opened.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

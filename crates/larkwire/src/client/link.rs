@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::request::Parts;
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, oneshot, watch};
@@ -61,6 +62,7 @@ pub(super) struct Inner {
     usage: Mutex<Usage>,
     /// How many requests have yet to get their response's head.
     unanswered_requests: AtomicUsize,
+    own_requests: AtomicUsize,
     /// The heads of the latest reads, each for as long as it could be sent again.
     reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
@@ -145,6 +147,7 @@ impl Link {
                 write_gap: Duration::ZERO,
             }),
             unanswered_requests: AtomicUsize::new(0),
+            own_requests: AtomicUsize::new(0),
             reads: Mutex::default(),
             has_served: AtomicBool::new(false),
         })))
@@ -164,6 +167,17 @@ impl Link {
         self.overload
             .send(timeouts.head, |left| self.send_now(head, body, Timeouts { head: left, ..timeouts }))
             .await
+    }
+
+    /// Sends a request of the client's own, and reads up to `most_bytes` of its answer. The vitals leave it out: no app waits
+    /// for it, so its delay is no reason to look for another edge.
+    pub(super) async fn ask(&self, head: &Parts, most_bytes: usize) -> Option<Bytes> {
+        let _counted = Counted::new(&self.own_requests);
+        let response = self.quic()?.exchange(head, Body::empty(), Timeouts::default()).await.ok()?;
+        if response.status() != StatusCode::OK {
+            return None;
+        }
+        response.into_body().bytes(most_bytes).await.ok()
     }
 
     /// Waits for the response to a read that has left as early data, and sends it again if it was too early.
@@ -424,7 +438,7 @@ impl Link {
                     lost_bytes: stats.lost_bytes,
                     backlog_bytes: connection.inspect(|h3| h3.quic().memory().unacked as u64),
                 };
-                (connection.open_requests(), traffic)
+                (connection.open_requests().saturating_sub(self.own_requests.load(Relaxed)), traffic)
             }
             Wire::Tcp(tcp) => (tcp.open_requests(), Traffic::default()),
         };

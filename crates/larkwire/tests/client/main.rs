@@ -7,6 +7,8 @@ mod oversight;
 mod policing;
 mod proxy;
 mod reach;
+#[cfg(target_os = "linux")]
+mod retransmissions;
 mod successes;
 #[cfg(unix)]
 mod suspension;

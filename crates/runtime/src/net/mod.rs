@@ -1,5 +1,8 @@
 //! Where packets go: real UDP and TCP by default, or whatever a test or an emulator puts in its place.
 
+#[cfg(any(target_os = "android", target_os = "linux"))]
+#[doc(hidden)]
+pub mod retransmissions;
 mod tcp;
 mod udp;
 

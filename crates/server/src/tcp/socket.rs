@@ -46,7 +46,7 @@ impl Socket {
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         #[cfg(target_os = "linux")]
-        retransmissions::keep_frequent(&stream);
+        larkwire_runtime::net::retransmissions::keep_frequent(&stream);
         let limits = Limits {
             stall: config.silence_limit.into(),
             linger: Some(config.handshake_limit).into(),
@@ -87,25 +87,6 @@ impl Socket {
         #[cfg(not(any(target_os = "linux", target_os = "android")))]
         let _ = limit;
         Ok(())
-    }
-}
-
-/// The kernel doubles its wait after each retransmission, so a response would follow a tunnel by up to as long again.
-#[cfg(target_os = "linux")]
-mod retransmissions {
-    use nix::sys::socket::setsockopt;
-    use nix::{libc, setsockopt_impl, sockopt_impl};
-
-    /// From linux/tcp.h.
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    /// It must stay above the round trip of a radio with a full queue.
-    const LONGEST_WAIT_MS: usize = 5000;
-
-    sockopt_impl!(LongestWait, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
-
-    /// Before Linux 6.15 it does nothing.
-    pub(super) fn keep_frequent(stream: &tokio::net::TcpStream) {
-        _ = setsockopt(stream, LongestWait, &LONGEST_WAIT_MS);
     }
 }
 

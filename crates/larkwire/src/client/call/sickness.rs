@@ -5,6 +5,9 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use super::Call;
 use crate::client::link::Link;
@@ -15,6 +18,8 @@ use crate::{Error, ErrorKind, Outcome};
 
 /// At how many edges one read may wait at once.
 const MOST_EDGES: usize = 3;
+/// The edge says it only once, and the way round may be barred at that moment.
+const SECOND_LOOK: Duration = Duration::from_millis(250);
 
 impl Call {
     /// Waits until the edge of `link` says that it is sick, and there is a link to one that has not said so. Gives the
@@ -22,7 +27,7 @@ impl Call {
     pub(super) async fn way_round_sickness(&self, link: &Link) -> Option<Arc<Detour>> {
         let Some(SickNotice(notice)) = self.head.extensions.get() else { return pending().await };
         notice.notified().await;
-        if self.may_duplicate() && self.sick_edges.len() + 1 < MOST_EDGES {
+        while self.may_duplicate() && self.sick_edges.len() + 1 < MOST_EDGES {
             let is_untried = |other: &Link| {
                 other.target.address != link.target.address
                     && !self.sick_edges.contains(&other.target.address)
@@ -35,6 +40,7 @@ impl Call {
             {
                 return Some(detour);
             }
+            sleep(SECOND_LOOK).await;
         }
         pending().await
     }

@@ -21,6 +21,8 @@ pub(super) struct Health {
     pub(super) load: Option<Load>,
     /// When the last probe left that found it open.
     pub(super) open_at: Option<Instant>,
+    /// The load that it told then.
+    pub(super) open_load: Option<Load>,
     failures: u32,
     quarantine: Option<Quarantine>,
 }
@@ -100,6 +102,7 @@ impl Health {
         self.load = echo.load;
         if !echo.is_shut() {
             self.open_at = self.open_at.max(Some(echo.sent));
+            self.open_load = echo.load;
             // A new process has the port.
             self.quarantine.take_if(|it| it.fault == Fault::Farewell && it.since <= echo.sent);
         }

@@ -26,6 +26,8 @@ const NEAR_EDGES: usize = 2;
 const FAR_CITIES: usize = 3;
 /// A city that is nearer by no more than so many milliseconds, and the noise, is not worth a move.
 const WORTH_A_MOVE_MS: i32 = 6;
+/// A city with so many points of room can take all that come back to it.
+const AMPLE_ROOM: f64 = 30.0;
 
 pub(super) enum Homing {
     Asking,
@@ -131,7 +133,7 @@ impl Homing {
         record(chart, ranging, &ranges, own);
         let address = board.target(link).address;
         let better = match own.site {
-            Site::City(city) => choose_city(board, city, &ranges)
+            Site::City(city) => choose_city(board, city, &ranges, has_neighbourhood)
                 .or_else(|| if has_neighbourhood { choose_sibling(board, city, address) } else { None }),
             Site::Unlisted => choose_listed(board, address, own, &ranges),
         };
@@ -185,13 +187,20 @@ fn record(chart: &mut Chart, ranging: &Ranging, ranges: &[Range], own: Range) {
 }
 
 /// An edge of a nearer city that has room, or of a farther one if the client's own is overloaded.
-fn choose_city(board: &mut Board, own: CityId, ranges: &[Range]) -> Option<SocketAddr> {
+fn choose_city(
+    board: &mut Board,
+    own: CityId,
+    ranges: &[Range],
+    may_be_in_a_crowd: bool,
+) -> Option<SocketAddr> {
     let outlook = board.edges.outlook(board.now, None)?;
     let city = outlook.refuge(None).filter(|city| *city != own)?;
     let rank = |id| ranges.iter().position(|range| range.site == Site::City(id));
     let load = outlook.load(own);
     let chance = if rank(city)? < rank(own)? {
-        1.0
+        // Those that one fault has displaced would all return before the load could show it.
+        let room = FULL.max(load) - outlook.load(city);
+        if may_be_in_a_crowd { (room / AMPLE_ROOM).clamp(0.0, 1.0) } else { 1.0 }
     } else if load >= OVERFULL && outlook.load(city) < FULL {
         (load - FULL) / load
     } else {

@@ -17,6 +17,7 @@ use super::action::{Action, LinkId, Transport};
 use super::betterment::Betterment;
 use super::board::Board;
 use super::edges::Target;
+use super::farewell::{Farewell, is_farewell};
 use super::health::Fault;
 use super::parting::{Cause, Parting};
 use super::search::{Found, Search};
@@ -37,8 +38,7 @@ pub(super) struct Lane {
     phase: Phase,
     /// The edge that its first link must not go to.
     avoid: Option<Target>,
-    /// The edge that has sent its last link away, and until when a probe of it may be answered.
-    farewell: Option<(Target, Instant)>,
+    farewell: Option<Farewell>,
     reconnect_at: Instant,
     /// Since when no link has answered.
     dark_since: Option<Instant>,
@@ -139,32 +139,10 @@ impl Lane {
 
     /// Gives the link that it has left, if any.
     pub(super) fn advance(&mut self, board: &mut Board, way: Way) -> Option<Parting> {
-        self.await_successor(board);
+        self.farewell.take_if(|farewell| farewell.advance(board).is_break());
         let left = self.tend(board);
         self.connect(board, way);
         left
-    }
-
-    /// An edge says the same when it drains and when a new process takes its port. Only a probe tells which, and in a
-    /// release the clients had better stay where they are than crowd the edges that have had their turn.
-    fn ask_for_a_successor(&mut self, board: &mut Board, link: LinkId) {
-        let target = board.target(link).clone();
-        if is_farewell(board, link) && board.edges.answers_probes && board.edges.lists(&target) {
-            (0..2).for_each(|_| board.act(Action::Probe(target.address)));
-            let until = board.now + 2 * board.vitals(link).hearing.answer_time();
-            self.farewell = Some((target, until));
-            board.wake(until);
-        }
-    }
-
-    fn await_successor(&mut self, board: &mut Board) {
-        let Some((target, until)) = &self.farewell else { return };
-        if !board.edges.is_avoided(board.now, target) {
-            board.edges.prefer(target);
-            self.farewell = None;
-        } else if board.is_due(*until) {
-            self.farewell = None;
-        }
     }
 
     /// The standby is no use here: its edge may have crashed since it last answered, and asking takes as long as a dial.
@@ -214,7 +192,7 @@ impl Lane {
         let vitals = board.vitals(link);
         if !vitals.takes_requests {
             self.phase = Phase::Resting;
-            self.ask_for_a_successor(board, link);
+            self.farewell = Farewell::begin(board, link);
             return Some(leave(board, link, None, Cause::Ended));
         }
         let is_busy = self.is_wanted || vitals.open_requests > 0;
@@ -287,12 +265,6 @@ impl Serving {
             self.suspicion = Some(Suspicion::new(board, self.link, &mut self.standby));
         }
     }
-}
-
-/// Whether a link that takes no more requests was told so by its edge, which still lives.
-fn is_farewell(board: &Board, link: LinkId) -> bool {
-    let vitals = board.vitals(link);
-    board.transport(link) == Transport::Quic && !vitals.is_closed && !vitals.has_idled_out
 }
 
 /// Notes what leaving `link` says of its edge and of the network.

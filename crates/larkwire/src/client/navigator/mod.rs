@@ -24,6 +24,7 @@ mod chart;
 mod echo;
 mod edges;
 mod event;
+mod farewell;
 mod health;
 mod homing;
 mod lane;
@@ -159,6 +160,7 @@ impl Navigator {
         match &mut self.detour {
             Some(detour) if !detour.lane.is_at(&self.board, refuser) => detour.ends = None,
             _ => {
+                self.board.act(Action::Probe(refuser.address));
                 self.end_detour();
                 self.detour = Some(Detour {
                     lane: Lane::new(now, Some(refuser.clone())),

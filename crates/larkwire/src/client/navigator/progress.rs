@@ -16,6 +16,7 @@ const PERIODS: usize = 6;
 const SLOW: std::ops::Range<f64> = 4_000.0..80_000.0;
 /// A period in which fewer bytes arrive has had no full packet.
 const FULL_PACKET: u64 = 1000;
+const MOST_SCRAPS: u64 = 6 * FULL_PACKET;
 
 pub(super) enum Finding {
     /// Full packets of ours are lost again and again, and only short ones arrive.
@@ -61,7 +62,10 @@ impl Watch {
             self.down = Flow::default();
         } else {
             let up = after.acknowledged_bytes - before.acknowledged_bytes;
-            self.up.note(up, after.lost_bytes >= before.lost_bytes + FULL_PACKET, length);
+            let lost = after.lost_bytes - before.lost_bytes;
+            // Scraps of retransmissions can pass where full packets do not. A trickle amid greater losses is no progress.
+            let progress = if up < lost.min(MOST_SCRAPS) { 0 } else { up };
+            self.up.note(progress, lost >= FULL_PACKET, length);
             // With less than a period's worth waiting behind what is on its way, the app sets the pace, and TCP would
             // be no faster.
             let on_its_way = up as f64 * vitals.hearing.rtt.div_duration_f64(length);

@@ -46,6 +46,9 @@ const FIRST_PROBE: Duration = Duration::from_millis(150);
 const SECOND_PROBE: Duration = Duration::from_millis(30);
 /// Short enough that the end of a tunnel is noticed in time, though several probes are lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Where pings on a silent link will show that, probes only matter if its edge has died too. Then this many gaps between
+/// them make up the silence so far.
+const PROBE_THRIFT: u32 = 75;
 /// Longer than a request's usual deadline. After that it is no tunnel, and a fleet must not swamp its edges.
 const LONG_OUTAGE: Duration = Duration::from_secs(80);
 /// What every wait then becomes.
@@ -78,6 +81,7 @@ pub(super) struct Search {
     /// Requests have been held up already, so handshakes are worth copies.
     is_late: bool,
     is_cautious: bool,
+    is_beside_pings: bool,
 }
 
 /// The edge that is being left.
@@ -155,6 +159,7 @@ impl Search {
             content_until: now,
             is_late: false,
             is_cautious: false,
+            is_beside_pings: false,
         }
     }
 
@@ -175,6 +180,7 @@ impl Search {
             leaving: Some(Leaving { target, is_candidate_from: Some(long_silence) }),
             next_probe: first_probe,
             is_cautious,
+            is_beside_pings: true,
             is_late: true,
             ..self
         }
@@ -347,8 +353,12 @@ impl Search {
     /// Asks the two best edges at first, and one more. Later rounds ask one of the two, and go on down the list.
     fn probe(&mut self, board: &mut Board) {
         let is_hasty = self.probe_rounds == 0 && self.is_late && !self.is_cautious;
-        self.next_probe =
-            board.now + if is_hasty { SECOND_PROBE } else { self.slowed(board, PROBE_INTERVAL) };
+        let interval = if self.is_beside_pings {
+            PROBE_INTERVAL.max((board.now - self.began) / PROBE_THRIFT)
+        } else {
+            PROBE_INTERVAL
+        };
+        self.next_probe = board.now + if is_hasty { SECOND_PROBE } else { self.slowed(board, interval) };
         board.wake(self.next_probe);
         let mut targets = self.targets(board, Transport::Quic);
         targets.retain(|target| !self.has_fresh_dial(board, target.address));
@@ -365,7 +375,7 @@ impl Search {
         let mut picks = match (board.edges.chart().is_some(), round) {
             (false, 0) => vec![0, 1, 2],
             (false, _) => vec![round % 2, 2 + round],
-            (true, 0) => Vec::from_iter(0..CHARTED_FRONT),
+            (true, 0..=2) => Vec::from_iter(0..CHARTED_FRONT),
             // A whole region may be gone, so this does not go down the list.
             (true, _) => vec![(round + 1) % CHARTED_FRONT, board.pick(targets.len())],
         };
@@ -433,6 +443,10 @@ impl Search {
                 let longest = if is_probed { MAX_STAGGER } else { MAX_UNPROBED_STAGGER };
                 let pause = doubled([STAGGER, longest], self.blind(transport).made);
                 self.blind(transport).made += 1;
+                if self.is_beside_pings && is_probed && transport == Transport::Quic {
+                    // A handshake does not tell whether its edge is sick.
+                    board.act(Action::Probe(target.address));
+                }
                 self.dial(board, transport, target);
                 board.after_about(self.slowed(board, pause))
             }

@@ -14,6 +14,7 @@ use super::action::{Action, LinkId, Transport};
 use super::board::{Board, Stage};
 use super::search::{Found, Rescue, Search};
 use super::vitals::Hearing;
+use crate::probe::Load;
 
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -145,7 +146,7 @@ impl Suspicion {
             let arrived = if transport == Transport::Quic { answered_at } else { sent };
             if sent >= self.began && board.now < arrived + EVIDENCE_LIFETIME {
                 self.on_answer(&own, sent, arrived);
-                if self.is_proven(board, &own) {
+                if self.is_proven(board, &own, other) {
                     return Some(other);
                 }
             }
@@ -211,8 +212,10 @@ impl Suspicion {
         }
     }
 
-    fn is_proven(&self, board: &mut Board, own: &Hearing) -> bool {
-        let wait = own.answer_time().saturating_sub(ACK_DELAY);
+    fn is_proven(&self, board: &mut Board, own: &Hearing, other: LinkId) -> bool {
+        // A run of losses can pass for a failure, and should not be enough to send the client to an edge that is sick.
+        let is_poor = board.edges.load(board.target(other).address).is_some_and(Load::is_shut);
+        let wait = if is_poor { 4 * own.answer_time() } else { own.answer_time().saturating_sub(ACK_DELAY) };
         self.burst.has_evidence && self.burst.pinged_at.is_some_and(|sent| board.is_due(sent + wait))
     }
 }

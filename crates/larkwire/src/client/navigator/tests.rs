@@ -1,5 +1,7 @@
 //! The navigator by itself, where nothing answers but what a test says.
 
+mod fleet;
+
 use super::*;
 use crate::client::host::Host;
 

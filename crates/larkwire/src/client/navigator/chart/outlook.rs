@@ -5,7 +5,7 @@
 //! stands. With no word between them, the clients then fill each city to [`FULL`] and pass on to the next.
 
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::city::{City, Member, Standing};
 use crate::client::navigator::health::Records;
@@ -19,6 +19,8 @@ pub(in crate::client::navigator) const OVERFULL: f64 = 90.0;
 pub(in crate::client::navigator) const NEIGHBOURHOOD: usize = 6;
 /// Where those lack the room, all are filled further by such steps.
 const CEILING_STEP: f64 = 4.0;
+/// Loads that were told so long before a city's latest one are out of date.
+const ONE_SURVEY: Duration = Duration::from_millis(1500);
 /// The load of a city that has not told it.
 const ASSUMED_LOAD: f64 = 40.0;
 
@@ -81,15 +83,31 @@ impl<'a> Outlook<'a> {
         order
     }
 
-    /// The city to go to, and the one in case that is lost as a whole.
+    /// The city to go to, and the one to try if that does not answer.
+    ///
+    /// At first a client cannot tell a lost zone from a lost city. So whoever leaves goes where it would if all had to.
     pub(in crate::client::navigator) fn choices(&self) -> [Option<CityId>; 2] {
-        let own = self.cities.iter().find(|city| city.has(self.last));
-        let is_last_alive =
-            |city: &&&City| city.members.iter().any(|it| it.address == self.last && self.is_alive(it));
-        let first = own.filter(is_last_alive).map(|city| city.id).or_else(|| self.refuge(None));
-        let second = self.refuge(own.map(|city| city.id).or(first));
-        // A client that must make room for others has its own city left to fall back on.
-        [first, if second == first { own.map(|city| city.id) } else { second }]
+        let Some(own) = self.cities.iter().find(|city| city.has(self.last)) else {
+            let nearest = self.refuge(None);
+            return [nearest, self.refuge(nearest)];
+        };
+        let refuge = self.refuge(Some(own.id));
+        if refuge.is_none_or(|refuge| self.may_stay(own, refuge)) {
+            [Some(own.id), refuge]
+        } else {
+            [refuge, Some(own.id)]
+        }
+    }
+
+    /// The room that is left goes to those whose refuge is farthest.
+    fn may_stay(&self, own: &City, refuge: CityId) -> bool {
+        if own.members.iter().any(|member| member.address == self.last && self.is_alive(member)) {
+            return true;
+        }
+        let alive = self.share_alive(own, None);
+        let load = self.load_of(own);
+        let room = alive * (FULL.max(self.load(refuge)) - load);
+        room > (1.0 - self.lot) * (1.0 - alive) * load
     }
 
     /// The nearest city that has room for this client, supposing that one is `lost`.
@@ -127,7 +145,7 @@ impl<'a> Outlook<'a> {
     /// The edges of a city that are worth a move, best first.
     pub(in crate::client::navigator) fn open_edges(&self, id: CityId) -> Vec<SocketAddr> {
         let Some(city) = self.cities.iter().find(|city| city.id == id) else { return Vec::new() };
-        let is_open = |it: &Member| it.standing == Standing::Answering && self.is_alive(it);
+        let is_open = |it: &Member| self.recent_load(city, it).is_some() && self.is_alive(it);
         let mut edges = self.ranked(city);
         edges.retain(|address| city.members.iter().any(|it| it.address == *address && is_open(it)));
         edges
@@ -139,13 +157,18 @@ impl<'a> Outlook<'a> {
     }
 
     fn load_of(&self, city: &City) -> f64 {
-        let loads = city.members.iter().filter_map(|member| self.told_load(member));
+        let loads = city.members.iter().filter_map(|member| self.recent_load(city, member));
         let (count, sum) = loads.fold((0.0, 0.0), |(count, sum), load| (count + 1.0, sum + load));
         if count > 0.0 { sum / count } else { ASSUMED_LOAD }
     }
 
-    fn told_load(&self, member: &Member) -> Option<f64> {
-        self.records.of(member.address).load.filter(|load| !load.is_shut()).map(|load| load.0.min(100).into())
+    fn recent_load(&self, city: &City, member: &Member) -> Option<f64> {
+        let health = self.records.of(member.address);
+        let outdated_at = health.open_at? + ONE_SURVEY;
+        if city.members.iter().any(|other| self.records.of(other.address).open_at > Some(outdated_at)) {
+            return None;
+        }
+        health.open_load.map(|load| load.0.min(100).into())
     }
 
     fn share_alive(&self, city: &City, lost: Option<CityId>) -> f64 {
@@ -166,7 +189,7 @@ impl<'a> Outlook<'a> {
         members.sort_by_cached_key(|member| {
             let is_doubted =
                 member.standing == Standing::Missed || self.records.of(member.address).is_doubted();
-            let room = 101.0 - self.told_load(member).unwrap_or(mean);
+            let room = 101.0 - self.recent_load(city, member).unwrap_or(mean);
             // The bits of positive numbers have their order.
             let turn = (member.lot.ln().abs() / room).to_bits();
             (self.is_out(member), !self.is_alive(member), is_doubted, member.address != self.last, turn)
