@@ -1,4 +1,4 @@
-# Example Prometheus alerts. docs/operations.md says what to do about each one.
+# Example Prometheus alerts.
 # The thresholds are starting points: set them from a week of your own traffic.
 
 groups:
@@ -11,6 +11,25 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} does not answer on its admin address"
+          description: >-
+            An edge that answered within a day does so no longer. Phones move to others. Start it, or take it off
+            Prometheus's targets.
+
+      # With no edge left, no other alert would page.
+      - alert: LarkwireManyEdgesDown
+        expr: avg(up and on (job, instance) last_over_time(larkwire_build_info[1d])) < 0.8
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the edges answer
+          description: Look for a lost zone or a bad release, and watch `larkwire_lag_seconds` on the rest.
+
+      - alert: LarkwireEdgeRestarts
+        expr: changes(larkwire_start_timestamp_seconds[30m]) > 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in half an hour"
+          description: If these were not releases, it crashes and is restarted between scrapes. Its log says why.
 
       - alert: LarkwireErrors
         expr: |
@@ -20,6 +39,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the responses on {{ $labels.route }} are errors"
+          description: >-
+            Over 2% of a route's responses are 5xx. `larkwire_refusals_total` counts the edge's own. The rest are from
+            backends.
 
       - alert: LarkwireSlowResponses
         expr: histogram_quantile(0.99, sum by (route, le) (rate(larkwire_response_head_seconds_bucket[5m]))) > 1
@@ -27,6 +49,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: One request in a hundred on {{ $labels.route }} waits over a second for its response to begin
+          description: >-
+            A route's p99 from request head to response head is over a second. Look at its backends. Leave out routes
+            with long polls or large uploads.
 
       - alert: LarkwireReloadFailed
         expr: larkwire_reload_failed == 1
@@ -34,6 +59,8 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has refused its new settings, and may not start again with them"
+          description: >-
+            A reload or take-over failed, so it runs as before. The log says what is wrong. Mend that, and reload.
 
       - alert: LarkwireCertificateExpires
         expr: larkwire_certificate_expiry_timestamp_seconds - time() < 7 * 86400
@@ -41,6 +68,8 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}
+          description: >-
+            A certificate in one of its chains has under a week left. Renew it, and reload.
 
   - name: larkwire-headers
     rules:
@@ -52,6 +81,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Header compression on {{ $labels.instance }} is falling back to literals
+          description: >-
+            Headers go as literals, because every table entry is in use or the table is too small. Requests are larger,
+            and none waits. Look for an app release with more or larger headers. Raise `encoder_table_bytes` and
+            `flood_table_bytes` in the client, and `table_bytes` here to match.
 
       - alert: LarkwireBlockedStreamsPileUp
         expr: larkwire_blocked_streams > 100 and larkwire_blocked_streams > larkwire_connections
@@ -59,6 +92,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: More streams wait for table inserts on {{ $labels.instance }} than it has connections
+          description: >-
+            Many requests wait for lost table inserts. Memory stays within its bound. Compare with packet loss. Lower
+            `blocked_streams` to trade bytes for waiting.
 
       - alert: LarkwireAcknowledgementsStalled
         expr: larkwire_stalled_encoders > 10 and larkwire_stalled_encoders > 0.05 * larkwire_connections
@@ -66,6 +102,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Over 5% of the connections of {{ $labels.instance }} have stopped acknowledging headers
+          description: >-
+            Phones have stopped acknowledging header blocks. Their responses go as literals, and none waits. Look for a
+            carrier's outage, or a client that does not write its decoder stream.
 
   - name: larkwire-payments
     rules:
@@ -75,6 +114,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} payments may have run and have no outcome on record"
+          description: >-
+            An edge or a backend failed between a claim and its stored response. As user `larkwire`, run `larkwire
+            ledger list --ledger /var/lib/larkwire/ledger.db`, or give your PostgreSQL URL. Then settle each key
+            (docs/doubts.md).
 
       - alert: LarkwireLedgerDown
         expr: larkwire_ledger_up == 0
@@ -82,6 +125,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses payments for its ledger's sake, and its log says why"
+          description: >-
+            The edge refuses some or all payments for its ledger's sake: a shard is down, the ledger awaits `init` or
+            `migrate`, commits were lost, or a route disagrees with it. All else goes on. The edge's warning names the
+            cause. Edges resume by themselves once it is gone.
 
       - alert: LarkwireLedgerClockStopped
         expr: max(larkwire_ledger_clock_lag_seconds and larkwire_ledger_up == 1) > 30
@@ -89,6 +136,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The ledger's clock stands still, so no key expires and no lost payment is found to be in doubt
+          description: >-
+            No key expires, and a lost edge's payments stay `running`. Find what locks or refuses updates of
+            `larkwire.ledger`. The edge's log has any error.
 
       - alert: LarkwireLedgersDiffer
         expr: count(count by (id) (larkwire_ledger_info)) > 1
@@ -96,6 +146,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Edges use different ledgers, so retries between them cannot be deduplicated
+          description: >-
+            Edges are on separate ledgers. Larkwire's client is refused a retry across them, but another client could be
+            charged twice. Point all edges at one.
 
   - name: larkwire-load
     rules:
@@ -105,6 +158,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Repair is {{ $value | humanizePercentage }} of what {{ $labels.instance }} sends
+          description: >-
+            Copies of urgent packets are a large share of what is sent. Compare with packet loss. `standard = true`
+            turns them off.
 
       - alert: LarkwireSheddingLoad
         expr: |
@@ -116,6 +172,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is turning requests away"
+          description: >-
+            Requests are turned away unprocessed, tiles first. Add edges if `larkwire_lag_seconds` or memory is high, or
+            backends if the reason is `backend_busy` or `route_busy`. Otherwise single phones may be filling their
+            `connection_memory` (docs/edge.md).
 
       - alert: LarkwirePoolUnknown
         expr: larkwire_pool_backends == 0 or larkwire_pool_lookups_failing > 0
@@ -123,6 +183,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The pool {{ $labels.pool }} is empty, or its backends cannot be looked up"
+          description: >-
+            A pool is empty, or its names or file cannot be read. The log has the cause. The backends last found stay in
+            use.
 
       - alert: LarkwireBackendDown
         expr: larkwire_backend_up == 0
@@ -130,3 +193,5 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.backend }} is out of the pool {{ $labels.pool }}"
+          description: >-
+            A backend has left its pool. The log has the cause. It returns by itself.

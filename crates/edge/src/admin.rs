@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use http::header::{CONNECTION, CONTENT_TYPE};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
@@ -96,6 +96,8 @@ async fn metrics(edge: &Running) -> String {
     let lag = ledger.clock_lag().as_secs_f64();
     snapshot.gauge("larkwire_ledger_clock_lag_seconds", "How long the ledger's clock has stood still", lag);
     snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.is_stopping().into());
+    let started = edge.started.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    snapshot.gauge("larkwire_start_timestamp_seconds", "When this process began to serve", started);
     if let Some(identity) = ledger.identity() {
         let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);
         info.with_label_values(&[format!("{identity:016x}")]).set(1);

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use larkwire::Server;
 use larkwire::payment::KeyRule;
@@ -178,7 +178,7 @@ impl Edge {
         let admin_failed = |error| StartError::Admin(settings.admin, error);
         let admin = admin_listener(settings.admin, admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
-        let (kin, notes) = Kin::new(ties, &cache);
+        let kin = Kin::new(ties, &cache);
         let server = listener.serve_each(make_proxy).map_err(StartError::Serve)?;
         let door = match claim {
             Some(claim) => Some(claim.press(&cache).await.map_err(refused)?),
@@ -203,6 +203,7 @@ impl Edge {
             key_rules: key_rules.into(),
             setup: Setup::new(&config.tls).into(),
             draining: CancellationToken::new(),
+            started: SystemTime::now(),
             has_heir: false.into(),
         });
         let mut tasks = JoinSet::new();
@@ -214,7 +215,7 @@ impl Edge {
         tasks.spawn({
             let edge = running.clone();
             let kin = kin.clone();
-            async move { kin.attend_to_elders(notes, &edge.server, &edge.cache).await }
+            async move { kin.attend_to_elders(&edge.server).await }
         });
         tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {

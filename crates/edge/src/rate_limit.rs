@@ -27,12 +27,14 @@ pub(crate) struct RateLimit {
     clients: DefaultKeyedRateLimiter<Client>,
 }
 
-/// How the edge knows a request's address.
+/// How a request has come.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Arrival {
     Direct,
     /// From a balancer's `x-forwarded-for`. Its connection carries many clients.
     Forwarded,
+    /// It came as early data, and was counted then.
+    Counted,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -67,7 +69,7 @@ impl RateLimits {
 impl RateLimit {
     /// Counts a request, unless it is one too many.
     pub(crate) fn admit(&self, head: &Head, users: Option<&Users>, arrival: Arrival) -> Result<(), Refusal> {
-        if self.settings.writes_only && head.method.is_safe() {
+        if arrival == Arrival::Counted || self.settings.writes_only && head.method.is_safe() {
             return Ok(());
         }
         let by = self.settings.by;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use larkwire::Server;
 use parking_lot::Mutex;
@@ -31,6 +32,7 @@ pub(crate) struct Running {
     pub(crate) key_rules: Mutex<Vec<(u64, u64)>>,
     pub(crate) setup: Mutex<Setup>,
     pub(crate) draining: CancellationToken,
+    pub(crate) started: SystemTime,
     /// Another edge has taken over.
     pub(crate) has_heir: AtomicBool,
 }

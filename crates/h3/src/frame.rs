@@ -17,6 +17,8 @@ pub(crate) const MAX_PUSH_ID: u64 = 0x0d;
 /// RFC 9218 section 7.2.
 pub(crate) const PRIORITY_UPDATE: u64 = 0xf0700;
 pub(crate) const PRIORITY_UPDATE_PUSH: u64 = 0xf0701;
+/// Ours: the server will go away, and another serves its address already.
+pub(crate) const REDIAL: u64 = 0x4c5721;
 
 // Stream types (RFC 9114 section 6.2, RFC 9204 section 4.2).
 pub(crate) const CONTROL_STREAM: u8 = 0x00;
@@ -30,7 +32,7 @@ const PIECE_BYTES: u64 = 16 * 1024;
 
 /// Whether a frame type has a meaning, or is one of HTTP/2's that section 7.2.8 bans. Others are skipped.
 fn is_defined(kind: u64) -> bool {
-    matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH)
+    matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH | REDIAL)
 }
 
 pub(crate) fn put_header(out: &mut impl BufMut, kind: u64, length: usize) {

@@ -138,6 +138,7 @@ async fn each_fault_raises_its_own_alert_and_no_other() {
     let mut watched = Watched::start().await;
     watched.request("/fine").await;
     watched.until_answered("rate(larkwire_responses_total[1m])").await;
+    watched.until_answered("larkwire_start_timestamp_seconds").await;
     watched.until_alerts(&[]).await;
     watched.request("/slow").await;
     watched.until_alerts(&["SlowResponses"]).await;
@@ -156,5 +157,5 @@ async fn each_fault_raises_its_own_alert_and_no_other() {
     watched.until_alerts(&["SlowResponses", "Errors", "CertificateExpires"]).await;
 
     watched.edge.kill().await.unwrap();
-    watched.until_alerts(&["SlowResponses", "Errors", "EdgeDown"]).await;
+    watched.until_alerts(&["SlowResponses", "Errors", "EdgeDown", "ManyEdgesDown"]).await;
 }

@@ -76,6 +76,14 @@ async fn the_edge_asks_again_after_a_425_unless_the_mark_was_an_earlier_hops() {
 }
 
 #[tokio::test]
+async fn a_read_that_is_repeated_after_a_425_counts_once() {
+    let world = World::start(seconds(0), "", "rate_limit = { requests = 1, per = '1000h' }").await;
+    let phone = away(&world).await;
+    let response = phone.send(request("GET", "/wary", "")).await.unwrap();
+    assert_eq!((gist(&response), world.executions()), ((200, None), 2));
+}
+
+#[tokio::test]
 async fn a_write_and_a_payment_wait_for_the_handshake_and_run_once() {
     let world = World::start(seconds(0), "", "").await;
     let mut payment = request("POST", "/work", "12.50");

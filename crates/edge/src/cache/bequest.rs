@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prost::Message;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::Cache;
 use super::entry::Entry;
@@ -40,11 +40,16 @@ impl Cache {
     }
 
     /// Has `watcher` told of each write's and purge's removal, once it is done. There can be one.
-    pub(crate) fn watch_removals(&self, watcher: impl Fn(Vec<u8>) + Send + Sync + 'static) {
+    ///
+    /// The write or purge is answered when the task that it returns has ended.
+    pub(crate) fn watch_removals(
+        &self,
+        watcher: impl Fn(Vec<u8>) -> Option<JoinHandle<()>> + Send + Sync + 'static,
+    ) {
         self.store.watch(Box::new(move |removal| {
             let removal =
                 if removal.encoded_len() <= MOST_REMOVAL_BYTES { removal } else { Removal::default() };
-            watcher(removal.encode_to_vec());
+            watcher(removal.encode_to_vec())
         }));
     }
 
@@ -52,14 +57,12 @@ impl Cache {
     pub(crate) async fn repeat_removal(&self, removal: &[u8]) {
         let Removal { removed, host } = Removal::decode(removal).unwrap_or_default();
         let prefix = match removed {
-            Some(Removed::Resource(text)) => return self.store.forget(&Key::of_resource(text)),
+            Some(Removed::Resource(text)) => return self.store.invalidate(&Key::of_resource(text)),
             Some(Removed::Prefix(prefix)) => prefix,
             None => b"/".into(),
         };
         let store = self.store.clone();
-        spawn_blocking(move || store.forget_all(&Scope { host, prefix }))
-            .await
-            .expect("a purge does not panic");
+        spawn_blocking(move || store.purge(&Scope { host, prefix })).await.expect("a purge does not panic");
     }
 }
 

@@ -24,11 +24,13 @@ mod wish;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use http::header::CACHE_STATUS;
 use http::{Method, Response};
 use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::Verdict;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use self::fetch::{Fetch, Fetched};
@@ -36,6 +38,7 @@ use self::key::Key;
 pub(crate) use self::key::Scope;
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
+use self::record::Removed;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::Wish;
 use crate::head::Head;
@@ -162,7 +165,10 @@ impl Cache {
     /// Removes the responses in `scope`, and returns how many there were.
     pub(crate) async fn purge(&self, scope: Scope) -> usize {
         let store = self.store.clone();
-        tokio::task::spawn_blocking(move || store.purge(&scope)).await.expect("a purge does not panic")
+        let purge = move || (store.purge(&scope), store.report(Removed::Prefix(scope.prefix), scope.host));
+        let (count, spreading) = tokio::task::spawn_blocking(purge).await.expect("a purge does not panic");
+        OptionFuture::from(spreading).await;
+        count
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {
@@ -241,7 +247,7 @@ impl Cache {
 
 impl Write {
     /// Leaves the stored responses only if the write was refused.
-    pub(crate) fn end(mut self, answer: Answer) -> Answer {
+    pub(crate) async fn end(mut self, answer: Answer) -> Answer {
         let was_refused = match &answer {
             Ok(response) => response.status().is_client_error(),
             Err(refusal) => matches!(refusal.verdict, Verdict::Invalid | Verdict::Unavailable),
@@ -249,15 +255,25 @@ impl Write {
         if was_refused {
             self.target = None;
         }
+        self.finish().await;
         answer
+    }
+
+    /// As dropping it, but it also waits for any other edge that shares the port.
+    pub(crate) async fn finish(mut self) {
+        OptionFuture::from(self.invalidate()).await;
+    }
+
+    fn invalidate(&mut self) -> Option<JoinHandle<()>> {
+        let (store, target) = self.target.take()?;
+        store.invalidate(&target);
+        store.report(Removed::Resource(target.parts().0.into()), None)
     }
 }
 
 impl Drop for Write {
     fn drop(&mut self) {
-        if let Some((store, target)) = &self.target {
-            store.invalidate(target);
-        }
+        self.invalidate();
     }
 }
 

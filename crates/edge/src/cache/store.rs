@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 use super::entry::Entry;
 use super::key::{Key, Scope, Vary};
@@ -34,7 +35,7 @@ pub(super) struct Store {
     watcher: OnceLock<Watcher>,
 }
 
-pub(super) type Watcher = Box<dyn Fn(Removal) + Send + Sync>;
+pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
 
 #[derive(Clone)]
 enum Slot {
@@ -157,12 +158,6 @@ impl Store {
 
     /// Removes every variant of a resource, from every pool.
     pub(super) fn invalidate(&self, resource: &Key) {
-        self.forget(resource);
-        self.report(Removed::Resource(resource.parts().0.into()), None);
-    }
-
-    /// The same, unseen by the watcher.
-    pub(super) fn forget(&self, resource: &Key) {
         let fetches = &mut *self.fetches.lock();
         for pool in &fetches.pools {
             let key = resource.in_pool(pool);
@@ -173,13 +168,6 @@ impl Store {
 
     /// Returns how many responses it removed. It reads every key, and holds no lock for long.
     pub(super) fn purge(&self, scope: &Scope) -> usize {
-        let count = self.forget_all(scope);
-        self.report(Removed::Prefix(scope.prefix.clone()), scope.host.clone());
-        count
-    }
-
-    /// The same, unseen by the watcher.
-    pub(super) fn forget_all(&self, scope: &Scope) -> usize {
         self.fetches.lock().by_resource.retain(|key, _| !key.is_in(scope));
         let in_scope = self.slots.iter().filter(|(key, _)| key.is_in(scope));
         in_scope.filter(|(key, _)| matches!(self.slots.remove(key), Some((_, Slot::Response(_))))).count()
@@ -188,6 +176,10 @@ impl Store {
     pub(super) fn watch(&self, watcher: Watcher) {
         let is_first = self.watcher.set(watcher).is_ok();
         debug_assert!(is_first);
+    }
+
+    pub(super) fn report(&self, removed: Removed, host: Option<String>) -> Option<JoinHandle<()>> {
+        self.watcher.get()?(Removal { removed: Some(removed), host })
     }
 
     /// All that a request could find. The variants of a resource that was removed stay in their slots, and are left out.
@@ -229,12 +221,6 @@ impl Store {
             key = variant(key, &vary);
         }
         self.slots.insert(key, Slot::Response(entry));
-    }
-
-    fn report(&self, removed: Removed, host: Option<String>) {
-        if let Some(watcher) = self.watcher.get() {
-            watcher(Removal { removed: Some(removed), host });
-        }
     }
 
     fn ticket(self: &Arc<Self>, round: &mut Round, key: &Key, resource: Key) -> Ticket {

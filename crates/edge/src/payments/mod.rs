@@ -31,6 +31,7 @@ pub(crate) use self::terms::Terms;
 use self::turns::{Lane, Turns};
 use crate::backend::{Delivery, Relayed, Upload};
 use crate::buffer::Buffer;
+use crate::cache::Write;
 use crate::config::{File, RouteSettings, STATE_REFUSALS};
 use crate::head::Head;
 use crate::metrics::{Metrics, Step};
@@ -107,6 +108,7 @@ impl Payments {
         self: Arc<Self>,
         (keyed, head, body): (Box<Keyed>, Head, Whole),
         route: Arc<Route>,
+        write: Write,
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
         // The task outlives a request that is cancelled, and with that the request's own charge.
@@ -118,10 +120,13 @@ impl Payments {
                 Ok(Decision::Claimed(claim)) => {
                     let mut reply = Reply::new(client, route.share(&head));
                     let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
+                    write.finish().await;
                     reply.finish(answer);
                 }
-                Ok(Decision::Refused(status)) => _ = client.send(self.answer(status, &keyed).await),
-                Err(refusal) => _ = client.send(Err(refusal)),
+                Ok(Decision::Refused(status)) => {
+                    _ = client.send(write.end(self.answer(status, &keyed).await).await)
+                }
+                Err(refusal) => _ = client.send(write.end(Err(refusal)).await),
             }
         });
         answer.await.unwrap_or(Err(Refusal::IN_DOUBT))

@@ -1,32 +1,33 @@
 //! A read that has come before the end of its handshake, and so may be a copy (RFC 8470).
 
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
 use larkwire::server::EarlyData;
-use larkwire::{Body, Field, HeaderList};
-use tower_service::Service;
+use larkwire::{Field, HeaderList};
+
+use super::finish::{Shelf, Turn};
 
 const EARLY_DATA: &str = "early-data";
 
 /// Tries the read at once, with the mark, if by its route it `may_run_twice`. Otherwise, or if its backend finds it too
 /// early, it goes as an ordinary request once the handshake has ended.
-pub(super) async fn serve<B, S: Service<Request<Body>, Response = Response<B>>>(
-    mut proxy: S,
+pub(super) async fn serve<A: Future>(
+    proxy: impl Fn(Parts, Turn) -> A,
     head: Parts,
     early: EarlyData,
     may_run_twice: bool,
-) -> Result<Response<B>, S::Error> {
+) -> A::Output {
+    let mut turn = Turn::Only;
     if may_run_twice {
         let mut marked = head.clone();
-        let was_marked = mark(&mut marked);
-        let response = proxy.call(Request::from_parts(marked, Body::empty())).await?;
+        let shelf = Shelf::default();
         // Our handshake says nothing of an earlier hop's (section 5.2).
-        if response.status() != StatusCode::TOO_EARLY || was_marked {
-            return Ok(response);
-        }
+        let first = if mark(&mut marked) { Turn::Only } else { Turn::Early(shelf.clone()) };
+        let response = proxy(marked, first).await;
+        let Some(visit) = shelf.take() else { return response };
+        turn = Turn::Repeat(visit);
     }
     early.handshake().await;
-    proxy.call(Request::from_parts(head, Body::empty())).await
+    proxy(head, turn).await
 }
 
 /// Says whether the request had the mark already.

@@ -1,10 +1,12 @@
 //! The last phase: every answer, whoever made it, is dated, counted and logged here.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use http::Response;
 use http::request::Parts;
+use http::{Response, StatusCode};
 use larkwire::payment::{STAMP, Verdict};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
@@ -25,11 +27,27 @@ pub(super) struct Visit {
     /// How a write crossed the edge, which its client is told.
     write: Option<Flow>,
     line: Option<Box<Line>>,
+    /// Where it goes instead of ending, if it is too early.
+    shelf: Option<Shelf>,
+}
+
+pub(super) type Shelf = Rc<Cell<Option<Visit>>>;
+
+/// Which try of its request a visit is. Both tries of an early read make one line in the log, and count once.
+pub(super) enum Turn {
+    Only,
+    Early(Shelf),
+    Repeat(Visit),
 }
 
 impl Visit {
-    pub(super) fn begin(route: Option<Arc<Route>>) -> Self {
-        Self { started: Instant::now(), route, write: None, line: None }
+    pub(super) fn begin(route: Option<Arc<Route>>, turn: Turn) -> Self {
+        let shelf = match turn {
+            Turn::Only => None,
+            Turn::Early(shelf) => Some(shelf),
+            Turn::Repeat(visit) => return Self { route, ..visit },
+        };
+        Self { started: Instant::now(), route, write: None, line: None, shelf }
     }
 
     /// Notes how the request will cross the edge.
@@ -42,10 +60,17 @@ impl Visit {
 
     /// Gives it a line in the access log.
     pub(super) fn log(&mut self, peer: Peer, request: &Parts) {
-        self.line = Some(Line::begin(peer, request));
+        self.line.get_or_insert_with(|| Line::begin(peer, request));
     }
 
-    pub(super) fn finish(self, answer: Answer, payments: &Payments, metrics: &Metrics) -> Response<Body> {
+    pub(super) fn finish(mut self, answer: Answer, payments: &Payments, metrics: &Metrics) -> Response<Body> {
+        let answer = match (answer, self.shelf.take()) {
+            (Ok(response), Some(shelf)) if response.status() == StatusCode::TOO_EARLY => {
+                shelf.set(Some(self));
+                return response;
+            }
+            (answer, _) => answer,
+        };
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
         let mut response = answer.unwrap_or_else(|refusal| refuse(refusal, payments, metrics));
         headers::date(response.headers_mut());

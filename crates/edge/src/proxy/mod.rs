@@ -25,13 +25,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::STAMP;
 use larkwire::server::EarlyData;
 use parking_lot::Mutex;
 
-use self::finish::Visit;
+use self::finish::{Turn, Visit};
 use self::route::Job;
 use crate::cache::{Cache, Lookup};
 use crate::config::Networks;
@@ -39,11 +40,14 @@ use crate::directory::Published;
 use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{Keyed, Payments};
+use crate::rate_limit::Arrival;
 use crate::refusal::{Answer, Refusal};
 use crate::routes::{Route, Routes};
 
 #[derive(Clone)]
 pub(crate) struct Proxy(Rc<Worker>);
+
+type Answering = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
 
 /// What a reload swaps. Each worker has its own, so the lock is free.
 #[derive(Default)]
@@ -78,24 +82,33 @@ impl Proxy {
 impl tower_service::Service<Request<Body>> for Proxy {
     type Response = Response<Body>;
     type Error = Infallible;
-    type Future = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
+    type Future = Answering;
 
     fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
         Poll::Ready(Ok(()))
     }
 
+    fn call(&mut self, request: Request<Body>) -> Answering {
+        let (parts, body) = request.into_parts();
+        self.serve(parts, body, Turn::Only)
+    }
+}
+
+impl Proxy {
     /// Each job has a future of its own, so that a read does not carry the room for a payment.
-    fn call(&mut self, request: Request<Body>) -> Self::Future {
+    fn serve(&self, mut parts: Parts, body: Body, turn: Turn) -> Answering {
         let worker = self.0.clone();
-        let (mut parts, body) = request.into_parts();
         let live = worker.live.lock();
         let (peer, arrival) = route::client(&parts, &live.balancers);
         let route = route::find(&live.routes, &mut parts);
         if let Some(early) = parts.extensions.remove::<EarlyData>() {
             let may_run_twice = route.is_ok_and(|route| route.rules.hedge);
-            return Box::pin(early::serve(self.clone(), parts, early, may_run_twice));
+            let proxy = self.clone();
+            let serve = move |parts, turn| proxy.serve(parts, Body::empty(), turn);
+            return Box::pin(early::serve(serve, parts, early, may_run_twice));
         }
-        let mut visit = Visit::begin(route.as_ref().ok().cloned());
+        let arrival = if matches!(turn, Turn::Repeat(_)) { Arrival::Counted } else { arrival };
+        let mut visit = Visit::begin(route.as_ref().ok().cloned(), turn);
         if live.access_log {
             visit.log(peer, &parts);
         }
@@ -140,14 +153,15 @@ impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let body = body::take_whole(body, &head, &route).await?;
         let write = self.cache.begin_write(&head, &route);
-        write.end(self.payments.clone().pay((keyed, head, body), route).await)
+        let at_backend = self.cache.begin_write(&head, &route);
+        write.end(self.payments.clone().pay((keyed, head, body), route, at_backend).await).await
     }
 
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let upload = body::take(body, &head, &route).await?;
         let write = self.cache.begin_write(&head, &route);
         let at_backend = self.cache.begin_write(&head, &route);
-        write.end(upstream::send_write(head, upload, route, at_backend).await)
+        write.end(upstream::send_write(head, upload, route, at_backend).await).await
     }
 
     fn stamp(&self) -> Answer {

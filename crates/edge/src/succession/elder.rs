@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::kin::{Heir, Kin, Parting};
 use super::line::{Door, Line, unexpected};
-use super::message::{Hello, Note, Offer, VERSION};
+use super::message::{Hello, Note, Offer, Removal, VERSION};
 use crate::admin;
 use crate::running::Running;
 
@@ -51,14 +51,14 @@ impl Elder {
     pub(crate) async fn run(self) {
         let edge = self.edge.clone();
         let mut admin_connections = JoinSet::new();
-        let mut heir = loop {
-            let mut heir = tokio::select! {
+        let heir = loop {
+            let heir = tokio::select! {
                 heir = self.next_heir() => heir,
                 never = admin::serve(&self.admin, &edge, &mut admin_connections) => match never {},
             };
             tracing::info!("another edge has taken over, and this one is finishing its connections");
             edge.has_heir.store(true, Relaxed);
-            if self.retire_for(&mut heir).await.is_break() {
+            if self.retire_for(&heir).await.is_break() {
                 break heir;
             }
             tracing::warn!("the edge that took over has died, so this one takes new connections again");
@@ -66,18 +66,17 @@ impl Elder {
             edge.has_heir.store(false, Relaxed);
         };
         _ = self.calls.send(Call::Leave);
-        let kin = self.kin.clone();
         drop(self);
         // Writes that are still running can remove more from the cache.
-        kin.attend_to_heir(&mut heir, &edge.cache).await;
+        while let Parting::Stopping = heir.attend().await {}
     }
 
     /// Breaks unless this edge is to take charge again.
-    async fn retire_for(&self, heir: &mut Heir) -> ControlFlow<()> {
-        let Running { server, cache, draining, .. } = &*self.edge;
+    async fn retire_for(&self, heir: &Heir) -> ControlFlow<()> {
+        let Running { server, draining, .. } = &*self.edge;
         tokio::select! {
             biased;
-            parting = self.kin.attend_to_heir(heir, cache) => match parting {
+            parting = heir.attend() => match parting {
                 Parting::Died if !draining.is_cancelled() => return ControlFlow::Continue(()),
                 Parting::Died | Parting::Stopping => return ControlFlow::Break(()),
                 Parting::Deposed => tracing::warn!("this edge hung for so long that the new one has gone on without it"),
@@ -139,7 +138,7 @@ impl Elder {
         let (mut estate, feeds) = server.offer(workers)?;
         let (tie, their_tie) = Line::pair()?;
         let (bequest, their_bequest) = UnixStream::pair()?;
-        let elders = self.kin.elders().iter().zip(estate.feeds.split_off(1));
+        let elders = self.kin.elders().zip(estate.feeds.split_off(1));
         let (elder_ties, elder_feeds): (Vec<_>, Vec<_>) = elders.filter(|(tie, _)| !tie.has_ended()).unzip();
         estate.feeds.extend(elder_feeds);
         let offer = Offer {
@@ -172,14 +171,16 @@ impl Elder {
         drop((estate, their_tie, their_bequest));
 
         // What is removed after it was copied must reach the heir, so removals are kept from before the copy begins.
-        let mut heir = self.kin.adopt(tie);
+        let heir = self.kin.adopt(tie);
         cache.bequeath(bequest);
         match line.receive().await? {
             Note::Ready(()) => {}
             other => return Err(unexpected(other)),
         }
-        while let Ok(note) = heir.notes.try_recv() {
-            line.send(&note).await?;
+        while let Some(removals) = heir.catch_up() {
+            for what in removals {
+                line.send(&Note::Removal(Removal { id: 0, what })).await?;
+            }
         }
         // Nothing waits between these two, so the talk cannot be cut short there.
         server.retire(feeds);

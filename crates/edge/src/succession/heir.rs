@@ -18,7 +18,7 @@ use crate::payments::Payments;
 /// An elder attends to one heir at a time, so this is longer than it waits for one.
 const ANSWER_LIMIT: Duration = Duration::from_secs(45);
 /// How long the ledger and the pools have to become as usable as they are for the elder.
-const READY_LIMIT: Duration = Duration::from_secs(5);
+const READY_LIMIT: Duration = Duration::from_secs(15);
 
 /// All that an elder has offered. Dropping it declines.
 pub(crate) struct Inheritance {
@@ -112,7 +112,7 @@ impl Claim {
         _ = self.line.send(&Note::Ready(())).await;
         loop {
             match in_time(self.line.receive()).await? {
-                Note::Removal(removal) => cache.repeat_removal(&removal).await,
+                Note::Removal(removal) => cache.repeat_removal(&removal.what).await,
                 Note::Yielded(()) => return Ok(self.door),
                 other => return Err(unexpected(other)),
             }

@@ -1,32 +1,54 @@
 //! An edge's ties to the others that share its port.
+//!
+//! A write or a purge is answered only once no cache of theirs has what it removed. Each edge passes a removal on to the
+//! next in line, and confirms it when that one has.
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkwire::Server;
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::line::Line;
-use super::message::Note;
+use super::message::{Note, Removal};
 use crate::cache::Cache;
 
 const PULSE_GAP: Duration = Duration::from_millis(500);
 /// An elder that hangs keeps all packets from its heir. Gaps are counted, so that a pause of both is not held against it.
 const SILENT_GAPS: u32 = 20;
+/// The edge that read a removal may have exited since, and left the tie to its heir.
+const REPEAT_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Kin {
+    cache: Cache,
     /// The youngest is first. Only the first that lives is read, since it reads the next.
-    elders: Vec<Line>,
-    to_elder: UnboundedSender<Note>,
-    to_heir: Mutex<Option<UnboundedSender<Note>>>,
+    elders: Vec<Arc<Tie>>,
+    heir: Mutex<Standing>,
+    unconfirmed: Mutex<HashMap<u64, oneshot::Sender<()>>>,
 }
 
-/// The tie to an heir, and what waits to be sent on it.
+struct Tie {
+    line: Line,
+    ended: CancellationToken,
+}
+
+enum Standing {
+    NoHeir,
+    /// It is copying the cache, and must hear of these removals before it serves.
+    Starting(Vec<Vec<u8>>),
+    Serving(Arc<Tie>),
+}
+
+/// While this lasts, removals are for an heir too.
 pub(crate) struct Heir {
-    tie: Line,
-    pub(super) notes: UnboundedReceiver<Note>,
+    kin: Arc<Kin>,
+    tie: Arc<Tie>,
+    _ends: DropGuard,
 }
 
 /// How the tie to an heir ends.
@@ -36,104 +58,175 @@ pub(super) enum Parting {
     Deposed,
 }
 
+#[derive(Clone, Copy)]
+enum Toward {
+    Elders,
+    Heirs,
+}
+
 impl Kin {
-    /// Also returns the notes for [`attend_to_elders`](Self::attend_to_elders).
-    pub(crate) fn new(elders: Vec<Line>, cache: &Cache) -> (Arc<Self>, UnboundedReceiver<Note>) {
-        let (to_elder, notes) = unbounded_channel();
-        let kin = Arc::new(Self { elders, to_elder, to_heir: Mutex::default() });
-        let watcher = kin.clone();
-        cache.watch_removals(move |removal| {
-            watcher.tell_heir(Note::Removal(removal.clone()));
-            _ = watcher.to_elder.send(Note::Removal(removal));
+    pub(crate) fn new(elders: Vec<Line>, cache: &Cache) -> Arc<Self> {
+        let kin = Arc::new(Self {
+            cache: cache.clone(),
+            elders: elders.into_iter().map(Tie::new).collect(),
+            heir: Mutex::new(Standing::NoHeir),
+            unconfirmed: Mutex::default(),
         });
-        (kin, notes)
+        let watcher = Arc::downgrade(&kin);
+        let runtime = tokio::runtime::Handle::current();
+        cache.watch_removals(move |removal| {
+            let kin = watcher.upgrade()?;
+            let heir = kin.heir_to_tell(&removal);
+            if heir.is_none() && kin.elders.iter().all(|tie| tie.ended.is_cancelled()) {
+                return None;
+            }
+            Some(runtime.spawn(async move {
+                tokio::join!(kin.spread(heir.as_slice(), &removal), kin.spread(&kin.elders, &removal));
+            }))
+        });
+        kin
     }
 
     /// Keeps the elders from taking this edge's exit for its death.
     pub(crate) fn announce_stop(&self) {
-        self.elders.iter().for_each(|tie| tie.send_at_once(&Note::Stopping(())));
+        self.elders().for_each(|line| line.send_at_once(&Note::Stopping(())));
     }
 
-    pub(crate) async fn attend_to_elders(
-        &self,
-        mut notes: UnboundedReceiver<Note>,
-        server: &Server,
-        cache: &Cache,
-    ) {
+    pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server) {
         for (elder, tie) in self.elders.iter().enumerate() {
-            let listen = async {
-                let mut silent_gaps = 0;
-                while silent_gaps < SILENT_GAPS {
-                    match timeout(PULSE_GAP, tie.receive()).await {
-                        Err(_) => silent_gaps += 1,
-                        Ok(Err(_)) => return,
-                        Ok(Ok(note)) => {
-                            silent_gaps = 0;
-                            if let Note::Removal(removal) = &note {
-                                cache.repeat_removal(removal).await;
-                                self.tell_heir(note);
-                            }
-                        }
+            let mut silent_gaps = 0;
+            loop {
+                match timeout(PULSE_GAP, tie.line.receive()).await {
+                    Err(_) if silent_gaps < SILENT_GAPS => silent_gaps += 1,
+                    Err(_) => {
+                        tracing::warn!("the earlier edge hangs, so this one goes on without it");
+                        tie.line.send_at_once(&Note::Deposed(()));
+                        server.disown(elder);
+                        break;
+                    }
+                    Ok(Err(_)) => break,
+                    Ok(Ok(note)) => {
+                        silent_gaps = 0;
+                        self.on_note(note, tie, Toward::Heirs);
                     }
                 }
-                tracing::warn!("the earlier edge hangs, so this one goes on without it");
-                tie.send_at_once(&Note::Deposed(()));
-                server.disown(elder);
-            };
-            let speak = async {
-                while let Some(note) = notes.recv().await {
-                    _ = tie.send(&note).await;
+            }
+            tie.ended.cancel();
+        }
+    }
+
+    pub(super) fn elders(&self) -> impl Iterator<Item = &Line> {
+        self.elders.iter().map(|tie| &tie.line)
+    }
+
+    pub(super) fn adopt(self: &Arc<Self>, line: Line) -> Heir {
+        *self.heir.lock() = Standing::Starting(Vec::new());
+        let tie = Tie::new(line);
+        Heir { kin: self.clone(), _ends: tie.ended.clone().drop_guard(), tie }
+    }
+
+    fn on_note(self: &Arc<Self>, note: Note, from: &Arc<Tie>, onward: Toward) {
+        match note {
+            Note::Removal(Removal { id, what }) => {
+                let kin = self.clone();
+                let from = from.clone();
+                tokio::spawn(async move {
+                    kin.cache.repeat_removal(&what).await;
+                    match onward {
+                        Toward::Elders => kin.spread(&kin.elders, &what).await,
+                        Toward::Heirs => kin.spread(kin.heir_to_tell(&what).as_slice(), &what).await,
+                    }
+                    _ = from.line.send(&Note::Removed(id)).await;
+                });
+            }
+            Note::Removed(id) => drop(self.unconfirmed.lock().remove(&id)),
+            _ => {}
+        }
+    }
+
+    /// For an heir that has yet to serve, the removal is kept instead.
+    fn heir_to_tell(&self, removal: &[u8]) -> Option<Arc<Tie>> {
+        match &mut *self.heir.lock() {
+            Standing::NoHeir => {}
+            Standing::Starting(removals) => removals.push(removal.into()),
+            Standing::Serving(tie) => return Some(tie.clone()),
+        }
+        None
+    }
+
+    /// Returns once the first of `ties` that lives has confirmed the removal.
+    async fn spread(&self, ties: &[Arc<Tie>], what: &[u8]) {
+        // An elder may have used the same tie, so a counter would not do.
+        let id = RandomState::new().hash_one(());
+        let note = Note::Removal(Removal { id, what: what.into() });
+        let (waiter, mut confirmed) = oneshot::channel();
+        self.unconfirmed.lock().insert(id, waiter);
+        for tie in ties {
+            let repeat = async {
+                loop {
+                    _ = tie.line.send(&note).await;
+                    sleep(REPEAT_GAP).await;
                 }
             };
             tokio::select! {
-                () = listen => {}
-                () = speak => {}
+                _ = &mut confirmed => return,
+                _ = tie.ended.run_until_cancelled(repeat) => {}
             }
         }
+        self.unconfirmed.lock().remove(&id);
     }
+}
 
-    pub(super) fn elders(&self) -> &[Line] {
-        &self.elders
+impl Tie {
+    fn new(line: Line) -> Arc<Self> {
+        Arc::new(Self { line, ended: CancellationToken::new() })
     }
+}
 
-    pub(super) fn adopt(&self, tie: Line) -> Heir {
-        let (to_heir, notes) = unbounded_channel();
-        *self.to_heir.lock() = Some(to_heir);
-        Heir { tie, notes }
+impl Heir {
+    /// Gives the removals that were kept for it. Once there are none it counts as serving, and gets them by its tie.
+    pub(super) fn catch_up(&self) -> Option<Vec<Vec<u8>>> {
+        let mut standing = self.kin.heir.lock();
+        if let Standing::Starting(removals) = &mut *standing
+            && !removals.is_empty()
+        {
+            return Some(std::mem::take(removals));
+        }
+        *standing = Standing::Serving(self.tie.clone());
+        None
     }
 
     /// An heir passes the tie to its own, so it has died only if all of them have.
-    pub(super) async fn attend_to_heir(&self, heir: &mut Heir, cache: &Cache) -> Parting {
-        let Heir { tie, notes } = heir;
+    pub(super) async fn attend(&self) -> Parting {
         let listen = async {
             loop {
-                match tie.receive().await {
+                match self.tie.line.receive().await {
                     Err(_) => return Parting::Died,
                     Ok(Note::Stopping(())) => return Parting::Stopping,
                     Ok(Note::Deposed(())) => return Parting::Deposed,
-                    Ok(Note::Removal(removal)) => {
-                        cache.repeat_removal(&removal).await;
-                        _ = self.to_elder.send(Note::Removal(removal));
-                    }
-                    Ok(_) => {}
+                    Ok(note) => self.kin.on_note(note, &self.tie, Toward::Elders),
                 }
             }
         };
-        let speak = async {
+        let pulse = async {
             loop {
-                let note = timeout(PULSE_GAP, notes.recv()).await.ok().flatten();
-                _ = tie.send(&note.unwrap_or(Note::Pulse(()))).await;
+                _ = self.tie.line.send(&Note::Pulse(())).await;
+                sleep(PULSE_GAP).await;
             }
         };
-        tokio::select! {
+        let parting = tokio::select! {
             parting = listen => parting,
-            never = speak => never,
+            never = pulse => never,
+        };
+        if !matches!(parting, Parting::Stopping) {
+            self.tie.ended.cancel();
         }
+        parting
     }
+}
 
-    fn tell_heir(&self, note: Note) {
-        if let Some(heir) = &*self.to_heir.lock() {
-            _ = heir.send(note);
-        }
+impl Drop for Heir {
+    fn drop(&mut self) {
+        *self.kin.heir.lock() = Standing::NoHeir;
     }
 }

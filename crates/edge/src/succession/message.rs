@@ -9,7 +9,7 @@ pub(crate) const VERSION: u32 = 1;
 
 #[derive(Message)]
 struct Envelope {
-    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
     note: Option<Note>,
 }
 
@@ -42,8 +42,11 @@ pub(crate) enum Note {
     #[prost(message, tag = "9")]
     Deposed(()),
     /// What one edge's cache has dropped, and the others' must too.
-    #[prost(bytes, tag = "10")]
-    Removal(Vec<u8>),
+    #[prost(message, tag = "10")]
+    Removal(Removal),
+    /// Confirms the removal with this ID.
+    #[prost(fixed64, tag = "12")]
+    Removed(u64),
     /// In place of an offer: whether a reload was enough.
     #[prost(bool, tag = "11")]
     Reloaded(bool),
@@ -89,6 +92,15 @@ pub(crate) struct Offer {
     /// The names of its pools that have backends.
     #[prost(string, repeated, tag = "10")]
     pub(crate) staffed_pools: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Removal {
+    #[prost(fixed64, tag = "1")]
+    pub(crate) id: u64,
+    /// In the cache's own form.
+    #[prost(bytes, tag = "2")]
+    pub(crate) what: Vec<u8>,
 }
 
 impl Note {

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use super::event::Event;
 use super::ids::stream_id;
 use super::peer_streams::critical;
 use super::{Connection, request};
@@ -21,6 +22,7 @@ pub(super) struct Control {
     frames: FrameReader,
     goaway: Option<u64>,
     max_push_id: Option<u64>,
+    has_redial: bool,
 }
 
 impl Control {
@@ -50,6 +52,11 @@ impl Connection {
         }
     }
 
+    /// Whether [`Event::Redial`] has come.
+    pub fn is_asked_to_redial(&self) -> bool {
+        self.control.has_redial
+    }
+
     pub(super) fn read_control(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
         loop {
             let (frames, source) = (&mut self.control.frames, &mut Incoming(&mut self.quic, id));
@@ -69,6 +76,7 @@ impl Connection {
                 }
                 frame::GOAWAY | frame::CANCEL_PUSH => true,
                 frame::MAX_PUSH_ID | frame::PRIORITY_UPDATE | frame::PRIORITY_UPDATE_PUSH => server,
+                frame::REDIAL => !server,
                 _ => false,
             };
             if !allowed {
@@ -104,6 +112,12 @@ impl Connection {
             self.peer_settings = Some(settings);
             return Ok(());
         }
+        if kind == frame::REDIAL {
+            if !std::mem::replace(&mut self.control.has_redial, true) {
+                self.events.push_back(Event::Redial);
+            }
+            return Ok(());
+        }
         let id = frame::take_varint(&mut payload)?;
         let names_request = id.is_multiple_of(4);
         // No stream limit that we have given reaches this far (RFC 9218 section 7.2).
@@ -124,7 +138,9 @@ impl Connection {
                 if self.control.goaway.replace(id).is_none_or(|last| id <= last)
                     && (names_request || self.is_server()) =>
             {
-                if !self.is_server() {
+                if self.is_server() {
+                    self.on_client_goaway(now);
+                } else {
                     self.on_goaway(now, id);
                 }
             }

@@ -47,7 +47,7 @@ impl Connection {
         let settings = self.peer_settings.as_ref()?;
         let is_reset = self.closed == Some(ConnectionError::Transport(quic::ConnectionError::Reset));
         let is_edge = settings.decoder_limits().compact;
-        if is_edge && (is_reset || self.control.has_goaway()) {
+        if is_edge && (is_reset || self.control.has_goaway() || self.is_asked_to_redial()) {
             return None;
         }
         Some(settings.for_early_data())

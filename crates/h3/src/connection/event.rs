@@ -47,6 +47,8 @@ pub enum Event {
         /// Why, and whether it may have run.
         failure: Failure,
     },
+    /// The server will soon go away, and another serves its address. Requests may go on here until that has been dialled.
+    Redial,
     /// The server takes no new requests. Open ones go on.
     GoingAway,
     /// The connection is over, and each open request has had its [`Event::Failed`].

@@ -89,6 +89,10 @@ impl OurStreams {
         self.control.send(quic, control_frame(frame::GOAWAY, &payload));
     }
 
+    pub(super) fn send_redial(&mut self, quic: &mut Quic) {
+        self.control.send(quic, control_frame(frame::REDIAL, &[]));
+    }
+
     /// Whether the peer has all of the control stream, and so every GOAWAY.
     pub(super) fn is_control_acknowledged(&self, quic: &Quic) -> bool {
         self.control.outbox.is_empty() && self.control.id.is_some_and(|id| quic.is_acknowledged(id))

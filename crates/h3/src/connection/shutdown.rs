@@ -16,6 +16,8 @@ const NO_REQUEST_REFUSED: u64 = (1 << 62) - 4;
 const STEP_ROUND_TRIPS: u32 = 4;
 const SHORTEST_STEP: Duration = Duration::from_millis(100);
 const LONGEST_STEP: Duration = Duration::from_secs(4);
+/// Enough for a handshake that loses a few packets.
+const REDIAL_TIME: Duration = Duration::from_secs(2);
 /// How long a client that has been told to go away leaves the close to its server.
 const LONGEST_LINGER: Duration = Duration::from_secs(10);
 /// For how long after a drain begins a client that has no request is waited for, to acknowledge its GOAWAY.
@@ -27,6 +29,10 @@ const DELIVERY_PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Shutdown {
     Open,
+    /// The client has time to make another connection before it is sent GOAWAY.
+    Forewarned {
+        until: Instant,
+    },
     /// A GOAWAY is on its way, and all requests are served for as long as it is.
     Announcing {
         next_look: Instant,
@@ -38,6 +44,10 @@ pub(super) enum Shutdown {
     },
     /// The server has sent GOAWAY, and requests may still be open.
     Told {
+        at: Instant,
+    },
+    /// The client has answered with a GOAWAY: it has no request left, and awaits nothing.
+    Released {
         at: Instant,
     },
     /// No request from `first_refused` on is served. The connection closes when the rest are over, though
@@ -70,7 +80,12 @@ impl Shutdown {
     }
 
     pub(super) fn admits(self, id: StreamId) -> bool {
-        !matches!(self, Self::Draining { first_refused, .. } if u64::from(id) >= first_refused)
+        match self {
+            Self::Draining { first_refused, .. } => u64::from(id) < first_refused,
+            // The client may have been told that this one would not run.
+            Self::Released { .. } => false,
+            _ => true,
+        }
     }
 }
 
@@ -79,26 +94,35 @@ impl Connection {
     pub fn go_away(&mut self, now: Instant) {
         let announced = Shutdown::Announced { until: now + self.step(), patience: Patience::Brief };
         let is_server = self.is_server();
+        let is_forewarned = self.is_asked_to_redial();
         match &mut self.shutdown {
-            Shutdown::Open if is_server => {
+            Shutdown::Open | Shutdown::Forewarned { .. } if is_server => {
                 self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
                 self.shutdown = announced;
             }
+            Shutdown::Open if is_forewarned => self.shutdown = Shutdown::Told { at: now },
             Shutdown::Open => self.shutdown = Shutdown::of_client(now, now),
             Shutdown::Announcing { .. } => self.shutdown = announced,
             Shutdown::Announced { patience, .. } | Shutdown::Draining { patience, .. } => {
                 *patience = Patience::Brief
             }
-            Shutdown::Told { .. } => {}
+            Shutdown::Forewarned { .. } | Shutdown::Told { .. } | Shutdown::Released { .. } => {}
         }
     }
 
     /// As [`go_away`](Self::go_away), for a server whose end nobody waits for: a client in a tunnel loses nothing.
+    ///
+    /// Another server must have its address already. Larkwire's client is first asked to dial that.
     pub fn go_away_patiently(&mut self, now: Instant) {
-        if self.is_server() && !self.is_going_away() {
-            self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
-            self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP };
+        if !self.is_server() || self.is_going_away() {
+            return;
         }
+        let mut until = now;
+        if self.is_peer_larkwire() {
+            self.ours.send_redial(&mut self.quic);
+            until += REDIAL_TIME.max(2 * self.step());
+        }
+        self.shutdown = Shutdown::Forewarned { until };
     }
 
     /// Whether either end has begun to drain the connection.
@@ -141,13 +165,26 @@ impl Connection {
         }
     }
 
+    /// From other clients it speaks only of pushes.
+    pub(super) fn on_client_goaway(&mut self, now: Instant) {
+        if self.is_going_away() && self.is_peer_larkwire() {
+            self.shutdown = Shutdown::Released { at: now };
+        }
+    }
+
+    fn is_peer_larkwire(&self) -> bool {
+        self.peer_settings.as_ref().is_some_and(|settings| settings.decoder_limits().compact)
+    }
+
     pub(super) fn shutdown_due(&self) -> Option<Instant> {
         match self.shutdown {
             Shutdown::Open => None,
-            Shutdown::Announcing { next_look: due } | Shutdown::Announced { until: due, .. } => Some(due),
-            Shutdown::Told { at: due } | Shutdown::Draining { linger: due, .. } => {
-                self.requests.is_empty().then_some(due)
-            }
+            Shutdown::Forewarned { until: due }
+            | Shutdown::Announcing { next_look: due }
+            | Shutdown::Announced { until: due, .. } => Some(due),
+            Shutdown::Told { at: due }
+            | Shutdown::Released { at: due }
+            | Shutdown::Draining { linger: due, .. } => self.requests.is_empty().then_some(due),
         }
     }
 
@@ -157,10 +194,18 @@ impl Connection {
         }
         match self.shutdown {
             Shutdown::Open => {}
+            Shutdown::Released { .. } => self.close(now),
             Shutdown::Told { .. } => {
+                if self.is_peer_larkwire() {
+                    self.ours.send_goaway(&mut self.quic, 0);
+                }
                 // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
                 // were lost, nobody would be left to answer the server, which would wait out its whole drain.
                 self.shutdown = Shutdown::of_client(now, now + self.config.silence_limit.min(LONGEST_LINGER));
+            }
+            Shutdown::Forewarned { .. } => {
+                self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
+                self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP };
             }
             Shutdown::Announcing { .. } if self.ours.is_control_acknowledged(&self.quic) => {
                 self.shutdown = Shutdown::Announced { until: now + self.step(), patience: Patience::Full };

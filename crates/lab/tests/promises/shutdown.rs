@@ -2,7 +2,7 @@
 
 use larkwire_h3::quic::{Dir, Quic};
 use larkwire_h3::{Config, Connection, Event, Recv, SendError, Timeouts};
-use larkwire_lab::link::LinkSpec;
+use larkwire_lab::link::{LinkSpec, Outage};
 use larkwire_lab::sim::Pair;
 
 use crate::harness::*;
@@ -42,6 +42,51 @@ fn goaway_lets_accepted_and_travelling_requests_finish() {
             }
         }
     }
+}
+
+#[test]
+fn a_drain_ends_a_round_trip_after_its_last_response_leaves() {
+    let mut pair: Pair = connect();
+    let id = send(&mut pair, &request("GET", &[]), true);
+    run(&mut pair, SECOND);
+    let now = pair.now;
+    drain(now, pair.server(), id);
+    pair.server().unwrap().go_away(now);
+    respond(&mut pair, id, vec![1; 100], true);
+    let one_way = LinkSpec::clean().rtt * 2 / 3;
+    run(&mut pair, one_way);
+    assert!(matches!(drain(pair.now, pair.client(), id), (body, Recv::End) if body.len() == 100));
+    run(&mut pair, one_way);
+    assert!(matches!(events(pair.server())[..], [.., Event::Closed(_)]));
+}
+
+#[test]
+fn a_server_hears_that_its_client_has_closed_through_loss() {
+    for seed in 0..100 {
+        let mut pair: Pair =
+            connect_with(LinkSpec { seed, ..LinkSpec::fading() }, Config::client(), Config::server());
+        run(&mut pair, 8 * SECOND);
+        let now = pair.now;
+        pair.client().unwrap().close(now);
+        run(&mut pair, SECOND);
+        assert!(matches!(events(pair.server())[..], [.., Event::Closed(_)]), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_server_that_has_been_taken_over_serves_a_write_that_follows_a_long_tunnel() {
+    let outages = vec![Outage { at: 2 * SECOND, length: 20 * SECOND }];
+    let mut pair: Pair =
+        connect_with(LinkSpec { outages, ..LinkSpec::clean() }, Config::client(), Config::server());
+    run(&mut pair, 2 * SECOND);
+    let now = pair.now;
+    pair.server().unwrap().go_away_patiently(now);
+    run(&mut pair, 19 * SECOND);
+    let id = send(&mut pair, &request("POST", &[]), true);
+    run(&mut pair, 2 * SECOND);
+    respond(&mut pair, id, vec![1; 100], true);
+    run(&mut pair, 2 * SECOND);
+    assert!(matches!(drain(pair.now, pair.client(), id), (body, Recv::End) if body.len() == 100));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
@@ -371,6 +372,7 @@ impl Link {
         };
         tokio::select! {
             () = self.stops_taking_requests(), if seen.takes_requests => {}
+            Some(()) = OptionFuture::from(self.quic().map(Connection::asked_to_redial)), if !seen.is_asked_to_redial => {}
             () = self.owes_an_answer(), if is_owed_nothing => {}
             () = answer, if awaits_answer => {}
             else => pending().await,
@@ -453,6 +455,9 @@ impl Link {
             hearing,
             traffic,
             takes_requests: self.takes_requests(),
+            is_asked_to_redial: self
+                .quic()
+                .is_some_and(|connection| connection.inspect(|h3| h3.is_asked_to_redial())),
             is_closed: self.is_closed(),
             can_move: self.quic().is_some_and(|connection| connection.inspect(|h3| h3.quic().can_move())),
             has_idled_out: !self.takes_requests()

@@ -130,6 +130,10 @@ impl Connection {
         self.wait_for(|state| (!matches!(state.phase, Phase::Open)).then_some(())).await;
     }
 
+    pub(crate) async fn asked_to_redial(&self) {
+        self.wait_for(|state| state.h3.is_asked_to_redial().then_some(())).await;
+    }
+
     /// Whether the connection has ended.
     pub fn is_closed(&self) -> bool {
         matches!(self.0.session.lock().phase, Phase::Closed(_))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::Response;
 use larkwire::proto::Config;
-use larkwire::{Body, Outcome};
+use larkwire::{Body, Client, Outcome, Server};
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
@@ -163,4 +163,25 @@ async fn an_http1_response_says_whether_its_connection_ends() {
         send(&mut client, request.as_bytes()).await;
         assert_eq!(read_head(&mut client).await.contains("connection: close"), closes, "{request}");
     }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_phone_connects_to_the_server_that_has_taken_over_before_it_has_a_request_for_it() {
+    let old = answering(1, GRACE);
+    let builder =
+        Client::builder().edge(old.server.local_addr()).server_name(NAME).tls(old.identity.client());
+    let phone = builder.tcp_fallback(false).build().unwrap();
+    let length = async || phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap().len();
+    assert_eq!(length().await, 1);
+
+    let (estate, feeds) = old.server.offer(2).unwrap();
+    let listener = Server::builder(old.identity.server()).workers(2).inherit(estate).unwrap();
+    let new = listener.serve(handler(async |_| Response::new(Body::from("ab")))).unwrap();
+    old.server.retire(feeds);
+    new.take_charge();
+    until("the dial", || new.stats().handshakes > 0).await;
+    old.server.retired(GRACE).await;
+    old.server.leave().await;
+    assert_eq!(length().await, 2);
 }

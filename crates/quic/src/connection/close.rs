@@ -21,11 +21,15 @@ use crate::time::{Span, Time};
 const MAX_REASON_BYTES: usize = 200;
 /// A type, a code, the type of the frame at fault, and a length.
 const CLOSE_HEADER_BYTES: usize = 1 + 8 + 1 + 2;
-/// How long a client whose server has fallen silent goes on answering it with the close. It sends nothing unasked.
+/// How long a client whose server has fallen silent goes on answering it with the close.
 /// A server that was paused or cut off would otherwise wait about so long for it, in a drain too.
 const UNHEARD_CLOSING: Span = Span::from_secs(80);
 /// The longest time between two answers with the close, while datagrams keep coming.
 const SLOWEST_ANSWERS: Span = Span::from_secs(1);
+
+/// How often a client sends its close again unasked. A server that missed it would take the client for one in a tunnel, and
+/// hold up a drain for it.
+const UNASKED_REPEATS: u8 = 3;
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -47,6 +51,8 @@ pub(super) struct Closing {
     /// Datagrams that have come since.
     received: u64,
     answered_at: Time,
+    repeats_left: u8,
+    repeat_gap: Span,
 }
 
 impl State {
@@ -54,7 +60,16 @@ impl State {
         matches!(self, Self::Open)
     }
 
-    pub(super) fn ends_at(&self) -> Option<Time> {
+    pub(super) fn due(&self) -> Option<Time> {
+        match self {
+            Self::Closing(closing) if closing.repeats_left > 0 => {
+                Some(closing.until.min(closing.answered_at + closing.repeat_gap))
+            }
+            _ => self.ends_at(),
+        }
+    }
+
+    fn ends_at(&self) -> Option<Time> {
         match self {
             Self::Closing(closing) => Some(closing.until),
             Self::Draining(until) => Some(*until),
@@ -65,6 +80,12 @@ impl State {
     pub(super) fn on_time(&mut self, now: Time) {
         if self.ends_at().is_some_and(|end| end <= now) {
             *self = Self::Drained;
+        } else if self.due().is_some_and(|due| due <= now)
+            && let Self::Closing(closing) = self
+        {
+            closing.repeats_left -= 1;
+            closing.is_owed = true;
+            closing.answered_at = now;
         }
     }
 }
@@ -213,6 +234,12 @@ impl Quic {
                 is_owed: true,
                 received: 0,
                 answered_at: self.now,
+                repeats_left: if self.side.is_client() && self.is_confirmed() && is_application {
+                    UNASKED_REPEATS
+                } else {
+                    0
+                },
+                repeat_gap: self.path.probe_timeout() / 2,
             }));
         }
         was_open

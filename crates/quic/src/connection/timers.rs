@@ -49,7 +49,7 @@ impl Quic {
     /// When [`Quic::handle_timeout`] and [`Quic::poll_transmit`] are next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let due = if self.is_closed() {
-            self.state.ends_at()
+            self.state.due()
         } else {
             let ours = earliest(self.wake_at, self.idle_deadline());
             earliest(

@@ -198,7 +198,7 @@ impl State {
                     self.fail(id, failure.into());
                     return Some(Notice::Failed);
                 }
-                Event::Ready => return Some(Notice::Status),
+                Event::Ready | Event::Redial => return Some(Notice::Status),
                 Event::Connected if matches!(self.phase, Phase::Handshaking) => {
                     return self.enter(Phase::Open);
                 }

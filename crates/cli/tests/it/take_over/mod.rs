@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
+use std::pin::pin;
 use std::time::Duration;
 
 use http::Method;
@@ -13,7 +14,9 @@ use larkwire::Client;
 use larkwire_lab::stage::Process;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr};
-use tokio::time::sleep;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 
 use self::site::{Site, fetch, payment, request, until};
 use crate::text;
@@ -242,8 +245,50 @@ async fn the_new_edge_has_the_cache_but_nothing_that_either_has_removed() {
     assert_eq!(tile("/tiles/held", "day").await, "1");
     site.backend.release.cancel();
     assert_eq!(write.await.unwrap(), "2");
-    assert!(first.wait().await.unwrap().success());
     assert_eq!(tile("/tiles/held", "day").await, "3");
+    assert!(first.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn a_purge_is_answered_only_when_every_edge_has_done_it() {
+    let (site, _first) = Site::new("").await;
+    let _held = site.hold(request(Method::GET, "/held")).await;
+    let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/1")).await;
+    assert_eq!(tile().await, "1");
+    let mut kept = BufReader::new(TcpStream::connect(site.admin).await.unwrap());
+    let mut ask = async |line: &str, answer: &str| {
+        kept.write_all(format!("{line} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+        let mut lines = (&mut kept).lines();
+        while !lines.next_line().await.unwrap().unwrap().starts_with(answer) {}
+    };
+    ask("GET /health", "alive").await;
+    let _second = site.take_over("second", "").await.unwrap();
+    let _also_held = site.hold(request(Method::GET, "/held")).await;
+    let third = site.take_over("third", "").await.unwrap();
+    assert_eq!(tile().await, "1");
+
+    third.signal(Signal::SIGSTOP).unwrap();
+    let mut purge = pin!(ask("POST /purge?prefix=/tiles", "purged"));
+    timeout(Duration::from_millis(1500), &mut purge).await.unwrap_err();
+    third.signal(Signal::SIGCONT).unwrap();
+    purge.await;
+    assert_eq!(tile().await, "2");
+    assert_eq!(site.curl(&["-XPOST", &format!("http://{}/purge?prefix=/", site.admin)]).await, "purged 1\n");
+}
+
+#[tokio::test]
+async fn a_keyed_write_whose_client_has_left_clears_the_cache_when_it_has_run() {
+    let (site, mut first) = Site::new("").await;
+    let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/held")).await;
+    let (connection, write) = site.hold(payment("/tiles/held")).await;
+    write.abort();
+    _ = write.await;
+    fetch(&connection, request(Method::GET, "/after-the-cancellation")).await;
+    assert_eq!(tile().await, "2");
+    let _second = site.take_over("second", "").await.unwrap();
+    site.backend.release.cancel();
+    assert!(first.wait().await.unwrap().success());
+    assert_eq!(tile().await, "3");
 }
 
 #[tokio::test]

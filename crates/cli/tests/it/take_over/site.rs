@@ -27,7 +27,7 @@ pub(super) struct Site {
     _folder: TempDir,
 }
 
-/// It answers with how often the path has been asked for. Paths with `held` wait for `release`, but for a tile the first time.
+/// It answers with how often the path has been asked for. Paths with `held` wait for `release`, but for reads of tiles.
 #[derive(Default)]
 pub(super) struct Backend {
     pub(super) counts: Mutex<HashMap<String, usize>>,
@@ -128,12 +128,13 @@ impl Backend {
 
 async fn answer(
     State(backend): State<Arc<Backend>>,
+    method: Method,
     uri: Uri,
     _: bytes::Bytes,
 ) -> impl axum::response::IntoResponse {
     let count =
         *backend.counts.lock().unwrap().entry(uri.path().into()).and_modify(|count| *count += 1).or_insert(1);
-    if uri.path().contains("held") && (count > 1 || !uri.path().starts_with("/tiles")) {
+    if uri.path().contains("held") && (method != Method::GET || !uri.path().starts_with("/tiles")) {
         backend.release.cancelled().await;
     }
     ([("cache-control", "public, max-age=3600"), ("vary", "x-style")], count.to_string())

@@ -1,6 +1,6 @@
 //! Looks for a link that is better than one that answers: another edge, TCP where UDP makes no progress, or QUIC again.
 //!
-//! Each try waits for a request, so nothing is sent while the app sends nothing.
+//! Each try waits for a request or for the edge to ask, so nothing is sent while the app sends nothing.
 
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -33,11 +33,20 @@ pub(super) struct Betterment {
     /// It is the link's first turn, which counts as a use.
     is_new: bool,
     survey: Option<Survey>,
+    redial: Redial,
     watch: Watch,
     /// The try at the other transport.
     attempt: Option<Attempt>,
     attempts: u32,
     next_attempt: Instant,
+}
+
+/// The one dial to an edge that has taken over from the link's.
+#[derive(Clone, Copy, PartialEq)]
+enum Redial {
+    Unasked,
+    Dialling(LinkId),
+    Over,
 }
 
 enum Attempt {
@@ -68,6 +77,7 @@ impl Betterment {
         Self {
             is_new: true,
             survey: None,
+            redial: Redial::Unasked,
             watch: Watch::default(),
             attempt: None,
             attempts: 0,
@@ -81,6 +91,9 @@ impl Betterment {
 
     pub(super) fn list_links(&self, held: &mut Vec<LinkId>) {
         held.extend(self.survey.as_ref().and_then(Survey::dial));
+        if let Redial::Dialling(link) = self.redial {
+            held.push(link);
+        }
         match &self.attempt {
             Some(Attempt::SeekingQuic { search, .. }) => held.extend(search.dials()),
             Some(
@@ -107,6 +120,9 @@ impl Betterment {
     pub(super) fn advance(&mut self, board: &mut Board, own: LinkId) -> Option<LinkId> {
         let is_used = std::mem::take(&mut self.is_new) || board.was_used(own);
         let transport = board.transport(own);
+        if let Some(successor) = self.redial(board, own) {
+            return Some(successor);
+        }
         if transport == Transport::Quic
             && let Some(better) = self.survey(board, own, is_used)
         {
@@ -130,6 +146,19 @@ impl Betterment {
         self.next_attempt = board.after_about(doubled(pauses, self.attempts));
         self.attempts += 1;
         better.filter(|better| board.is_usable(*better))
+    }
+
+    fn redial(&mut self, board: &mut Board, own: LinkId) -> Option<LinkId> {
+        if self.redial == Redial::Unasked && board.vitals(own).is_asked_to_redial {
+            self.redial =
+                Redial::Dialling(board.dial(board.target(own).clone(), Transport::Quic, Haste::Usual));
+        }
+        let Redial::Dialling(link) = self.redial else { return None };
+        if matches!(board.stage(link), Stage::Dialling { .. } | Stage::Reached) {
+            return None;
+        }
+        self.redial = Redial::Over;
+        board.is_usable(link).then_some(link)
     }
 
     fn survey(&mut self, board: &mut Board, own: LinkId, is_used: bool) -> Option<LinkId> {

@@ -158,6 +158,7 @@ fn healthy(now: Instant) -> Vitals {
         hearing,
         traffic: Traffic::default(),
         takes_requests: true,
+        is_asked_to_redial: false,
         is_closed: false,
         can_move: true,
         has_idled_out: false,

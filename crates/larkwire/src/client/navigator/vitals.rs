@@ -19,6 +19,8 @@ pub(in crate::client) struct Vitals {
     pub(in crate::client) hearing: Hearing,
     pub(in crate::client) traffic: Traffic,
     pub(in crate::client) takes_requests: bool,
+    /// A new edge has taken over its address.
+    pub(in crate::client) is_asked_to_redial: bool,
     pub(in crate::client) is_closed: bool,
     /// It would survive a new socket.
     pub(in crate::client) can_move: bool,
