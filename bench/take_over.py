@@ -5,7 +5,6 @@ Usage: bench/take_over.py LARKWIRE [--phones-program LARKWIRE] [--phones N] [--s
 """
 
 import argparse
-import json
 import random
 import tempfile
 import time

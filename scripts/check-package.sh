@@ -1,49 +1,117 @@
 #!/usr/bin/env bash
-# scripts/check-package.sh PACKAGE installs it, follows the manual up to a first answer, upgrades it and purges it.
-# It needs root. The system's folders are overlaid in namespaces of its own, so the machine is left as it was.
+# scripts/check-package.sh PACKAGE installs it, follows the manual up to a first answer, reloads, upgrades and purges it.
+# It needs root. A systemd of its own runs in namespaces, over overlaid folders, so the machine is left as it was.
 set -euo pipefail
 package=$(realpath "$1")
-if [ $$ != 1 ]; then
+script=$(realpath "$0")
+
+enter() {
     work=$(mktemp -d)
-    trap 'rmdir "$work"' EXIT
-    unshare --mount --net --pid --fork --mount-proc "$0" "$package" "$work"
-    exit
-fi
+    group=$(findmnt --first-only --noheadings --output TARGET --types cgroup2)$(sed -n 's/^0:://p' /proc/self/cgroup)/larkwire-check-$$
+    mkdir "$group"
+    trap 'rmdir "$work"; find "$group" -depth -type d -delete' EXIT
+    (
+        echo $BASHPID >"$group/cgroup.procs"
+        exec timeout --signal KILL 600 unshare --mount --net --pid --cgroup --ipc --uts --kill-child --mount-proc \
+            "$script" "$package" boot "$work"
+    )
+}
 
-mount -t tmpfs tmpfs "$2"
-for folder in etc usr var; do
-    mkdir "$2/$folder" "$2/$folder.work"
-    mount -t overlay overlay -o "lowerdir=/$folder,upperdir=$2/$folder,workdir=$2/$folder.work" /$folder
-done
-# Out of reach of the machine's systemd.
-mount -t tmpfs tmpfs /run
-ip link set lo up
-PATH=/usr/sbin:/usr/bin
+boot() {
+    [ $$ = 1 ]
+    mount -t tmpfs tmpfs "$1"
+    for folder in etc usr var; do
+        mkdir "$1/$folder" "$1/$folder.work"
+        mount -t overlay overlay -o "lowerdir=/$folder,upperdir=$1/$folder,workdir=$1/$folder.work" /$folder
+    done
+    mount -t tmpfs tmpfs /run
+    mount -t sysfs -o ro sysfs /sys
+    mount -t cgroup2 cgroup2 /sys/fs/cgroup
+    mount --bind -o ro /proc/sys /proc/sys
+    ip link set lo up
+    # None of the machine's units is started.
+    rm -r /etc/systemd/system/* /usr/lib/systemd/system/* /usr/lib/systemd/system-generators
+    for target in default sysinit basic multi-user; do
+        echo '[Unit]' >/usr/lib/systemd/system/$target.target
+    done
+    rm -f /usr/sbin/policy-rc.d
+    export PATH=/usr/sbin:/usr/bin
+    {
+        until systemctl is-active --quiet default.target 2>/dev/null; do sleep 0.1; done
+        "$script" "$package" check && status=0 || status=1
+        [ $status = 0 ] || cat /run/edge.log
+        systemctl exit --force $status
+    } &
+    container=other exec /usr/lib/systemd/systemd --log-target=null --show-status=no
+}
 
-dpkg --install "$package"
-systemd-analyze verify larkwire-edge.service
-cd /etc/larkwire
-openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost \
-    -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE -keyout /run/key.pem -out /run/cert.pem 2>/dev/null
-install -m 640 -g larkwire /usr/share/larkwire/edge.toml /run/cert.pem /run/key.pem .
+edges() { pgrep --uid larkwire; }
 
-exec 3< <(larkwire backend --listen 127.0.0.1:8080)
-read -r <&3
+# Waits until one edge is left, which is not process $1.
+is_replaced() {
+    until left=$(edges) && [[ $left =~ ^[0-9]+$ && $left != "$1" ]]; do sleep 0.1; done
+    until systemctl is-active --quiet larkwire-edge; do sleep 0.1; done
+}
 
-# The unit's command, with its user, its folder and its capability.
-install -d -m 700 -o larkwire /var/lib/larkwire
-read -ra command < <(sed -n 's/^ExecStart=//p' /usr/lib/systemd/system/larkwire-edge.service)
-coproc setpriv --reuid larkwire --regid larkwire --clear-groups \
-    --inh-caps +net_bind_service --ambient-caps +net_bind_service "${command[@]}"
-edge=$COPROC_PID
-read -r <&"${COPROC[0]}"
-[ "$(larkwire request https://localhost/bytes/8 --ca cert.pem)" = /bytes/8 ]
-kill $edge
-wait $edge
+is_ready() { until curl --silent --fail --noproxy '*' http://127.0.0.1:9464/ready >/dev/null; do sleep 0.1; done; }
 
-dpkg --install "$package"
-dpkg --purge larkwire
-[ ! -e /usr/bin/larkwire ]
-# Without its ledger, an edge that is installed again would run old payments anew.
-[ -s /var/lib/larkwire/ledger.db ]
-echo "the package passed"
+answers() { [ "$(larkwire request https://localhost/bytes/8 --ca cert.pem -d ride)" = /bytes/8 ]; }
+
+check() {
+    [ "$(findmnt --noheadings --output FSTYPE /etc)" = overlay ]
+    dpkg --install "$package"
+    systemd-analyze verify larkwire-edge.service
+    mkdir /etc/systemd/system/larkwire-edge.service.d
+    printf '[Service]\nStandardOutput=append:/run/edge.log\n' >/etc/systemd/system/larkwire-edge.service.d/log.conf
+    systemctl daemon-reload
+    cd /etc/larkwire
+    openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost \
+        -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE -keyout /run/key.pem -out /run/cert.pem 2>/dev/null
+    install -m 640 -g larkwire /usr/share/larkwire/edge.toml /run/cert.pem /run/key.pem .
+    exec 3< <(larkwire backend --listen 127.0.0.1:8080)
+    read -r <&3
+    systemctl enable --now larkwire-edge
+    is_ready
+    while [ ! -e /run/enough ]; do answers; done &
+    load=$!
+
+    echo "a reload keeps the process, unless a setting needs a new one"
+    edge=$(edges)
+    systemctl reload larkwire-edge
+    [ "$(edges)" = "$edge" ]
+    sed -i '1i workers = 0' edge.toml
+    if systemctl reload larkwire-edge 2>/dev/null; then false; fi
+    sed -i '1c workers = 3' edge.toml
+    systemctl reload larkwire-edge
+    is_replaced "$edge"
+
+    echo "an upgrade takes over, and leaves the old edge running if it cannot"
+    for _ in 1 2; do
+        edge=$(edges)
+        dpkg --install "$package"
+        is_replaced "$edge"
+    done
+    edge=$(edges)
+    echo LARKWIRE_LEDGER=/var/lib/larkwire/another.db >edge.env
+    dpkg --install "$package"
+    [ "$(edges)" = "$edge" ]
+    rm edge.env
+    touch /run/enough
+    wait $load
+    [ "$(systemctl show --value --property NRestarts larkwire-edge)" = 0 ]
+
+    echo "an edge that took over is restarted after a crash"
+    kill -KILL "$edge"
+    is_replaced "$edge"
+    is_ready
+    answers
+
+    dpkg --purge larkwire
+    if edges; then false; fi
+    [ ! -e /usr/bin/larkwire ]
+    # Without its ledger, an edge that is installed again would run old payments anew.
+    [ -s /var/lib/larkwire/ledger.db ]
+    echo "the package passed"
+}
+
+"${2:-enter}" "${3:-}"
