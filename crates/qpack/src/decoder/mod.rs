@@ -22,8 +22,8 @@ pub struct Decoder {
     table: Table,
     /// Takes the place of `table` once the encoder stream opens as a compact one.
     compact: Option<Packable<compact::Table>>,
-    /// Its insert count when it was last packed.
-    packed_inserts: InsertCount,
+    /// The insert count of either. Every packet asks for it, and must not have to fetch the table.
+    inserts: InsertCount,
     encoder_stream: Reassembler,
     /// Streams that had to wait, until they are reported, decoded or cancelled.
     waiting: Vec<(StreamId, InsertCount)>,
@@ -68,7 +68,7 @@ impl Decoder {
             limits,
             table: Table::default(),
             compact: None,
-            packed_inserts: InsertCount::ZERO,
+            inserts: InsertCount::ZERO,
             encoder_stream: Reassembler::default(),
             waiting: Vec::new(),
             acknowledged: InsertCount::ZERO,
@@ -97,6 +97,7 @@ impl Decoder {
             }
             None => standard::apply(input, table, limits),
         });
+        self.inserts = compact.as_mut().map_or(table.insert_count(), |table| table.open().insert_count());
         applied.map_err(Error::EncoderStream)
     }
 
@@ -120,12 +121,12 @@ impl Decoder {
 
     /// Whether every insert that the block needs has arrived.
     pub fn is_ready(&self, section: &Section) -> bool {
-        section.required() <= self.inserts()
+        section.required() <= self.inserts
     }
 
     /// A stream that was blocked and is now ready, longest waiting first. Each is reported once.
     pub fn next_unblocked(&mut self) -> Option<StreamId> {
-        let at = self.waiting.iter().position(|&(_, required)| required <= self.inserts())?;
+        let at = self.waiting.iter().position(|&(_, required)| required <= self.inserts)?;
         Some(self.waiting.remove(at).0)
     }
 
@@ -177,7 +178,7 @@ impl Decoder {
     pub fn take_instructions(&mut self, out: &mut Vec<u8>) {
         out.append(&mut self.instructions);
         self.instructions.shrink_to(KEPT_INSTRUCTION_BYTES);
-        let inserts = self.inserts();
+        let inserts = self.inserts;
         if inserts > self.acknowledged {
             DecoderInstruction::InsertCountIncrement(inserts.0 - self.acknowledged.0).write(out);
             self.acknowledged = inserts;
@@ -186,13 +187,13 @@ impl Decoder {
 
     /// How many streams wait for an insert.
     pub fn blocked_streams(&self) -> usize {
-        let inserts = self.inserts();
+        let inserts = self.inserts;
         self.waiting.iter().filter(|&&(_, required)| required > inserts).count()
     }
 
     /// How many inserts have arrived.
     pub fn insert_count(&self) -> u64 {
-        self.inserts().0
+        self.inserts.0
     }
 
     /// Whether the encoder stream so far ends in the middle of an instruction.
@@ -202,7 +203,6 @@ impl Decoder {
 
     /// Takes less memory until its next use, which is then slower.
     pub fn rest(&mut self) {
-        self.packed_inserts = self.inserts();
         self.compact.iter_mut().for_each(Packable::pack);
         self.waiting.shrink_to_fit();
         self.instructions.shrink_to_fit();
@@ -229,20 +229,13 @@ impl Decoder {
         let expected = Some(block).filter(|_| self.compact.is_some() && block.first() != Some(&0));
         if let Some(rest) = marked.or(expected) {
             return Ok((
-                Start::Compact(compact::Header::read(rest, self.inserts())?),
+                Start::Compact(compact::Header::read(rest, self.inserts)?),
                 block.len() - rest.len(),
             ));
         }
         let mut input = Reader(block);
-        let prefix = Prefix::read(&mut input, self.limits.max_entries(), self.inserts())?;
+        let prefix = Prefix::read(&mut input, self.limits.max_entries(), self.inserts)?;
         Ok((Start::Standard(prefix), block.len() - input.0.len()))
-    }
-
-    fn inserts(&self) -> InsertCount {
-        match &self.compact {
-            None => self.table.insert_count(),
-            Some(table) => table.peek().map_or(self.packed_inserts, compact::Table::insert_count),
-        }
     }
 
     fn forget(&mut self, stream: StreamId) {
