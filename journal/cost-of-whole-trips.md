@@ -1,5 +1,7 @@
 # What whole trips cost an edge
 
+Superseded by [long-bursts.md](long-bursts.md) for the trains, [idle-connections.md](idle-connections.md) for memory, and [cost-of-waking.md](cost-of-waking.md) for the figures.
+
 **Problem.** On whole trips over `city`, with tiles of 50 kB, the edge took 1.1 to 1.4 of nginx's CPU. The aims were 0.65, half of a caching nginx's, 3,000 phones a core
 and 24 KiB for an idle phone. All are missed. The default build gained 8 to 13%, the profile-guided one 15%, and an idle phone grew.
 
