@@ -14,3 +14,5 @@ The record tester found it. After a drain during a tunnel of 2 s, 14 to 20 of 40
 `drain_timeout`. `tunnels::a_drain_keeps_the_answer_to_a_write_through_any_tunnel_within_its_limit` failed without that.
 
 **What is left** is a write that the edge never saw, from a phone that misses the GOAWAY for over 3 s. Such a phone looks like an idle one that has vanished, so no drain can both wait for it and end with its last request.
+
+**A [take-over](../take-over.md) does wait**, for all of `drain_timeout`. `shutdown::a_server_that_has_been_taken_over_serves_a_write_that_follows_a_long_tunnel` holds that.

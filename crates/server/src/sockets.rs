@@ -12,7 +12,7 @@ use super::steering::Steering;
 const BUFFER_BYTES: usize = 8 << 20;
 const TCP_BACKLOG: i32 = 4096;
 /// How many ports to try when any will do, since one that is free for UDP may be taken for TCP.
-const ATTEMPTS: usize = 16;
+const ATTEMPTS: usize = 256;
 
 pub(super) fn bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Estate> {
     let mut attempts_left = if addr.port() == 0 { ATTEMPTS } else { 1 };

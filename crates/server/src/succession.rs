@@ -46,10 +46,10 @@ impl Server {
     }
 
     /// Leaves new connections to the heir that has the other ends of `feeds`, and sends GOAWAY on the open ones, a few
-    /// at a time.
-    pub fn retire(&self, feeds: Feeds) {
+    /// at a time. Each then has `grace`.
+    pub fn retire(&self, feeds: Feeds, grace: Duration) {
         let stats = self.stats();
-        let retirement = Retirement::new(feeds, stats.connections + stats.tcp_connections);
+        let retirement = Retirement::new(feeds, stats.connections + stats.tcp_connections, grace);
         self.common.tenure.send_replace(Tenure::Retiring(Arc::new(retirement)));
     }
 
@@ -65,11 +65,11 @@ impl Server {
         }
     }
 
-    /// Waits until a retiring server has no connection, or each has had `grace` since its GOAWAY.
-    pub async fn retired(&self, grace: Duration) {
+    /// Waits until a retiring server has no connection, or each has had its grace.
+    pub async fn retired(&self) {
         let tenure = self.common.tenure.borrow().clone();
         if let Tenure::Retiring(retirement) = tenure {
-            retirement.end(grace).await;
+            retirement.end().await;
         }
     }
 

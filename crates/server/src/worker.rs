@@ -205,7 +205,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             if !farewell.take_turn(now) {
                 break;
             }
-            connection.session.update(|state, now| state.h3.go_away_patiently(now));
+            connection.session.update(|state, now| state.h3.go_away_patiently(now, farewell.last_call(now)));
         }
         // A connection that has closed counts until it is forgotten, or the heir would answer its last packets with resets.
         if self.dispatcher.connections().next().is_none()

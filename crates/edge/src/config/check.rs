@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
+use x509_cert::der::{AnyRef, Decode};
 
 use super::values::Location;
 use super::{
@@ -113,10 +114,19 @@ impl Source<'_> {
         load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
     ) -> Result<ServerTls, ConfigError> {
         let key_pem = self.read(key, |path| fs::read(path))?;
-        load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| {
+        let unusable = |cause: &dyn std::fmt::Display| {
             let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
-            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
-        })
+            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {cause}"))
+        };
+        let tls =
+            load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| unusable(&error))?;
+        // TLS reads only the first of a chain, and would send the others as they are.
+        if tls.certificates().any(|der| AnyRef::from_der(der).is_err()) {
+            return Err(unusable(
+                &"a certificate of the chain is damaged, as by a lost line. Copy the file again",
+            ));
+        }
+        Ok(tls)
     }
 
     fn ledger(&self, file: &File) -> Result<String, ConfigError> {

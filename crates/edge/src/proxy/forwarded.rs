@@ -12,7 +12,9 @@ pub(super) fn client<'a>(
     balancers: &Networks,
 ) -> Option<IpAddr> {
     let mut client = None;
-    for entry in lines.flat_map(|line| line.split(|&byte| byte == b',')).rev() {
+    let entries = lines.flat_map(|line| line.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii);
+    // RFC 9110 section 5.6.1.2.
+    for entry in entries.filter(|entry| !entry.is_empty()).rev() {
         let Some(hop) = address(entry) else { break };
         client = Some(hop);
         if !balancers.contains(hop) {
@@ -22,9 +24,10 @@ pub(super) fn client<'a>(
     client
 }
 
-/// Some balancers add the port.
+/// Some balancers add the port, or brackets.
 fn address(entry: &[u8]) -> Option<IpAddr> {
-    let text = str::from_utf8(entry.trim_ascii()).ok()?;
+    let text = str::from_utf8(entry).ok()?;
+    let text = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(text);
     let address = text.parse().or_else(|_| text.parse::<SocketAddr>().map(|it| it.ip()));
     Some(address.ok()?.to_canonical())
 }

@@ -81,7 +81,7 @@ impl Elder {
                 Parting::Died | Parting::Stopping => return ControlFlow::Break(()),
                 Parting::Deposed => tracing::warn!("this edge hung for so long that the new one has gone on without it"),
             },
-            () = server.retired(self.grace) => {}
+            () = server.retired() => {}
         }
         server.leave().await;
         ControlFlow::Break(())
@@ -183,7 +183,7 @@ impl Elder {
             }
         }
         // Nothing waits between these two, so the talk cannot be cut short there.
-        server.retire(feeds);
+        server.retire(feeds, self.grace);
         line.send_at_once(&Note::Yielded(()));
         Ok(heir)
     }

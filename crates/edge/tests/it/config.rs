@@ -19,6 +19,16 @@ fn the_example_is_valid_however_it_was_saved() {
 }
 
 #[test]
+fn a_chain_whose_second_certificate_has_lost_a_line_is_refused() {
+    let folder = folder();
+    let file = folder.path().join("cert.pem");
+    let leaf = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, leaf.clone() + &leaf.replace(leaf.lines().nth(2).unwrap(), "")).unwrap();
+    let error = Config::parse(&format!("{PREAMBLE}{BASE}"), folder.path()).err().unwrap().to_string();
+    assert!(error.contains("is damaged"), "{error}");
+}
+
+#[test]
 fn a_size_may_have_a_unit_and_a_key_set_may_have_a_byte_order_mark() {
     let folder = folder();
     let keys =

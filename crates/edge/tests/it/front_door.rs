@@ -76,6 +76,8 @@ async fn only_listed_balancers_are_believed_about_the_client() {
         (&["198.51.100.1, 192.0.2.7, 10.1.1.1"][..], "192.0.2.7"),
         (&["198.51.100.1", "[2001:db8::7]:5000"], "2001:db8::7"),
         (&["192.0.2.7, nonsense"], "127.0.0.1"),
+        (&["[2001:db8::7]"], "2001:db8::7"),
+        (&["192.0.2.7, , 10.1.1.1,"], "192.0.2.7"),
         (&[], "127.0.0.1"),
     ] {
         let headers: Vec<_> = lines.iter().map(|line| ("x-forwarded-for", *line)).collect();

@@ -18,6 +18,8 @@ const SHORTEST_STEP: Duration = Duration::from_millis(100);
 const LONGEST_STEP: Duration = Duration::from_secs(4);
 /// Enough for a handshake that loses a few packets.
 const REDIAL_TIME: Duration = Duration::from_secs(2);
+/// A client that has sent no request for this long is taken to have none waiting.
+const IDLE_TIME: Duration = Duration::from_secs(1);
 /// How long a client that has been told to go away leaves the close to its server.
 const LONGEST_LINGER: Duration = Duration::from_secs(10);
 /// For how long after a drain begins a client that has no request is waited for, to acknowledge its GOAWAY.
@@ -32,15 +34,19 @@ pub(super) enum Shutdown {
     /// The client has time to make another connection before it is sent GOAWAY.
     Forewarned {
         until: Instant,
+        last_call: Instant,
     },
-    /// A GOAWAY is on its way, and all requests are served for as long as it is.
+    /// The client has been told to stop, and is served while it stays busy. It may have opened more requests than it has
+    /// had room to send.
     Announcing {
         next_look: Instant,
+        last_call: Instant,
+        /// The ID that was next at the last look, if the connection was idle then.
+        was_idle_at: Option<u64>,
     },
     /// The client has been told to stop. Requests already on their way are still served.
     Announced {
         until: Instant,
-        patience: Patience,
     },
     /// The server has sent GOAWAY, and requests may still be open.
     Told {
@@ -92,7 +98,7 @@ impl Shutdown {
 impl Connection {
     /// Takes no more requests, lets the open ones finish, and then closes.
     pub fn go_away(&mut self, now: Instant) {
-        let announced = Shutdown::Announced { until: now + self.step(), patience: Patience::Brief };
+        let announced = Shutdown::Announced { until: now + self.step() };
         let is_server = self.is_server();
         let is_forewarned = self.is_asked_to_redial();
         match &mut self.shutdown {
@@ -103,17 +109,19 @@ impl Connection {
             Shutdown::Open if is_forewarned => self.shutdown = Shutdown::Told { at: now },
             Shutdown::Open => self.shutdown = Shutdown::of_client(now, now),
             Shutdown::Announcing { .. } => self.shutdown = announced,
-            Shutdown::Announced { patience, .. } | Shutdown::Draining { patience, .. } => {
-                *patience = Patience::Brief
-            }
-            Shutdown::Forewarned { .. } | Shutdown::Told { .. } | Shutdown::Released { .. } => {}
+            Shutdown::Draining { patience, .. } => *patience = Patience::Brief,
+            Shutdown::Forewarned { .. }
+            | Shutdown::Announced { .. }
+            | Shutdown::Told { .. }
+            | Shutdown::Released { .. } => {}
         }
     }
 
     /// As [`go_away`](Self::go_away), for a server whose end nobody waits for: a client in a tunnel loses nothing.
     ///
-    /// Another server must have its address already. Larkwire's client is first asked to dial that.
-    pub fn go_away_patiently(&mut self, now: Instant) {
+    /// Another server must have its address already. Larkwire's client is first asked to dial that. A client that goes on
+    /// sending requests is refused none before `last_call`.
+    pub fn go_away_patiently(&mut self, now: Instant, last_call: Instant) {
         if !self.is_server() || self.is_going_away() {
             return;
         }
@@ -122,7 +130,7 @@ impl Connection {
             self.ours.send_redial(&mut self.quic);
             until += REDIAL_TIME.max(2 * self.step());
         }
-        self.shutdown = Shutdown::Forewarned { until };
+        self.shutdown = Shutdown::Forewarned { until, last_call };
     }
 
     /// Whether either end has begun to drain the connection.
@@ -179,8 +187,8 @@ impl Connection {
     pub(super) fn shutdown_due(&self) -> Option<Instant> {
         match self.shutdown {
             Shutdown::Open => None,
-            Shutdown::Forewarned { until: due }
-            | Shutdown::Announcing { next_look: due }
+            Shutdown::Forewarned { until: due, .. }
+            | Shutdown::Announcing { next_look: due, .. }
             | Shutdown::Announced { until: due, .. } => Some(due),
             Shutdown::Told { at: due }
             | Shutdown::Released { at: due }
@@ -203,25 +211,25 @@ impl Connection {
                 // were lost, nobody would be left to answer the server, which would wait out its whole drain.
                 self.shutdown = Shutdown::of_client(now, now + self.config.silence_limit.min(LONGEST_LINGER));
             }
-            Shutdown::Forewarned { .. } => {
+            Shutdown::Forewarned { last_call, .. } => {
                 self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
-                self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP };
+                self.shutdown =
+                    Shutdown::Announcing { next_look: now + self.step(), last_call, was_idle_at: None };
             }
-            Shutdown::Announcing { .. } if self.ours.is_control_acknowledged(&self.quic) => {
-                self.shutdown = Shutdown::Announced { until: now + self.step(), patience: Patience::Full };
+            Shutdown::Announcing { last_call, was_idle_at, .. } => {
+                let has_heard = self.ours.is_control_acknowledged(&self.quic);
+                let is_idle =
+                    has_heard && self.requests.is_empty() && !self.is_delivering(now, Patience::Full);
+                let has_stayed_idle = is_idle && was_idle_at == Some(self.next_request);
+                if has_stayed_idle || has_heard && now >= last_call {
+                    self.name_last_request(now, Patience::Full);
+                } else {
+                    let was_idle_at = is_idle.then_some(self.next_request);
+                    let next_look = now + self.step().max(IDLE_TIME);
+                    self.shutdown = Shutdown::Announcing { next_look, last_call, was_idle_at };
+                }
             }
-            Shutdown::Announcing { .. } => {
-                self.shutdown = Shutdown::Announcing { next_look: now + SHORTEST_STEP }
-            }
-            Shutdown::Announced { patience, .. } => {
-                self.ours.send_goaway(&mut self.quic, self.next_request);
-                self.shutdown = Shutdown::Draining {
-                    first_refused: self.next_request,
-                    linger: now + self.step(),
-                    tell_until: now + GOAWAY_PATIENCE,
-                    patience,
-                };
-            }
+            Shutdown::Announced { .. } => self.name_last_request(now, Patience::Brief),
             Shutdown::Draining { first_refused, tell_until, patience, .. } => {
                 // Only the last GOAWAY proves to a client that what it sends next has not run.
                 let may_tell = now < tell_until || patience == Patience::Full;
@@ -234,6 +242,16 @@ impl Connection {
                 }
             }
         }
+    }
+
+    fn name_last_request(&mut self, now: Instant, patience: Patience) {
+        self.ours.send_goaway(&mut self.quic, self.next_request);
+        self.shutdown = Shutdown::Draining {
+            first_refused: self.next_request,
+            linger: now + self.step(),
+            tell_until: now + GOAWAY_PATIENCE,
+            patience,
+        };
     }
 
     /// Whether closing would discard responses, or uploads that were answered early, that may yet arrive.

@@ -80,7 +80,7 @@ fn a_server_that_has_been_taken_over_serves_a_write_that_follows_a_long_tunnel()
         connect_with(LinkSpec { outages, ..LinkSpec::clean() }, Config::client(), Config::server());
     run(&mut pair, 2 * SECOND);
     let now = pair.now;
-    pair.server().unwrap().go_away_patiently(now);
+    pair.server().unwrap().go_away_patiently(now, now + 30 * SECOND);
     run(&mut pair, 19 * SECOND);
     let id = send(&mut pair, &request("POST", &[]), true);
     run(&mut pair, 2 * SECOND);

@@ -178,10 +178,10 @@ async fn a_phone_connects_to_the_server_that_has_taken_over_before_it_has_a_requ
     let (estate, feeds) = old.server.offer(2).unwrap();
     let listener = Server::builder(old.identity.server()).workers(2).inherit(estate).unwrap();
     let new = listener.serve(handler(async |_| Response::new(Body::from("ab")))).unwrap();
-    old.server.retire(feeds);
+    old.server.retire(feeds, GRACE);
     new.take_charge();
     until("the dial", || new.stats().handshakes > 0).await;
-    old.server.retired(GRACE).await;
+    old.server.retired().await;
     old.server.leave().await;
     assert_eq!(length().await, 2);
 }

@@ -17,6 +17,8 @@ const NOTICE: Duration = Duration::from_millis(500);
 const GAP: Duration = Duration::from_millis(10);
 /// ...unless that would take longer than this.
 const LONGEST_SPREAD: Duration = Duration::from_secs(10);
+/// Any clock can count this far.
+const LONGEST_GRACE: Duration = Duration::from_secs(365 * 86_400);
 
 #[derive(Clone)]
 pub(crate) enum Tenure {
@@ -33,6 +35,7 @@ pub(crate) struct Retirement {
     feeds: Feeds,
     first_goaway: Instant,
     spread: Duration,
+    grace: Duration,
     /// Has a permit for each worker that has no connection left.
     finished: Semaphore,
 }
@@ -48,9 +51,15 @@ pub(crate) struct Farewell {
 }
 
 impl Retirement {
-    pub(crate) fn new(feeds: Feeds, connections: u64) -> Self {
+    pub(crate) fn new(feeds: Feeds, connections: u64, grace: Duration) -> Self {
         let spread = GAP.mul_f64(connections as f64 / feeds.0.len() as f64).min(LONGEST_SPREAD);
-        Self { feeds, first_goaway: driver::now() + NOTICE, spread, finished: Semaphore::new(0) }
+        Self {
+            feeds,
+            first_goaway: driver::now() + NOTICE,
+            spread,
+            grace: grace.min(LONGEST_GRACE),
+            finished: Semaphore::new(0),
+        }
     }
 
     /// When to tell a TCP client to go.
@@ -58,11 +67,11 @@ impl Retirement {
         self.first_goaway + self.spread.mul_f64(rand::random())
     }
 
-    /// Waits until no connection is left, or the last to be told has had `grace`.
-    pub(crate) async fn end(&self, grace: Duration) {
-        let limit = (self.first_goaway + self.spread).checked_add(grace);
-        let left = limit.map_or(grace, |limit| limit.saturating_duration_since(driver::now()));
-        _ = tokio::time::timeout(left, self.finished.acquire_many(self.feeds.0.len() as u32)).await;
+    /// Waits until no connection is left, or the last to be told has had its grace.
+    pub(crate) async fn end(&self) {
+        let limit = self.first_goaway + self.spread + self.grace;
+        _ = tokio::time::timeout_at(limit.into(), self.finished.acquire_many(self.feeds.0.len() as u32))
+            .await;
     }
 
     /// Has the heir read on by itself, whatever has become of the workers.
@@ -85,6 +94,11 @@ impl Farewell {
         let is_due = now >= self.retirement.first_goaway + self.retirement.spread.mul_f64(share);
         self.told += usize::from(is_due);
         is_due
+    }
+
+    /// Until when a client that is told now may begin requests. They have the other half of the grace to end.
+    pub(crate) fn last_call(&self, now: Instant) -> Instant {
+        now + self.retirement.grace / 2
     }
 
     /// The worker has no connection.

@@ -251,7 +251,7 @@ async fn the_new_edge_has_the_cache_but_nothing_that_either_has_removed() {
 
 #[tokio::test]
 async fn a_purge_is_answered_only_when_every_edge_has_done_it() {
-    let (site, _first) = Site::new("").await;
+    let (site, first) = Site::new("").await;
     let _held = site.hold(request(Method::GET, "/held")).await;
     let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/1")).await;
     assert_eq!(tile().await, "1");
@@ -273,7 +273,14 @@ async fn a_purge_is_answered_only_when_every_edge_has_done_it() {
     third.signal(Signal::SIGCONT).unwrap();
     purge.await;
     assert_eq!(tile().await, "2");
-    assert_eq!(site.curl(&["-XPOST", &format!("http://{}/purge?prefix=/", site.admin)]).await, "purged 1\n");
+
+    first.signal(Signal::SIGSTOP).unwrap();
+    let arguments = ["-XPOST", &format!("http://{}/purge?prefix=/", site.admin)];
+    let mut purge = pin!(site.curl(&arguments));
+    timeout(Duration::from_millis(1500), &mut purge).await.unwrap_err();
+    first.signal(Signal::SIGCONT).unwrap();
+    purge.await;
+    assert_eq!(tile().await, "3");
 }
 
 #[tokio::test]

@@ -149,7 +149,9 @@ impl Betterment {
     }
 
     fn redial(&mut self, board: &mut Board, own: LinkId) -> Option<LinkId> {
-        if self.redial == Redial::Unasked && board.vitals(own).is_asked_to_redial {
+        let vitals = board.vitals(own);
+        // An unused link is let go, or frequent releases would keep an idle phone connected for good.
+        if self.redial == Redial::Unasked && vitals.is_asked_to_redial && vitals.requests > 0 {
             self.redial =
                 Redial::Dialling(board.dial(board.target(own).clone(), Transport::Quic, Haste::Usual));
         }
