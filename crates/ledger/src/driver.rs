@@ -304,8 +304,7 @@ impl Worker {
             self.queue.push_back(job);
         }
         self.queue.retain(Job::is_wanted);
-        let count =
-            batch_len(self.queue.iter().take(self.most_jobs).map(|job| std::slice::from_ref(&job.op)));
+        let count = batch_len(self.queue.iter().take(self.most_jobs).map(|job| [&job.op]));
         let jobs: Vec<Job> = self.queue.drain(..count).collect();
         let upkeep_is_due =
             Instant::now() >= self.next_upkeep && self.in_flight.iter().all(|batch| batch.upkeep.is_none());
@@ -313,7 +312,7 @@ impl Worker {
         let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
         self.health.lock().waiting_since.get_or_insert_with(Instant::now);
-        let reply = self.session.send(&ops).await.boxed();
+        let reply = self.session.send(ops).await.boxed();
         self.in_flight.push_back(SentBatch { at: Instant::now(), jobs, upkeep, reply });
     }
 

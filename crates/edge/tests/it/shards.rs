@@ -9,11 +9,11 @@ use crate::support::{
     Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with,
 };
 
-async fn on(ledger: &Simulated, backend: &Mock) -> Site {
+async fn on(ledger: &Simulated, backend: &Mock, settings: &str) -> Site {
     larkwire_ledger::init(&ledger.location(), &[]).await.unwrap();
     let folder = folder();
     let file = folder.path().join("edge.toml");
-    std::fs::write(&file, PREAMBLE.to_owned() + &one_route(&[&backend.url], "")).unwrap();
+    std::fs::write(&file, PREAMBLE.to_owned() + settings + &one_route(&[&backend.url], "")).unwrap();
     let edge = Edge::start(Config::load(&file, Some(ledger.location())).unwrap()).await.unwrap();
     Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder }
 }
@@ -35,7 +35,7 @@ async fn the_clients_own_keys_go_round_a_stuck_shard_and_the_apps_wait_for_it() 
     let mut backend = Mock::start();
     backend.always("paid");
     let ledger = Simulated::new(3);
-    let site = on(&ledger, &backend).await;
+    let site = on(&ledger, &backend, "").await;
     let client = site.client();
     let lock = ledger.stall(1).await;
 
@@ -72,4 +72,38 @@ async fn the_clients_own_keys_go_round_a_stuck_shard_and_the_apps_wait_for_it() 
     drop(lock);
     assert_eq!((waiting.await.unwrap().unwrap().status().as_u16(), backend.requests()), (200, 61));
     site.metric("larkwire_payments_in_doubt 0").await;
+}
+
+#[tokio::test]
+async fn a_phone_pays_abroad_while_its_region_is_cut_off_and_then_at_home_again() {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    let ledger = Simulated::new(2);
+    ledger.place(0, "eu", "eu-a");
+    ledger.place(1, "us", "us-a");
+    let site = on(&ledger, &backend, "region = 'eu'\n").await;
+    let client = site.client();
+    let mut payments = 0;
+    let mut pay = async || {
+        let mut request = request("POST", "/pay", &[], "10 EUR");
+        request.extensions_mut().insert(Keyed);
+        assert_eq!(Answer::read(client.send(request).await.unwrap()).await.body, "paid");
+        payments += 1;
+    };
+    let results = |shard| -> u32 {
+        ledger.with_database(shard, |db| {
+            db.query_row("SELECT count(*) FROM results", [], |row| row.get(0)).unwrap()
+        })
+    };
+
+    let cut = ledger.stall(0).await;
+    pay().await;
+    assert_eq!([results(0), results(1)], [0, 1]);
+    drop(cut);
+    eventually("a payment at home", async || {
+        pay().await;
+        results(0) > 0
+    })
+    .await;
+    assert_eq!(backend.requests(), payments);
 }

@@ -21,6 +21,13 @@ pub(super) const EXPIRY_STEP: i64 = 512;
 /// wakes later still takes that for a rollback, which is safe.
 pub(super) const RUN_LIFE: i64 = 30 * 86_400_000;
 
+/// What one sender has committed together.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub(super) header: Header,
+    pub(super) ops: Vec<Op>,
+}
+
 /// What a store says to a batch.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
@@ -278,14 +285,19 @@ impl Day {
 }
 
 /// How many of some pieces of work, from the first on, one transaction takes.
-pub(crate) fn batch_len<'a>(pieces: impl Iterator<Item = &'a [Op]>) -> usize {
+pub(crate) fn batch_len<'a>(pieces: impl Iterator<Item: IntoIterator<Item = &'a Op>>) -> usize {
+    let mut taken = 0;
     let mut count = 0;
     let mut bytes = 0;
-    let fits = |ops: &&[Op]| {
-        let has_room = count < MAX_BATCH_OPS && bytes < MAX_BATCH_BYTES;
-        count += ops.len();
-        bytes += ops.iter().map(Op::bytes).sum::<usize>();
-        has_room
-    };
-    pieces.take_while(fits).count()
+    for piece in pieces {
+        taken += 1;
+        for op in piece {
+            count += 1;
+            bytes += op.bytes();
+        }
+        if count >= MAX_BATCH_OPS || bytes >= MAX_BATCH_BYTES {
+            break;
+        }
+    }
+    taken
 }

@@ -27,7 +27,7 @@ use futures_util::future::ready;
 pub(crate) use self::batch::{
     Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
 };
-use self::batch::{EXPIRY_STEP, Pending, RUN_LIFE};
+use self::batch::{Batch, EXPIRY_STEP, Pending, RUN_LIFE};
 pub use self::location::{check_location, join_locations};
 pub(crate) use self::location::{check_one_location, is_file, is_postgres, locations};
 pub use self::postgres::Gatherer;
@@ -115,24 +115,24 @@ impl Session {
     /// Applies `ops`: those on one key in order, and then all others in order. After an error they may or may not have
     /// been applied, but the next batch that succeeds settles that for good.
     pub(crate) async fn commit(&mut self, ops: &[Op]) -> Result<(Seen, Vec<Outcome>), Error> {
-        let reply = self.send(ops).await.await;
+        let reply = self.send(ops.into()).await.await;
         self.conclude(reply)
     }
 
     /// The first half of [`commit`](Self::commit). It returns once another batch may follow, which on
     /// PostgreSQL is before the reply.
-    pub(crate) async fn send(&mut self, ops: &[Op]) -> impl Future<Output = Reply> + Unpin + use<> {
+    pub(crate) async fn send(&mut self, ops: Vec<Op>) -> impl Future<Output = Reply> + Unpin + use<> {
         self.header.sequence += 1;
         self.header.spare_identity = random::identity();
         let header = self.header;
         self.header.follows = true;
         let pending = match &mut self.store {
-            Store::Sqlite(store) => ready(store.commit(&header, ops)).boxed(),
+            Store::Sqlite(store) => ready(store.commit(&header, &ops)).boxed(),
             Store::Postgres(store) => {
-                store.send(&header, ops).await.unwrap_or_else(|error| ready(Err(error)).boxed())
+                store.send(Batch { header, ops }).await.unwrap_or_else(|error| ready(Err(error)).boxed())
             }
             #[cfg(any(test, feature = "simulation"))]
-            Store::Simulated(link) => link.send(header, ops.into()),
+            Store::Simulated(link) => link.send(header, ops),
         };
         pending.map(move |answer| Reply { header, answer })
     }

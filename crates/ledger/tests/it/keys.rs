@@ -9,6 +9,7 @@ use crate::support::*;
 on_both_stores![
     a_key_runs_once_and_is_replayed_on_another_edge,
     edges_racing_on_the_same_keys_win_each_once,
+    each_claim_and_settlement_of_a_mixed_batch_gets_its_own_answer,
     asking_for_the_status_claims_nothing,
     a_released_key_can_be_claimed_again,
     a_claim_in_doubt_is_not_granted_again,
@@ -55,6 +56,33 @@ async fn edges_racing_on_the_same_keys_win_each_once(location: &str) {
         join_all(tries.map(|(edge, key)| race(edge, key))).await.into_iter().flatten().collect();
     wins.sort_unstable();
     assert_eq!(wins, Vec::from_iter(0..KEYS));
+}
+
+async fn each_claim_and_settlement_of_a_mixed_batch_gets_its_own_answer(location: &str) {
+    let ledger = open(location).await;
+    let attempts = many("mixed");
+    let used = Vec::from_iter(attempts.iter().step_by(3).cloned());
+    pay_all(&ledger, &used).await;
+
+    let ask = async |attempt| (attempt, ledger.claim(attempt, &payment(), Reclaim::Never).await.unwrap());
+    let mut claims = Vec::new();
+    let mut refusals = Vec::new();
+    for (attempt, decision) in join_all(attempts.iter().chain(&attempts).map(ask)).await {
+        match decision {
+            Decision::Claimed(claim) => claims.push((attempt, claim)),
+            Decision::Refused(status) => refusals.push(status),
+        }
+    }
+    let count = |status| refusals.iter().filter(|&refusal| *refusal == status).count();
+    assert_eq!([claims.len(), count(Status::Running), count(paid())], [16, 16, 16]);
+
+    let settle = async |(attempt, claim): (&Attempt, larkwire_ledger::Claim)| {
+        let own = receipt(str::from_utf8(attempt.key.text()).unwrap());
+        claim.complete(&own).await.unwrap();
+        assert_eq!(refusal(&ledger, attempt).await, Status::Completed(own));
+    };
+    join_all(claims.into_iter().map(settle)).await;
+    assert_eq!(replays(&ledger, &used).await, used.len());
 }
 
 async fn asking_for_the_status_claims_nothing(location: &str) {

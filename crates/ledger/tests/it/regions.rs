@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use larkwire_ledger::simulation::Simulated;
 use larkwire_ledger::{Attempt, Decision, Ledger, Options, Origin, Reclaim, SLOTS, Status};
@@ -182,4 +183,56 @@ async fn a_distant_ledger_adds_two_round_trips_at_any_rate() {
         // Each of its two commits can wait for one other.
         assert!(longest <= 2 * round_trip + 4 * commit, "{longest:?} at {rate} a second");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_edge_waits_for_a_silent_shard_only_if_it_holds_an_outcome_for_it() {
+    let stores = stores().await;
+    let ways = seen_from(0, &stores);
+    let edge = edge_in(0, &ways).await;
+    let attempt = draw("held", &slots(&edge), &edge);
+    let running = claim(&edge, &attempt).await;
+    let _abroad = cut(&ways, ZONES..SHARDS).await;
+    let at_home = cut(&ways, 0..ZONES).await;
+    running.complete(&receipt("paid")).await.unwrap_err();
+
+    let began = Instant::now();
+    let outage = Duration::from_secs(20);
+    tokio::spawn(sleep(outage).map(|()| drop(at_home)));
+    edge.store_outcomes(PATIENT).await;
+    assert_eq!(began.elapsed().as_secs(), outage.as_secs());
+    assert_eq!(refusal(&edge, &attempt).await, paid());
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_server_names_its_region() {
+    let servers = ["larkwire.region=eu", "larkwire.region=us"].map(|region| Postgres::start(&[region]));
+    let location = servers.each_ref().map(Postgres::url).join("\n");
+    init(&location).await;
+    for (region, preferred) in [("eu", [true, false]), ("us", [false, true])] {
+        let edge = open(&location).await.in_region(Some(region));
+        until("both answer, and its own is preferred", async || {
+            [0, SLOTS - 1].map(edge.open_slots().unwrap()) == [true; 2]
+                && [0, SLOTS - 1].map(edge.preferred_slots().unwrap()) == preferred
+        })
+        .await;
+    }
+}
+
+/// The simulation runs only SQLite's batches.
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn postgresql_takes_a_batch_that_follows_another_only_after_that_one() {
+    let server = Postgres::start(&[]);
+    init(&server.url()).await;
+    let admin = server.admin().await;
+    let send = async |sequence: i64, follows: bool| {
+        let sql =
+            "SELECT FROM larkwire.apply_batches(false, ARRAY[7, $1::bigint, 0, 9, 0], ARRAY[$2::boolean],
+            '{}', '{}', '{}', '{}', '{}', '{}')";
+        admin.query(sql, &[&sequence, &follows]).await.is_ok()
+    };
+    assert!(!send(2, true).await && send(3, false).await && send(4, true).await);
+    assert!(!send(6, true).await && send(7, false).await && !send(5, true).await);
 }

@@ -12,7 +12,9 @@ use super::connection::Connection;
 use crate::Error;
 use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled};
+use crate::store::{
+    Answer, Batch, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled,
+};
 use crate::token::Token;
 
 /// Operations as the arrays that the function takes.
@@ -30,18 +32,18 @@ struct Columns<'a> {
 pub(super) async fn commit(
     connection: &Connection,
     apply: &Statement,
-    batches: &[(&Header, &[Op])],
+    batches: &[&Batch],
 ) -> Result<Vec<Answer>, Error> {
-    let mut headers = Vec::from_iter(batches.iter().map(|(header, _)| header));
+    let mut headers = Vec::from_iter(batches.iter().map(|batch| &batch.header));
     headers.sort_by_key(|header| (header.run, header.sequence));
     let follow = Vec::from_iter(headers.iter().map(|header| header.follows));
-    let numbers = |it: &&Header| [it.run, it.sequence, it.confirmed, it.spare_identity, it.version];
+    let numbers = |it: &Header| [it.run, it.sequence, it.confirmed, it.spare_identity, it.version];
     let headers = Vec::from_iter(headers.into_iter().flat_map(numbers));
 
     let order = lock_order(batches);
     let mut columns = Columns::default();
     for &(batch, index) in &order {
-        let (header, ops) = batches[batch];
+        let Batch { header, ops } = batches[batch];
         columns.push(header.run, &ops[index]);
     }
 
@@ -54,17 +56,16 @@ pub(super) async fn commit(
 
 /// Each operation's batch and its place there. Every transaction locks runs, then new claims, then other keys, and the
 /// ledger's row last, so they do not deadlock. Operations on one key stay in order.
-fn lock_order(batches: &[(&Header, &[Op])]) -> Vec<(usize, usize)> {
+fn lock_order(batches: &[&Batch]) -> Vec<(usize, usize)> {
     let mut touched = HashSet::new();
     let mut ranked = Vec::new();
-    for (batch, (_, ops)) in batches.iter().enumerate() {
-        touched.clear();
+    for (batch, Batch { header, ops }) in batches.iter().enumerate() {
         for (index, op) in ops.iter().enumerate() {
             let rank = match op {
                 Op::Key(_, KeyOp::Keep(_)) => (2, None),
-                Op::Key(id, KeyOp::Claim { .. }) if !touched.contains(&id.0) => (0, Some(id)),
+                Op::Key(id, KeyOp::Claim { .. }) if !touched.contains(&(header.run, id.0)) => (0, Some(id)),
                 Op::Key(id, _) => {
-                    touched.insert(id.0);
+                    touched.insert((header.run, id.0));
                     (1, Some(id))
                 }
                 _ => (2, None),
@@ -131,7 +132,7 @@ impl<'a> Columns<'a> {
 }
 
 fn answers(
-    batches: &[(&Header, &[Op])],
+    batches: &[&Batch],
     order: &[(usize, usize)],
     rows: &[tokio_postgres::Row],
     ended: SystemTime,
@@ -141,7 +142,7 @@ fn answers(
     let charter = payload(state)?;
     let unanswered =
         |op: &Op| if let Op::Read(_) = op { Outcome::Rows(Vec::new()) } else { Outcome::Applied };
-    let mut answers = Vec::from_iter(batches.iter().map(|(header, ops)| Answer {
+    let mut answers = Vec::from_iter(batches.iter().map(|Batch { header, ops }| Answer {
         view,
         charter: if header.version == view.version { None } else { charter.clone() },
         outcomes: ops.iter().map(unanswered).collect(),
@@ -151,7 +152,7 @@ fn answers(
         let &(batch, index) = order.get(step.checked_sub(1)?)?;
         let address = row.try_get::<_, Option<Uuid>>("address").ok()?.map(|id| KeyId(id.into_bytes()));
         let numbers = || row.try_get::<_, Vec<i64>>("said").ok();
-        match (&batches[batch].1[index], &mut answers[batch].outcomes[index]) {
+        match (&batches[batch].ops[index], &mut answers[batch].outcomes[index]) {
             (_, Outcome::Rows(rows)) => rows.push((address?, key_row(row)??)),
             (Op::CountInDoubt | Op::WeighKept, outcome) => *outcome = Outcome::Numbers(numbers()?),
             (Op::Forget { .. }, outcome) => {

@@ -18,10 +18,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
 pub use self::gather::Gatherer;
-use self::gather::{Batch, Pipeline, Search};
+use self::gather::{Pipeline, Search};
 use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
-use super::{Header, IfMissing, Op, Pending, Site};
+use super::{Batch, IfMissing, Pending, Site};
 use crate::Error;
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
@@ -54,13 +54,12 @@ impl Postgres {
         Ok(Self { servers: Servers::new(url, if_missing)?, route: None, has_used_a_gatherer: false, client })
     }
 
-    pub(super) async fn send(&mut self, header: &Header, ops: &[Op]) -> Result<Pending, Error> {
+    pub(super) async fn send(&mut self, batch: Batch) -> Result<Pending, Error> {
         let route = match self.route.take() {
-            Some(route) if header.follows => route,
+            Some(route) if batch.header.follows => route,
             Some(route) => self.improve(route),
             None => self.connect().await?,
         };
-        let batch = Batch { header: *header, ops: ops.into() };
         let pending = match &route {
             Route::Direct { connection, apply, .. } => {
                 send_directly(connection.clone(), apply.clone(), batch)
@@ -109,7 +108,7 @@ impl Postgres {
 /// The batch goes behind those in flight on the connection. Its time runs only from when its answer is waited for.
 fn send_directly(connection: Arc<Connection>, apply: Statement, batch: Batch) -> Pending {
     let own = connection.clone();
-    let commit = async move { columns::commit(&own, &apply, &[(&batch.header, &batch.ops)]).await };
+    let commit = async move { columns::commit(&own, &apply, &[&batch]).await };
     let task = AbortOnDropHandle::new(tokio::spawn(commit));
     let answer = async { task.await.map_err(|_| Error::Damaged)??.pop().ok_or(Error::Damaged) };
     async move { connection.within_timeout(answer).await }.boxed()

@@ -3,15 +3,15 @@
 use tokio::sync::oneshot;
 use tokio_postgres::Statement;
 
-use super::batch::Batch;
 use crate::Error;
-use crate::store::Answer;
 use crate::store::postgres::columns;
 use crate::store::postgres::connection::Connection;
+use crate::store::{Answer, Batch};
 
+/// The batches of one edge that have arrived since its last commit.
 pub(super) struct Job {
-    pub(super) batch: Batch,
-    pub(super) reply: oneshot::Sender<Answer>,
+    pub(super) batches: Vec<Batch>,
+    pub(super) reply: oneshot::Sender<Vec<Answer>>,
 }
 
 pub(super) struct Committer {
@@ -30,12 +30,15 @@ impl Committer {
     /// doing: a batch that was held up on the way fails once its sender has gone on without it.
     pub(super) async fn carry(self, jobs: Vec<Job>) -> Result<Self, Error> {
         if !jobs.is_empty() {
-            let batches = Vec::from_iter(jobs.iter().map(|job| (&job.batch.header, &job.batch.ops[..])));
+            let batches = Vec::from_iter(jobs.iter().flat_map(|job| &job.batches));
             let commit = columns::commit(&self.connection, &self.apply, &batches);
             match self.connection.within_timeout(commit).await {
                 Ok(answers) => {
-                    // An edge may have left.
-                    jobs.into_iter().zip(answers).for_each(|(job, answer)| _ = job.reply.send(answer));
+                    let mut answers = answers.into_iter();
+                    for job in jobs {
+                        // An edge may have left.
+                        let _ = job.reply.send(answers.by_ref().take(job.batches.len()).collect());
+                    }
                     return Ok(self);
                 }
                 Err(error) => tracing::warn!(edges = jobs.len(), "a commit failed: {error}"),

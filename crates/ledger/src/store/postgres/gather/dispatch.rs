@@ -49,13 +49,17 @@ pub(super) async fn dispatch(
 fn take_transaction(waiting: &mut Vec<Job>) -> Vec<Job> {
     let kind = waiting.first().map(sweeps);
     let is_alike = |job: &Job| Some(sweeps(job)) == kind;
-    let count = batch_len(waiting.iter().filter(|job| is_alike(job)).map(|job| &job.batch.ops[..]));
+    let count = batch_len(waiting.iter().filter(|job| is_alike(job)).map(ops));
     waiting.extract_if(.., |job| is_alike(job)).take(count).collect()
+}
+
+fn ops(job: &Job) -> impl Iterator<Item = &Op> {
+    job.batches.iter().flat_map(|batch| &batch.ops)
 }
 
 /// Whether a job goes through many rows, which takes milliseconds.
 fn sweeps(job: &Job) -> bool {
-    job.batch.ops.iter().any(|op| matches!(op, Op::Expire | Op::CountInDoubt))
+    ops(job).any(|op| matches!(op, Op::Expire | Op::CountInDoubt))
 }
 
 #[cfg(test)]
@@ -64,21 +68,20 @@ mod tests {
 
     use super::*;
     use crate::key::KeyId;
-    use crate::store::batch::{Header, KeyOp, MAX_BATCH_OPS};
-    use crate::store::postgres::gather::Batch;
+    use crate::store::batch::{Batch, Header, KeyOp, MAX_BATCH_OPS};
 
     const READ: Op = Op::Key(KeyId([0; 16]), KeyOp::Read);
 
     /// The positions of the batches in each transaction.
     fn transactions(batches: Vec<Vec<Op>>) -> Vec<Vec<i64>> {
         let job = |(run, ops)| Job {
-            batch: Batch { header: Header { run, ..Header::default() }, ops },
+            batches: vec![Batch { header: Header { run, ..Header::default() }, ops }],
             reply: oneshot::channel().0,
         };
         let mut waiting: Vec<Job> = (0..).zip(batches).map(job).collect();
         std::iter::repeat_with(|| take_transaction(&mut waiting))
             .take_while(|jobs| !jobs.is_empty())
-            .map(|jobs| jobs.iter().map(|job| job.batch.header.run).collect())
+            .map(|jobs| jobs.iter().map(|job| job.batches[0].header.run).collect())
             .collect()
     }
 

@@ -7,7 +7,6 @@
 //! and is answered only after the commit. So to an edge, the loss of a gatherer is the loss of a
 //! connection: it finds the primary, and sends the same work there under a later sequence number.
 
-mod batch;
 mod committer;
 mod directory;
 mod dispatch;
@@ -21,13 +20,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-pub(super) use self::batch::Batch;
 use self::committer::{Committer, Job};
 pub(super) use self::directory::Search;
 use self::link::{Credential, Link, receive, send};
@@ -40,6 +39,8 @@ use crate::store::{IfMissing, is_postgres, locations};
 /// How many transactions are in flight at most. A commit mostly waits for the standby, and a batch
 /// should not have to sit that out before its own begins.
 const COMMITTERS: usize = 12;
+/// The most batches of one edge that share a transaction.
+const MOST_MERGED: usize = 8;
 /// The pause after a failure to reach a primary or to accept a connection.
 const RETRY: Duration = Duration::from_secs(1);
 /// The links of edges that are paused or gone are closed. A live edge is never idle.
@@ -141,20 +142,26 @@ impl Gatherer {
     }
 }
 
-/// Takes an edge's next batch only once the last is durable, which keeps them in order.
+/// Takes an edge's next batches only once the last are durable, which keeps them in order. Those that a distant edge
+/// has sent meanwhile share a commit, so a slow one leaves no queue.
 async fn serve_edge(
     socket: TcpStream,
     acceptor: TlsAcceptor,
     jobs: mpsc::UnboundedSender<Job>,
 ) -> io::Result<()> {
-    let mut link = timeout(SERVER_TIMEOUT, Link::accept(socket, &acceptor)).await??;
-    loop {
-        let (reply, answer) = oneshot::channel();
-        let batch = timeout(IDLE_LIMIT, receive(&mut link.stream)).await??;
+    let link = timeout(SERVER_TIMEOUT, Link::accept(socket, &acceptor)).await??;
+    let (reader, mut writer) = tokio::io::split(link.stream);
+    let arrivals =
+        stream::unfold(reader, |mut reader| async { Some((receive(&mut reader).await.ok()?, reader)) });
+    let mut arrivals = pin!(arrivals.ready_chunks(MOST_MERGED));
+    while let Some(batches) = timeout(IDLE_LIMIT, arrivals.next()).await? {
+        let (reply, answers) = oneshot::channel();
         let began = Instant::now();
-        jobs.send(Job { batch, reply }).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        let mut answer = answer.await.map_err(io::Error::other)?;
-        answer.view.spent = began.elapsed();
-        timeout(IDLE_LIMIT, send(&mut link.stream, &answer)).await??;
+        jobs.send(Job { batches, reply }).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        for mut answer in answers.await.map_err(io::Error::other)? {
+            answer.view.spent = began.elapsed();
+            timeout(IDLE_LIMIT, send(&mut writer, &answer)).await??;
+        }
     }
+    Ok(())
 }

@@ -6,11 +6,10 @@ use futures_util::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::batch::Batch;
 use super::link::{Link, receive, send};
 use crate::Error;
 use crate::store::postgres::timeout::with_timeout;
-use crate::store::{Answer, Pending};
+use crate::store::{Answer, Batch, Pending};
 
 type Request = (Batch, oneshot::Sender<Answer>);
 
