@@ -17,12 +17,13 @@ pub(crate) struct Pace {
     distance: Option<Duration>,
     /// How long the store spends on a batch.
     gap: Duration,
+    queue: Duration,
     last_answer: Instant,
 }
 
 impl Pace {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { distance: None, gap: LEAST_GAP, last_answer: now }
+        Self { distance: None, gap: LEAST_GAP, queue: Duration::ZERO, last_answer: now }
     }
 
     pub(crate) fn distance(&self) -> Duration {
@@ -31,14 +32,19 @@ impl Pace {
 
     /// When the next batch may follow so many, of which the last left at `last_sent`. `None` if the store has fallen behind.
     pub(crate) fn next_send(&self, in_flight: usize, last_sent: Instant) -> Option<Instant> {
+        static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
+            std::env::var("K").unwrap_or("1,0".into()).split(',').map(|x| x.parse().unwrap()).collect()
+        });
+        let gap =
+            self.gap.mul_f64(K[0] + K[1] * self.queue.div_duration_f64(self.distance() + self.gap).min(1.0));
         let window = 2 + self.distance().div_duration_f64(self.gap) as usize;
-        (in_flight < window).then_some(last_sent + self.gap)
+        (in_flight < window).then_some(last_sent + gap)
     }
 
     /// Takes in the answer to a batch on which the store says that it `spent` so long.
     pub(crate) fn on_answer(&mut self, sent: Instant, spent: Duration, now: Instant) {
         let travel = (now - sent).saturating_sub(spent).min(FARTHEST);
-        let may_have_queued = now - self.last_answer < spent + LEAST_GAP;
+        let may_have_queued = sent < self.last_answer;
         self.last_answer = now;
         let Some(distance) = &mut self.distance else {
             self.distance = Some(travel);
@@ -50,6 +56,7 @@ impl Pace {
         } else if !may_have_queued {
             *distance += (travel - *distance) / 8;
         }
+        self.queue = travel.saturating_sub(*distance);
         // One stall says little of the next commit.
         let gap = (self.gap * 3 + spent.min(self.gap * 2)) / 4;
         self.gap = gap.min(spent * 2).max(LEAST_GAP);
