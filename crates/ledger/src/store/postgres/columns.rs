@@ -50,7 +50,8 @@ pub(super) async fn commit(
     let Columns { kinds, keys, last_keys, tokens, numbers, records } = &columns;
     let arguments: [&(dyn ToSql + Sync); _] =
         [&connection.replicated, &headers, &follow, kinds, keys, last_keys, tokens, numbers, records];
-    let (rows, ended) = connection.commit(apply, &arguments).await?;
+    let ticks = batches.iter().flat_map(|batch| &batch.ops).any(|op| matches!(op, Op::Tick { .. }));
+    let (rows, ended) = connection.commit(apply, ticks, &arguments).await?;
     answers(batches, &order, &rows, ended).ok_or(Error::Damaged)
 }
 

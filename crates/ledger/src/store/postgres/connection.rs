@@ -6,7 +6,9 @@ use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
 use futures_util::TryFutureExt;
 use futures_util::future::{OptionFuture, join3};
@@ -52,9 +54,6 @@ const SESSION_SETTINGS: &str = "
 
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
-/// How often a connection looks for stranded batches.
-const SWEEP_PERIOD: Duration = Duration::from_secs(4);
-
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
 
@@ -92,7 +91,8 @@ pub(super) struct Connection {
     pub(super) site: Site,
     login: Login,
     sweep: Statement,
-    next_sweep: Mutex<Instant>,
+    /// Whether its last commit succeeded.
+    is_flowing: AtomicBool,
     /// It gives that of the streams, which on a lone server is empty, and the time.
     fingerprint: Statement,
     /// The fingerprint of the server's streams when they were last found in order.
@@ -183,7 +183,7 @@ impl Login {
             site: facts.site.clone(),
             login: self,
             sweep,
-            next_sweep: Instant::now().into(),
+            is_flowing: false.into(),
             fingerprint,
             checked_streams: checked_streams.into(),
         })
@@ -215,15 +215,6 @@ impl Connection {
         Ok(())
     }
 
-    fn is_sweep_due(&self) -> bool {
-        let (mut next, now) = (self.next_sweep.lock(), Instant::now());
-        let is_due = now >= *next;
-        if is_due {
-            *next = now + SWEEP_PERIOD;
-        }
-        is_due
-    }
-
     /// Only a new connection finds out whether a changed setting has taken effect.
     fn check_replication(&self, rows: &[Row]) -> Result<(), Error> {
         if rows.last().is_some_and(|row| row.get::<_, bool>("replicated") != self.replicated) {
@@ -241,19 +232,25 @@ impl Connection {
     }
 
     /// Runs and commits a write, behind any others that are in flight. Gives its rows, and the server's time after it.
+    ///
+    /// A look for stranded batches reads every session. So it is made only for a write that `ticks`, as few edges' do, and
+    /// where one may be in the way.
     pub(super) async fn commit(
         &self,
         statement: &Statement,
+        ticks: bool,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<(Vec<Row>, SystemTime), Error> {
+        let sweeps = ticks || !self.is_flowing.load(Relaxed);
         // All three are sent at once, in this order. Whoever released the commit shows only after it.
         let client = &self.login.client;
         let (_, rows, after) = join3(
-            OptionFuture::from(self.is_sweep_due().then(|| client.execute(&self.sweep, &[]))),
+            OptionFuture::from(sweeps.then(|| client.execute(&self.sweep, &[]))),
             client.query(statement, arguments),
             client.query_one(&self.fingerprint, &[]),
         )
         .await;
+        self.is_flowing.store(rows.is_ok(), Relaxed);
         let rows = rows.map_err(query_error)?;
         let after = after.map_err(query_error)?;
         if *self.checked_streams.lock() != after.get::<_, &str>(0) {
