@@ -68,5 +68,4 @@ It does not run PostgreSQL's function or the migration, and it rolls no charter 
 
 - **R39.** A process that is frozen inside a SQLite commit holds a lock that only the kernel can free. The cure is another process that commits for all, which is what PostgreSQL is.
 - A handle that was made before a SQLite file was copied, and has not run, runs at each copy. 0.3.0 refused it if the file's birth time differed.
-- After a rollback that only an edge has noticed, the charter names the shard's former identity until the next command changes it. An edge that cannot reach that shard
-  gives out stamps that others refuse. That costs a retry.
+- A rollback that only an edge has noticed: see [F36](bugs/bug-F36-wrong-identity-in-an-outage.md).

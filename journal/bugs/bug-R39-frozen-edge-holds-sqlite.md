@@ -4,6 +4,7 @@ It is entry 39 of [the recorded bugs](../recorded-bugs.md), from the guarantees 
 
 **Cause.** It holds the file's write lock.
 
-**No fix was tried.** No other process can take that lock safely.
+**No fix was tried.** No other process can take that lock safely. Two rules were considered. Allowing one edge on a file would forbid a release in place, in which two processes share it.
+Committing in a child process helps only if the child is not frozen too, as it is with a container or a machine.
 
 **Test.** The case `leads/frozen_edge_stops_the_others_payments.py`, expected to fail.
