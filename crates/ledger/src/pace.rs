@@ -17,6 +17,7 @@ pub(crate) struct Pace {
     distance: Option<Duration>,
     /// How long the store spends on a batch.
     gap: Duration,
+    /// How long the last batch waited there for its turn.
     queue: Duration,
     last_answer: Instant,
 }
@@ -32,13 +33,10 @@ impl Pace {
 
     /// When the next batch may follow so many, of which the last left at `last_sent`. `None` if the store has fallen behind.
     pub(crate) fn next_send(&self, in_flight: usize, last_sent: Instant) -> Option<Instant> {
-        static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-            std::env::var("K").unwrap_or("1,0".into()).split(',').map(|x| x.parse().unwrap()).collect()
-        });
-        let gap =
-            self.gap.mul_f64(K[0] + K[1] * self.queue.div_duration_f64(self.distance() + self.gap).min(1.0));
         let window = 2 + self.distance().div_duration_f64(self.gap) as usize;
-        (in_flight < window).then_some(last_sent + gap)
+        // A queue at the store drains over the next round trip.
+        let slack = self.queue.div_duration_f64(self.distance() + self.gap).min(1.0);
+        (in_flight < window).then_some(last_sent + self.gap.mul_f64(1.0 + slack))
     }
 
     /// Takes in the answer to a batch on which the store says that it `spent` so long.
