@@ -15,8 +15,8 @@ small)
     flags="--shards 1 --cities 3 --edges-per-city 3 --phones 300 --tiles-kept-percent 10 --tile-percent 10 --promises-only
         --between-regions-ms 30 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
     ;;
-middle) flags="--shards 1 --cities 12 --edges-per-city 6 --busy-percent 65 --phones-per-process 500 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 20" ;;
-full) flags="--busy-percent 65 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
+middle) flags="--shards 1 --cities 12 --edges-per-city 6 --busy-percent 80 --phones-per-process 500 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 30" ;;
+full) flags="--busy-percent 80 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
 *)
     echo "usage: scripts/drill.sh small|middle|full [FLAG...]" >&2
     exit 2
@@ -32,9 +32,19 @@ out=$(mktemp -d -t larkwire-drill.XXXXXX)
 # PostgreSQL runs as its own user, and has to reach its folder.
 chmod a+x "$out"
 echo "Logs and histories go to $out/run"
+
+# The ledger gets 5 cores in 16 to itself. Linux favours its many sessions, so a release's logins would starve the phones.
+read -r ledger_cores other_cores < <(python3 -c '
+import os
+cores = sorted(os.sched_getaffinity(0))
+split = -(-len(cores) * 5 // 16)
+print(*(",".join(map(str, part)) for part in ([cores[:split], cores[split:]] if len(cores) >= 8 else [cores, cores])))')
+printf '#!/usr/bin/env bash\nexec taskset --cpu-list %s %q "$@"\n' "$ledger_cores" "$PWD/crates/ledger/cluster/cluster" >"$out/launcher"
+chmod +x "$out/launcher"
+
 # shellcheck disable=SC2086
-"$LARKWIRE" drill --out "$out/run" --cluster "$PWD/crates/ledger/cluster/cluster" $flags "${@:2}"
-if [ "$1" = small ]; then
+taskset --cpu-list "$other_cores" "$LARKWIRE" drill --out "$out/run" --cluster "$out/launcher" $flags "${@:2}"
+if [[ $1 = small && $* != *--acts* ]]; then
     printf '\nFaults that are put into those histories\n'
     "$LARKWIRE" check --seeded "$out"/run/*.jsonl
 fi

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use larkwire_lab::campaign::drill::{self, Plan};
-use larkwire_lab::history::Aim;
+use larkwire_lab::campaign::drill::{self, Act, Plan};
+use larkwire_lab::history::{Aim, Rule};
 
 use crate::process;
 
@@ -39,7 +39,8 @@ pub(crate) fn run(Args { plan, promises_only }: Args) -> anyhow::Result<ExitCode
     process::print(&debrief)?;
     std::fs::write(plan.out.join("summary.json"), serde_json::to_vec(&debrief)?)?;
     let findings = &debrief.findings;
-    Ok(if !findings.violations.is_empty() || !findings.unchecked.is_empty() {
+    let is_expected = |rule: &Rule| *rule != Rule::NoneRefused || plan.acts.contains(&Act::Release);
+    Ok(if !findings.violations.is_empty() || findings.unchecked.iter().any(is_expected) {
         ExitCode::FAILURE
     } else if promises_only || findings.aims.iter().all(Aim::is_met) {
         ExitCode::SUCCESS

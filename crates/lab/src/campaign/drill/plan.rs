@@ -36,7 +36,7 @@ pub struct Plan {
     #[arg(long, value_name = "MS", default_value_t = 100)]
     pub between_regions_ms: u16,
     /// How many shards in each region, each on three nodes
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=8))]
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..=8))]
     pub shards: u8,
     /// Have edges commit at the primaries themselves
     #[arg(long)]
@@ -77,13 +77,13 @@ pub struct Plan {
     )]
     pub acts: Vec<Act>,
     /// The time from the phones' start until the calm time, which the acts are compared with
-    #[arg(long, value_name = "S", default_value_t = 35)]
+    #[arg(long, value_name = "S", default_value_t = 30)]
     pub warm_up_seconds: u16,
     /// How long that calm time lasts, and each loss
     #[arg(long, value_name = "S", default_value_t = 15)]
     pub act_seconds: u16,
     /// The time over which the release's take-overs begin
-    #[arg(long, value_name = "S", default_value_t = 60)]
+    #[arg(long, value_name = "S", default_value_t = 100)]
     pub release_seconds: u16,
     /// The pause after each recovery
     #[arg(long, value_name = "S", default_value_t = 5)]

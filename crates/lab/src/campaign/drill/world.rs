@@ -28,6 +28,8 @@ const INSTANT_BACKEND_PORT: u16 = 4437;
 const GATHERER_OFFSET: u16 = 1000;
 /// How many processes start at once for each core. An edge mostly waits for its far shards.
 const STARTING_PER_CORE: usize = 2;
+/// How many edges are asked for their metrics at once. Each asks its farthest shard before it answers.
+const SCRAPES: usize = 40;
 const BLOCKED_STREAMS: u32 = 512;
 const CONNECTION_MEMORY_MIB: u32 = 8;
 
@@ -98,15 +100,15 @@ impl World {
     pub(super) async fn wait_until_whole(&mut self) -> anyhow::Result<()> {
         self.parts.iter_mut().try_for_each(Part::check_alive)?;
         let shards = self.ledgers.iter().map(Cluster::shards).sum::<usize>() as f64;
-        for site in &self.map.edges {
+        let is_whole = async |edge| {
             let has_every_shard = async || {
-                let up = gauge(&metrics(site.address).await?, "larkwire_ledger_shard_up")?;
-                ensure!(up == shards, "{} has {up} of {shards}", site.address);
+                let up = gauge(&metrics(edge).await?, "larkwire_ledger_shard_up")?;
+                ensure!(up == shards, "{edge} has {up} of {shards}");
                 Ok(())
             };
-            eventually("an edge to reach every shard", has_every_shard).await?;
-        }
-        Ok(())
+            eventually("an edge to reach every shard", has_every_shard).await
+        };
+        self.ask_every_edge(is_whole).await.map(drop)
     }
 
     /// What the running edges say of their own limits.
@@ -115,15 +117,16 @@ impl World {
             ("larkwire_blocked_streams_peak", BLOCKED_STREAMS),
             ("larkwire_decoder_peak_bytes", CONNECTION_MEMORY_MIB << 20),
         ];
-        let mut peaks = Vec::new();
-        for site in &self.map.edges {
-            let text = eventually("an edge's metrics", async || metrics(site.address).await).await?;
-            for (name, limit) in limits {
-                let of = format!("{name} of {}", site.address);
-                peaks.push(Peak { of, value: gauge(&text, name)?, limit: limit.into() });
-            }
-        }
-        Ok(peaks)
+        let peaks = async |edge| {
+            let text = eventually("an edge's metrics", async || metrics(edge).await).await?;
+            let peak = |(name, limit): (&str, u32)| Ok(Peak { of: format!("{name} of {edge}"), value: gauge(&text, name)?, limit: limit.into() });
+            limits.into_iter().map(peak).collect::<anyhow::Result<Vec<_>>>()
+        };
+        Ok(self.ask_every_edge(peaks).await?.concat())
+    }
+
+    async fn ask_every_edge<T>(&self, ask: impl AsyncFn(SocketAddr) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
+        stream::iter(&self.map.edges).map(|site| ask(site.address)).buffer_unordered(SCRAPES).try_collect().await
     }
 
     fn add(&mut self, name: String, job: Job, region: usize, args: Vec<String>) -> anyhow::Result<()> {
