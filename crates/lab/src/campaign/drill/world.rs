@@ -119,14 +119,23 @@ impl World {
         ];
         let peaks = async |edge| {
             let text = eventually("an edge's metrics", async || metrics(edge).await).await?;
-            let peak = |(name, limit): (&str, u32)| Ok(Peak { of: format!("{name} of {edge}"), value: gauge(&text, name)?, limit: limit.into() });
+            let peak = |(name, limit): (&str, u32)| {
+                Ok(Peak { of: format!("{name} of {edge}"), value: gauge(&text, name)?, limit: limit.into() })
+            };
             limits.into_iter().map(peak).collect::<anyhow::Result<Vec<_>>>()
         };
         Ok(self.ask_every_edge(peaks).await?.concat())
     }
 
-    async fn ask_every_edge<T>(&self, ask: impl AsyncFn(SocketAddr) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
-        stream::iter(&self.map.edges).map(|site| ask(site.address)).buffer_unordered(SCRAPES).try_collect().await
+    async fn ask_every_edge<T>(
+        &self,
+        ask: impl AsyncFn(SocketAddr) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Vec<T>> {
+        stream::iter(&self.map.edges)
+            .map(|site| ask(site.address))
+            .buffer_unordered(SCRAPES)
+            .try_collect()
+            .await
     }
 
     fn add(&mut self, name: String, job: Job, region: usize, args: Vec<String>) -> anyhow::Result<()> {
