@@ -15,8 +15,12 @@ small)
     flags="--shards 1 --cities 3 --edges-per-city 3 --phones 300 --tiles-kept-percent 10 --tile-percent 10 --promises-only
         --between-regions-ms 30 --warm-up-seconds 8 --act-seconds 6 --release-seconds 3 --rest-seconds 1"
     ;;
-middle) flags="--shards 1 --cities 12 --edges-per-city 6 --busy-percent 80 --phones-per-process 500 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 30" ;;
-full) flags="--busy-percent 80 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10" ;;
+middle) flags="--shards 1 --cities 12 --edges-per-city 6 --busy-percent 75 --phones-per-process 500 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 30" ;;
+full)
+    flags="--shards 1 --busy-percent 75 --rate-percent 50 --tiles-kept-percent 5 --tile-percent 10 --release-seconds 80"
+    # The zone comes last, since a drill ends at a loss that the fleet does not recover from.
+    [[ $* = *--acts* ]] || flags+=" --acts release,lose-edge,lose-city,isolate-region,lose-region-ledger,lose-zone"
+    ;;
 *)
     echo "usage: scripts/drill.sh small|middle|full [FLAG...]" >&2
     exit 2

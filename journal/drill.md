@@ -1,0 +1,73 @@
+# How is a fleet of 400 edges checked on one machine?
+
+The largest run had 24 edges, 3 ms apart. It could not show a phone that starts in the wrong city, a release that takes hours, or a ledger 100 ms away.
+The rigs that existed each had their own idea of a result: the campaign judged doubts and failures in memory, `bench/zones` worked out its figures from CSV, and the audit has its own record.
+
+## The design
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Which record and checker? | The lab's histories, with a *conductor's* history of faults and each request's time and edge | The audit's. It keeps every header of every request in Python, and its scenes stop near 50,000 requests |
+| Delay between a phone and a far city | A queue in the phones' own process | `tc netem`: the kernel lacks it. A relay process: twice the system calls for every packet |
+| Delay to the ledger | `larkwire wire`, the campaign's TCP relay with a fine timer. A cut is SIGSTOP | tokio's timer wakes 1 to 2 ms late, and a payment crosses four times against an aim of 15 ms |
+| A lost machine | SIGSTOP, and SIGKILL when it is mended | SIGKILL at once closes its sockets, which tells the others sooner than a power cut would |
+| "Payments never stop" | For each new payment, the time until it or a later one *from its city* is confirmed | The longest gap between confirmations. One working city hides 39 dead ones |
+| The release's p99 | From its first take-over until its last edge has every shard | Until the old edges exit. That added 30 quiet seconds to a release of 3 |
+| The cost of finding the city | All UDP payload of a first launch with one small read | Only the probes and the directory, which cannot be told apart from outside. So the figure includes both handshakes |
+
+The campaign's rules about doubts and failures moved into the checker, so it and the drill share them. `check --seeded` puts 35 faults into a real record, at least one for each rule and each kind of aim.
+
+The audit keeps its own checker. Its scenes compare the order of headers, expire and restore ledgers, and run clients of 0.1.0, none of which the lab's record can say.
+Playing them all takes 40 minutes on four cores, which a port would need several times over.
+
+## How many phones fit
+
+The first guess was 15,000 phones on 8 cores, from 130 µs a request on one busy edge. It was wrong by five times. With 72 edges that each get ten requests a second, nearly every packet wakes a sleeping process.
+The phones fell 20 s behind in the warm-up, and the run **broke two rules**: 207,113 requests passed their deadlines, and requests failed with no fault. No payment of 46,816 ran twice.
+So a drill now adds phones in three waves, until the machine is as busy as it was told.
+
+On 8 cores of a busy machine, with 2,500 phones at 684 requests a second. They keep a twentieth of their tiles, at a tenth of the size, and poll at half the rate.
+
+| Part | Processes | Cores | MiB |
+| --- | --- | --- | --- |
+| Edges | 72 | 1.31 | 469 |
+| PostgreSQL, three shards | 114 | 1.02 | 477 |
+| Patroni and etcd | 27 | 0.62 | 833 |
+| Gatherers, backends and wires | 36 | 0.46 | 103 |
+| Phones | 8 | 1.06 | 273 |
+
+A phone and its share of an edge take about a thousandth of a core, so 100,000 would need about 100.
+
+Two more wrong guesses were about the rig. Each edge's metrics wait for its farthest shard, so asking them in turn took 8 s for 72 edges.
+And in that run's release a quarter of the requests began late. We infer that PostgreSQL's logins took the phones' CPU, since Linux gives each session an equal share. The script now gives the ledger cores of its own.
+
+## What it found
+
+Every promise held in that run, over 243,677 requests and 21,658 payments.
+
+| Aim | Target | 72 edges |
+| --- | --- | --- |
+| In its own city after 5 s; at a later launch | 95% | 99.95%; 100% |
+| A first launch's bytes | 20 kB | **31** |
+| A payment beyond two round trips, p99: far; drawn | 15 ms | **16; 17** |
+| Small requests' p99 in the release, over a calm time's | 1.25 | **3.05**, short of CPU. It was 0.96 and 0.98 with 9 edges |
+| Small reads at a lost edge; city; zone, p99 | 600 ms | **834; 1,843; 675**, of 25; 52; 55 |
+| Writes with an unknown outcome there | | 10; 0; 25 |
+| The longest stop of a city's drawn keys | 1,500 ms | 1,249 |
+
+- An edge needed about 35 round trips to reach a shard. With regions 280 ms apart, a new edge took the ports before it had its far shards.
+- Edges dialled a gatherer at its own address, and so passed by the delays. The far payment's aim was then "met" with 0 ms. The checker now fails a wait that is shorter than the map allows.
+- Five of nine old edges stayed for the whole `drain_timeout`.
+- **With 400 edges and the ledger on three cores, a shard that lost its primary had none five minutes later** (F700). The edges' questions to the standbys took all the CPU, and each election timed out.
+- One small drill of six failed, since no UDP port of the shared machine was free for its dials.
+
+## The audit
+
+All 44 scenes passed on cbce79b with seed 401, on four cores: one at a time for `pressure`, `crowd` and `edits`, and otherwise two or three. Two rules had failed on 05f4e39.
+
+- `deadlines` held, also in the two scenes that had broken it while three shared four cores.
+- `nothing_fails` held in that run, but `upgrade-sqlite` broke it in one of six further plays (F543). A payment of a 0.1.0 phone ended as not processed after 11 s of its 30, on `ledger_down`.
+  That client gives up at its fifth refusal, and two of the three edges were shut out by the migration. Both programs are released, so only a shorter time with old edges in service helps.
+
+`exact_requests` takes one `early-data: 1` on a GET or HEAD with no key and no body. A second reading, by a model, found that sound: a second mark, another value, or a mark on a write still fails.
+It was wider than the manual in one case, a read with `method` in a header's name, and now is not.
