@@ -6,7 +6,6 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use http::{Request, Response};
 use larkwire::Body;
-use larkwire_lab::link::Rates;
 use tokio::time::timeout;
 
 use crate::world::{World, get, pass};
@@ -17,7 +16,6 @@ const SIZE: usize = 2_200_000;
 async fn twenty_large_unread_responses_hold_up_no_other() {
     let content = Bytes::from(vec![0; SIZE]);
     let mut world = World::new(1, move |_, _| std::future::ready(Response::new(content.clone().into())));
-    world.link.rates = Rates { up_kbit: 100_000, down_kbit: 100_000 };
     let phone = world.connected_phone().await;
     let download =
         || Request::get("https://api.test/map").header("priority", "u=5").body(Body::empty()).unwrap();

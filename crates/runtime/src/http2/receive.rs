@@ -194,6 +194,16 @@ impl Shared {
 }
 
 impl Reader {
+    /// Spares a growing window the round trips of its growth, if the body is declared to be longer than it.
+    pub fn widen(&mut self) {
+        if let Shared { growing: Some(Growing { window, spare, .. }), end: None, .. } =
+            &mut *self.shared.lock()
+            && self.remaining.is_some_and(|bytes| !window.allows(bytes.min(u32::MAX.into()) as usize))
+        {
+            window.widen(&**spare);
+        }
+    }
+
     /// The next frame, with no more than `most` bytes. The sender gets credit only for those.
     pub fn poll_piece(
         &mut self,

@@ -77,6 +77,14 @@ impl Window {
         grant
     }
 
+    /// Grows at once, as far as there is memory to spare. The next read gives the credit.
+    pub(super) fn widen(&mut self, spare: impl Fn(usize) -> Option<Room>) {
+        let mut size = 0;
+        while std::mem::replace(&mut size, self.size()) < size {
+            self.grow(&spare);
+        }
+    }
+
     fn grow(&mut self, spare: impl FnOnce(usize) -> Option<Room>) {
         let more = self.size().min(u64::from(LARGEST_WINDOW) - self.size());
         if more > 0 && self.rooms.len() == self.steps {
@@ -123,6 +131,16 @@ mod tests {
             (read, memory - budget.available_permits())
         };
         rates.iter().map(trip).collect()
+    }
+
+    #[test]
+    fn a_widened_window_gives_all_that_is_spare_at_the_first_read() {
+        for (most, size) in [(0, FIRST), (2 * FIRST, 4 * FIRST), (usize::MAX, LARGEST_WINDOW as usize)] {
+            let mut window = Window::new(FIRST as u32, Instant::now());
+            window.widen(|bytes| (bytes <= most).then(|| Box::new(()) as Room));
+            let grant = window.on_read(FIRST, Instant::now(), TRIP, |_| None);
+            assert_eq!((grant.past_h2 + grant.by_h2) as usize, size);
+        }
     }
 
     #[test]

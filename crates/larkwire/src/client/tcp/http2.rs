@@ -251,7 +251,7 @@ impl Sender {
                 None => sent.await.unwrap_or(false) && has_read().await && has_read().await,
             }
         };
-        let download = Download { body, faults, upload, _gathering: gathering };
+        let download = Download { body, is_read: false, faults, upload, _gathering: gathering };
         // h2 holds a 304 to the length that it declares, if an empty DATA frame ends it.
         let is_void = head.status == StatusCode::NOT_MODIFIED;
         let body = if is_void { Body::empty() } else { Body::new(download) };
@@ -288,6 +288,7 @@ impl Faults {
 /// A response's body. Dropping it before its end cancels both directions.
 struct Download {
     body: receive::Reader,
+    is_read: bool,
     faults: Faults,
     upload: Option<AbortOnDropHandle<()>>,
     _gathering: AbortOnDropHandle<()>,
@@ -301,6 +302,9 @@ impl http_body::Body for Download {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        if !std::mem::replace(&mut self.is_read, true) {
+            self.body.widen();
+        }
         let next = ready!(Pin::new(&mut self.body).poll_frame(cx));
         Poll::Ready(next.map(|frame| frame.map_err(|error| self.faults.explain(from_stream(error)))))
     }
