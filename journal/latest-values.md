@@ -28,6 +28,9 @@ These were reasoned, and only the chosen ones built.
 ## What it costs
 
 One value a round trip for each name. If its edge dies, a plain write that is in flight waits 10 s for that edge, and the name with it.
-A PUT that is `SafeToRunLate` moves with the client.
+A PUT that is `SafeToRunLate` moves with the client. Giving the plain one up as soon as a newer one waits would end that pause, but an edge that is only slow would then run them out of order.
+
+At first a request that waited for its turn asked for no link. With UDP cut and the spare TCP link closed, nothing dialled, so the open request was never given up, and the name
+stopped for 75 s (F756). It now keeps a link up while it waits.
 
 `crates/lab/tests/client/latest.rs` holds each rule, over HTTP/3 and HTTP/2. One test sends 100 positions through each of 40 tunnels of 2 to 6 s on `city`.

@@ -35,6 +35,8 @@ real client and server. The usual case is 200 bytes every 250 ms on `city`, afte
 | `fading` | 232, 236 | 241, 240 |
 | `rural` | 476, 539 | 487, 538 |
 
+Three more runs of the usual case, with 100 phones, gave 166, 165; 167, 168; and 166, 164.
+
 Each half of the rule acts on one bold row alone. The other rows differ by chance: a little under 1% of messages need a second round trip, so the p99 lies near a cliff,
 as the row of 1,000 bytes shows. That is why the test in CI counts those messages, and does not compare p99s. The 12 streams carry ten messages each, and the first comes before the third rest.
 On `rural` a late message holds up the next, which a stream's order requires.

@@ -8,5 +8,6 @@ Nor did an urgent response of 100 kB, where 60 kB passed. 0.2.0 has it too. **It
 **Test.** `credit::a_response_of_any_size_that_is_read_passes_any_number_that_are_not`.
 
 **Over TCP** each response had a window of 2 MiB from the start, and 16 filled the connection's. The client now uses the growing windows that the edge has towards its backends:
-128 KiB until a response is read, and 32 MiB of growth in all. On a warm and fast connection, a large download takes about four round trips to reach its old window.
+128 KiB until a response is read, and 32 MiB of growth in all. By reasoning, that costs a large download on a warm and fast connection one round trip, or up to four if it declares no length.
+The lab cannot show it, since its TCP carries 32 kB a round trip.
 Test: `unread::twenty_large_unread_responses_hold_up_no_other`.

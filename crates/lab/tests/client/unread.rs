@@ -15,7 +15,7 @@ const SIZE: usize = 2_200_000;
 #[tokio::test(start_paused = true)]
 async fn twenty_large_unread_responses_hold_up_no_other() {
     let content = Bytes::from(vec![0; SIZE]);
-    let mut world = World::new(1, move |_, _| std::future::ready(Response::new(content.clone().into())));
+    let world = World::new(1, move |_, _| std::future::ready(Response::new(content.clone().into())));
     let phone = world.connected_phone().await;
     let download =
         || Request::get("https://api.test/map").header("priority", "u=5").body(Body::empty()).unwrap();
