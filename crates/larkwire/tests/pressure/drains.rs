@@ -185,3 +185,24 @@ async fn a_phone_connects_to_the_server_that_has_taken_over_before_it_has_a_requ
     old.server.leave().await;
     assert_eq!(length().await, 2);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_idle_phone_follows_only_one_take_over() {
+    let Edge { mut server, identity, .. } = answering(1, GRACE);
+    let builder = Client::builder().edge(server.local_addr()).server_name(NAME).tls(identity.client());
+    let phone = builder.tcp_fallback(false).build().unwrap();
+    phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap();
+
+    for _ in 0..2 {
+        let (estate, feeds) = server.offer(2).unwrap();
+        let listener = Server::builder(identity.server()).workers(2).inherit(estate).unwrap();
+        let heir = listener.serve(echo()).unwrap();
+        server.retire(feeds, GRACE);
+        heir.take_charge();
+        server.retired().await;
+        server.leave().await;
+        server = heir;
+    }
+    assert_eq!(server.stats().handshakes, 0);
+}
