@@ -44,6 +44,8 @@ const CHARTED_FRONT: usize = 5;
 const FIRST_PROBE: Duration = Duration::from_millis(150);
 /// When requests are late already, the first probes are repeated this soon, in case they met a run of losses.
 const SECOND_PROBE: Duration = Duration::from_millis(30);
+/// So many times after a silence that has ended the link, as the reset of an edge that is back does.
+const HASTY_ROUNDS: usize = 4;
 /// Short enough that the end of a tunnel is noticed in time, though several probes are lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Where pings on a silent link will show that, probes only matter if its edge has died too. Then this many gaps between
@@ -82,6 +84,7 @@ pub(super) struct Search {
     is_late: bool,
     is_cautious: bool,
     is_beside_pings: bool,
+    follows_a_silence: bool,
 }
 
 /// The edge that is being left.
@@ -160,6 +163,7 @@ impl Search {
             is_late: false,
             is_cautious: false,
             is_beside_pings: false,
+            follows_a_silence: false,
         }
     }
 
@@ -193,7 +197,7 @@ impl Search {
 
     /// For a search that follows a silence, in which any edge may have failed.
     pub(super) fn after_silence(self) -> Self {
-        Self { next_probe: self.began, is_late: true, ..self }
+        Self { next_probe: self.began, is_late: true, follows_a_silence: true, ..self }
     }
 
     pub(super) fn without_tcp(self) -> Self {
@@ -352,7 +356,8 @@ impl Search {
 
     /// Asks the two best edges at first, and one more. Later rounds ask one of the two, and go on down the list.
     fn probe(&mut self, board: &mut Board) {
-        let is_hasty = self.probe_rounds == 0 && self.is_late && !self.is_cautious;
+        let hasty_rounds = if self.follows_a_silence { HASTY_ROUNDS } else { 1 };
+        let is_hasty = self.probe_rounds < hasty_rounds && self.is_late && !self.is_cautious;
         let interval = if self.is_beside_pings {
             PROBE_INTERVAL.max((board.now - self.began) / PROBE_THRIFT)
         } else {
@@ -367,6 +372,14 @@ impl Search {
             && let Some(stranger) = board.edges.draw_stranger(board.now)
         {
             board.act(Action::Probe(stranger));
+        }
+        // The silent edge is pinged anyway. Its probes only test a new socket.
+        if self.is_beside_pings
+            && targets.len() > 2
+            && let Some(own) = targets.pop_if(|last| self.is_leaving(last.address))
+            && self.probe_rounds.is_multiple_of(3)
+        {
+            board.act(Action::Probe(own.address));
         }
         if targets.is_empty() {
             return;
@@ -419,6 +432,11 @@ impl Search {
         if let (Some(target), false) = (target, self.has_fresh_dial(board, address)) {
             self.is_late = true;
             self.put_off_quic(board.now + STAGGER);
+            // Requests have waited long, so a handshake that meets a loss gets a rival at once.
+            if !self.is_cautious && (self.follows_a_silence || board.now >= self.began + STALE_DIAL) {
+                self.content_until = board.now + STAGGER.min(board.edges.last_echo_rtt());
+                self.next_probe = self.next_probe.min(board.now + SECOND_PROBE);
+            }
             self.dial(board, Transport::Quic, target);
         }
     }
