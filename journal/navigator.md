@@ -134,6 +134,21 @@ and a worst of 1.39, 2.37 and 2.36. So the hole was not the whole tail.
 | A first lookup that failed ended its requests | [F572](bugs/bug-F572-launch-in-a-tunnel.md) |
 | In some runs the fault caught no phone | In the one that we saw, the edge's port was taken and it had not started. `bench/faults.py` now stops for that |
 
+## The tails, traced
+
+Each was found by printing the packets of the worst of some thousand phones in virtual time.
+
+| Tail | Cause | Change | Result |
+| --- | --- | --- | --- |
+| An answer 3.0 s after a pause | The answer met a run of losses. The edge's timer had backed off, and the phone pinged every 2 s, a quarter of its wait | It pings every 100 ms for 2 s after a long silence | The worst of 2,000 was 0.8 s |
+| 6 of 3,000 phones went back to a sick edge | A run of losses passed for their own edge's death | An edge known to be sick needs four times the proof, and a probe goes with each blind hello | Not measured apart. A standby that has sickened unseen can still be taken |
+| One phone in about 2,000 took over 1.5 s after all edges returned, which failed a test in one run of 16 | A third of its probes went to its dead edge, and a handshake that met losses had no rival for 350 ms | Probes prefer the other edges, and a second dial follows after one round trip | RETURNS |
+| 1.1 kB a second while offline | 0.4 kB was the test's: its tunnel began in the handshake's last flight. Probes were most of the rest | After 15 s, probes slow down with the silence. Pings stay at 200 ms, for the end of a tunnel | 0.4 kB a second, or 0.8 in that test |
+
+The radio still sends ten packets a second, since losses come in runs of packets and the first answer is due within a second.
+
+A path that drops long packets stopped looking stuck, in 196 of 200 runs, once 1 to 5 kB of short scraps passed in each period. We did not find which change began that. A trickle amid greater losses now counts as no progress, and 200 of 200 passed.
+
 ## What is left
 
 - At a sick edge, one run of four had a request that waited 7.9 s.

@@ -8,6 +8,6 @@ The simulated TCP has no back-off, so no test had shown it.
 **Fix.** The edge caps that wait at 5 s, with `TCP_RTO_MAX_MS`. The same writes were then answered within 4.7 s. A cap of 1 s would lie below the round trip of a radio with a full queue.
 The kernel derives from the cap when to give up, so a socket now always has a time limit of its own.
 
-**Limits.** It needs Linux 6.15. What a phone sends still waits for the phone's kernel: an upload went on 14 to 28 s after the tunnel. A read or a payment is sent again on a new connection, and does not wait.
+**Limits.** It needs Linux 6.15. The client sets the same cap. On other kernels what a phone sends still waits (F577): an upload went on 14 to 28 s after the tunnel. A read or a payment is sent again on a new connection, and does not wait.
 
-**Test.** None in the suites, since it needs a real kernel and real time.
+**Test.** `retransmissions::neither_end_waits_over_five_seconds_to_send_again` drops all packets of a real connection, and reads both kernels' waits after five timeouts.
