@@ -1,87 +1,59 @@
 #!/usr/bin/env python3
-"""Times small requests while their edge fails, on real sockets: bench/failover.py LARKWIRE WORKLOAD [EDGE_LARKWIRE]
+"""Times repeatable small requests while their edge is killed or frozen: bench/failover.py LARKWIRE WORKLOAD
 
-All phones connect to one edge, as the other two start later. Ten seconds into the workload that edge is killed, or
-paused. Only the rides and payments that begin from just before then until 5 s after are counted.
+All phones connect to one edge, as the other two start later. Writes with no key are not timed: those that the fault
+catches end as unknown, and are the failures.
 """
 
 import json
 import signal
-import socket
-import subprocess
 import sys
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from servers import make_certificate
+from faults import Stage, free_address, spread
 
-WARM_UP = 5
-FAULT_MS = 10_000
-COUNTED_MS = range(FAULT_MS - 200, FAULT_MS + 5000)
-NAME = "api.larkspur.example"
+FAULT_SECOND = 10
+LAST_MS = (FAULT_SECOND + 5) * 1000
 
 
-def free_address() -> str:
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-def prepare(folder: Path, workload: Path) -> None:
-    with workload.open() as lines, (folder / "workload.jsonl").open("w") as kept:
-        for request in map(json.loads, lines):
-            if request["at_ms"] not in COUNTED_MS:
-                request["class"] = "other"
-            if request["at_ms"] < COUNTED_MS.stop:
-                print(json.dumps(request), file=kept)
-    make_certificate(folder, NAME)
-
-
-def run(folder: Path, larkwire: Path, edge_larkwire: Path, fault: signal.Signals) -> str:
-    with ExitStack() as stack:
-
-        def start(program: Path, arguments: str, output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
-            command = [str(program), *arguments.split()]
-            process = stack.enter_context(
-                subprocess.Popen(command, cwd=folder, stdout=output, stderr=subprocess.DEVNULL)
-            )
-            stack.callback(process.kill)
-            return process
-
-        def start_edge(address: str) -> subprocess.Popen[bytes]:
-            files = f"--cert cert.pem --key key.pem --ledger {fault.name}.db"
-            return start(edge_larkwire, f"edge --listen {address} --backend http://{backend} {files} --workers 4")
-
-        backend, *edges = (free_address() for _ in range(4))
-        start(larkwire, f"backend --listen {backend} --workload workload.jsonl")
-        first = start_edge(edges[0])
-        time.sleep(3)
-        phones = f"--ca cert.pem --server-name {NAME} --workload workload.jsonl --link city --history {fault.name}.log"
-        fleet = start(larkwire, f"fleet --edge {','.join(edges)} {phones} --json", subprocess.PIPE)
-        # The history is made once the workload has been read, as the clock starts.
-        while not (folder / f"{fault.name}.log").exists() and fleet.poll() is None:
-            time.sleep(0.01)
-        began = time.monotonic()
-        time.sleep(WARM_UP + 2)
-        for address in edges[1:]:
-            start_edge(address)
-        time.sleep(began + WARM_UP + FAULT_MS / 1000 - time.monotonic())
-        first.send_signal(fault)
-        report = json.loads(fleet.communicate()[0])
-    waits = ", ".join(f"{name} {report['interactive_ms'][name]:.0f} ms" for name in ("p50", "p99", "p999"))
-    return f"{fault.name}: {waits}, {report['failed']} failed, {report['wrong']} wrong"
+def run(stage: Stage, workload: Path, fault: signal.Signals) -> str:
+    with workload.open() as lines:
+        requests = [request for request in map(json.loads, lines) if request["at_ms"] < LAST_MS]
+    for request in requests:
+        if request["class"] in ("ride", "payment"):
+            is_repeatable = request["method"] == "GET" or request["class"] == "payment"
+            request["class"] = request["class"] if is_repeatable else "other"
+    stage.load(requests)
+    edges = [free_address() for _ in range(3)]
+    backend, _ = stage.backend()
+    first = stage.edge(edges[0], backend)
+    fleet = stage.fleet(edges)
+    stage.sleep_until(2)
+    for address in edges[1:]:
+        stage.edge(address, backend)
+    stage.sleep_until(FAULT_SECOND)
+    first.send_signal(fault)
+    struck = time.time()
+    failures, waits = stage.results(fleet)
+    later = [wait for wait in waits if wait.ended > struck]
+    caught = [wait for wait in later if wait.first_edge == edges[0]]
+    return (
+        f"{failures}, {sum(not wait.is_answered for wait in later)} of them repeatable; "
+        f"in the next 5 s: {spread([wait.ended - wait.due for wait in later])}; "
+        f"begun at that edge: {spread([wait.ended - wait.due for wait in caught])}"
+    )
 
 
 def main() -> None:
-    if len(sys.argv) not in (3, 4):
+    if len(sys.argv) != 3:
         sys.exit(__doc__)
-    larkwire, workload, *edge = (Path(argument).resolve() for argument in sys.argv[1:])
-    with tempfile.TemporaryDirectory() as name:
-        prepare(Path(name), workload)
-        for fault in (signal.SIGKILL, signal.SIGSTOP):
-            print(run(Path(name), larkwire, edge[0] if edge else larkwire, fault), flush=True)
+    larkwire, workload = (Path(argument).resolve() for argument in sys.argv[1:])
+    for fault in (signal.SIGKILL, signal.SIGSTOP):
+        with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
+            print(f"{fault.name}: {run(Stage(larkwire, Path(folder), stack), workload, fault)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -142,7 +142,7 @@ Each was found by printing the packets of the worst of some thousand phones in v
 | --- | --- | --- | --- |
 | An answer 3.0 s after a pause | The answer met a run of losses. The edge's timer had backed off, and the phone pinged every 2 s, a quarter of its wait | It pings every 100 ms for 2 s after a long silence | The worst of 2,000 was 0.8 s |
 | 6 of 3,000 phones went back to a sick edge | A run of losses passed for their own edge's death | An edge known to be sick needs four times the proof, and a probe goes with each blind hello | Not measured apart. A standby that has sickened unseen can still be taken |
-| One phone in about 2,000 took over 1.5 s after all edges returned, which failed a test in one run of 16 | A third of its probes went to its dead edge, and a handshake that met losses had no rival for 350 ms | Probes prefer the other edges, and a second dial follows after one round trip | RETURNS |
+| One phone in about 2,000 took over 1.5 s after all edges returned, which failed a test in one run of 16 | A third of its probes went to its dead edge, and a handshake that met losses had no rival for 350 ms | Probes prefer the other edges, and a second dial follows after one round trip | See below |
 | 1.1 kB a second while offline | 0.4 kB was the test's: its tunnel began in the handshake's last flight. Probes were most of the rest | After 15 s, probes slow down with the silence. Pings stay at 200 ms, for the end of a tunnel | 0.4 kB a second, or 0.8 in that test |
 
 The radio still sends ten packets a second, since losses come in runs of packets and the first answer is due within a second.
