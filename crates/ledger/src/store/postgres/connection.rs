@@ -54,6 +54,9 @@ const SESSION_SETTINGS: &str = "
 
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
+const IS_READ_ONLY: &str = "current_setting('transaction_read_only')::boolean
+    OR current_setting('larkwire.on_trial', true) IS NOT DISTINCT FROM 'on'";
+
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
 
@@ -131,14 +134,19 @@ impl Login {
         self.client.query_typed(sql, &[]).await.map_err(query_error)
     }
 
+    /// How many sessions the server has, if it still takes no writes. This costs it far less than its [`Facts`].
+    pub(super) async fn sessions_while_read_only(&self) -> Result<Option<u32>, Error> {
+        let sql = format!("SELECT {IS_READ_ONLY}, count(*)::integer FROM pg_stat_get_backend_idset()");
+        let row = ask(&self.client, &sql).await?;
+        Ok(if row.get(0) { Some(row.get::<_, i32>(1).cast_unsigned()) } else { None })
+    }
+
     pub(super) async fn facts(&self) -> Result<Facts, Error> {
         let sql = format!(
             "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({} LIMIT 1),
                 current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
                 current_setting('larkwire.zone', true),
-                current_setting('transaction_read_only')::boolean
-                    OR current_setting('larkwire.on_trial', true) IS NOT DISTINCT FROM 'on',
-                current_setting('larkwire.region', true)",
+                {IS_READ_ONLY}, current_setting('larkwire.region', true)",
             senders::standbys()
         );
         let row = ask(&self.client, &sql).await?;

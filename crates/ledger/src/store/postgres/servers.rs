@@ -1,25 +1,29 @@
 //! Finds the primary among a ledger's servers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::connection::{Connection, Login};
 use super::standby::see_a_commit_wait;
 use super::target::Target;
 use super::timeout::with_timeout;
-use crate::Error;
 use crate::store::{IfMissing, Site};
+use crate::{Error, random};
 
 /// How long the other servers get to answer first, after one has failed a batch. A deposed primary may
 /// well go on accepting connections.
 const HEAD_START: Duration = Duration::from_millis(500);
 /// How often a server that has answered is asked again while another is silent.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// The mean pause between one edge's looks at a server, for each session that a standby has. So a fleet of any size looks
+/// 200 times a second, and leaves the machines to their election.
+const PAUSE_A_SESSION: Duration = Duration::from_millis(5);
 /// How long a standby still counts after its last sign. One with no slot leaves no trace while it reconnects,
 /// which it tries every 5 s by default.
 const STANDBY_MEMORY: Duration = Duration::from_secs(10);
@@ -31,23 +35,33 @@ pub(super) struct Servers {
     pub(super) suspect: Option<usize>,
     /// Where the primary that was found last is.
     pub(super) site: Site,
-    /// While there is no primary, the logins at standbys are kept, and they outlast a promotion. A fleet that
-    /// logged in afresh for every look would take cores from the other shards on those machines.
-    standbys: Vec<Mutex<Option<Login>>>,
+    watches: Vec<Mutex<Watch>>,
+    /// How many a standby had at the last look, since a primary was last found.
+    sessions: Mutex<u32>,
     /// The last sign of a standby that commits did not wait for.
     unsafe_standby: Mutex<Option<(Instant, Error)>>,
+}
+
+/// What is kept of one server while there is no primary.
+#[derive(Default)]
+struct Watch {
+    /// The login, which outlasts a promotion, and why the server is of no use yet. A fleet that logged in afresh for
+    /// every look would take cores from the other shards on those machines.
+    standby: Option<(Arc<Login>, &'static str)>,
+    next_look: Option<Instant>,
 }
 
 impl Servers {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
         let target = Target::parse(url)?;
-        let standbys = target.servers.iter().map(|_| Mutex::default()).collect();
+        let watches = target.servers.iter().map(|_| Mutex::default()).collect();
         Ok(Self {
             target,
             if_missing,
             suspect: None,
             site: Site::default(),
-            standbys,
+            watches,
+            sessions: Mutex::default(),
             unsafe_standby: Mutex::default(),
         })
     }
@@ -59,21 +73,22 @@ impl Servers {
         if connection.replicated {
             see_a_commit_wait(&connection, Login::new(&self.target, connection.server)).await?;
         }
-        self.standbys.iter_mut().for_each(|login| *login.get_mut() = None);
+        self.watches.fill_with(Mutex::default);
+        *self.sessions.get_mut() = 0;
         Ok(connection)
     }
 
     pub(super) async fn connect(&self, server: usize) -> Result<Connection, Error> {
         let connect = async {
-            let kept = self.standbys[server].lock().take();
-            let login = match kept {
+            let kept = self.watches[server].lock().standby.take();
+            let login = match kept.and_then(|(login, _)| Arc::into_inner(login)) {
                 Some(login) => login,
                 None => Login::new(&self.target, server).await?,
             };
             let facts = login.facts().await?;
             if facts.is_standby || facts.is_read_only {
-                *self.standbys[server].lock() = Some(login);
                 let reason = if facts.is_standby { "it is a standby" } else { "it is read-only" };
+                self.watches[server].lock().standby = Some((login.into(), reason));
                 return Err(Error::Unavailable(reason.into()));
             }
             if !facts.waits_for_standby {
@@ -82,6 +97,33 @@ impl Servers {
             login.into_connection(&facts, self.if_missing).await
         };
         with_timeout(&self.target.servers[server].to_string(), connect).await
+    }
+
+    /// Connects in this edge's turn, unless the server is still a standby. Cancelling the question keeps the login.
+    async fn look(&self, server: usize) -> Result<Connection, Error> {
+        let watch = &self.watches[server];
+        let next_look = watch.lock().next_look;
+        if let Some(time) = next_look {
+            sleep_until(time).await;
+        }
+        let pause = PAUSE_A_SESSION * *self.sessions.lock();
+        watch.lock().next_look = Some(Instant::now() + pause / 2 + random::part_of(pause));
+        let standby = watch.lock().standby.clone();
+        if let Some((login, reason)) = standby {
+            let name = self.target.servers[server].to_string();
+            match with_timeout(&name, login.sessions_while_read_only()).await {
+                Ok(Some(sessions)) => {
+                    *self.sessions.lock() = sessions;
+                    return Err(Error::Unavailable(format!("{name}: {reason}")));
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    watch.lock().standby = None;
+                    return Err(error);
+                }
+            }
+        }
+        self.connect(server).await
     }
 
     /// A primary whose commits wait for nobody must have nobody to fail over to.
@@ -110,7 +152,7 @@ impl Servers {
                 sleep(HEAD_START).await;
             }
             loop {
-                match self.connect(server).await {
+                match self.look(server).await {
                     Ok(connection) => return connection,
                     Err(error) => _ = failures.send((server, error)),
                 }
