@@ -35,6 +35,9 @@ Eight payers and a shard of three nodes shared four cores, in debug builds, and 
 | A quarter slower, and slower still while batches queue | 205 / 210 | 212 / 222 | 218 / 235 |
 | Slower only while batches queue (kept), three runs with the machine's load over 100 | 208-214 / 220-251 | 217-231 / 242-286 | 240-243 / 281-348 |
 | The same through a gatherer | 210-211 / 232-312 | 217-218 / 297-311 | 229-231 / 335-366 |
+| The kept pace with the shard in memory, three runs | 206-207 / 211-213 | 208-213 / 218-229 | 235-244 / 264-287 |
+| The same through a gatherer, which had two runs at 5,000 | 206-208 / 243-251 | 207-213 / 287-290 | 220-222 / 293-334 |
+| The same at the store's own pace, directly | 206 / 210 | 210 / 231 | 231 / 259 |
 
 **The aim of two round trips and 15 ms is met only at the low rate, on a calm machine.** At the others these four cores miss 15 ms with no distance at all. In virtual time, with commits of 3 ms, no payment takes over 212 ms at up to 5,000 a second.
 

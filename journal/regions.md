@@ -56,6 +56,14 @@ Slower heartbeats to far shards were not built: a heartbeat is also what notices
 
 Reaching a shard took about 35 round trips, which was 10 s at 280 ms. Questions are no longer prepared first, a session's set-up leaves at once, and the second login only logs in. By count that leaves 9, or 13 on an idle shard, and TLS adds to each login.
 
+**A shard that lost its primary got no new one (F700).** The edges asked its standbys for all their facts 3,000 times a second, and on three cores the guard's own connections timed out.
+A look is now one cheap question, whose answer counts the sessions, and an edge pauses 5 ms for each. A fixed longer pause would have slowed every small fleet's failover. With cores to spare, one run each:
+
+| 400 processes, and the primary is killed | Before | After |
+| --- | --- | --- |
+| The standbys' cores while they wait | 2.9 | 0.64 |
+| Until there is a primary, and until all are back, in s | 8.0, 9.2 | 4.1, 7.1 |
+
 An edge that starts during a cut waits its 5 s for the missing shards, and then pays on the rest. Starting sooner was considered. A wrong list of far shards would then show only after the edge had taken over from a working one.
 
 A stopping edge waited a minute for any shard that was down, once any payment had ever stalled. It now waits only for the outcomes that it holds.
