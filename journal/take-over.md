@@ -32,13 +32,18 @@ None of 35,860 requests failed in any run.
 | Phones | Quiet | Take-over | Ratio | Old edge's exit, s |
 | --- | --- | --- | --- | --- |
 | Today's, with GOAWAY alone (two runs) | 269, 272 | 319, 333 | 1.19, 1.22 | 5.0, 3.9 |
-| **Today's, with REDIAL** | 270 | 280 | 1.04 | 4.3 |
+| Today's, with REDIAL | 270 | 280 | 1.04 | 4.3 |
+| **The same, once fewer writes were held behind a ping** (seeds 2 and 3) | 191, 189 | 276, 277 | 1.45, 1.47 | 4.4, 4.3 |
+| The same, and the new link keeps the old one's pace of writes (not kept) | 189, 225 | 257, 272 | 1.36, 1.21 | 4.3, 4.3 |
 | 0.3.0 | 188 | 421 | 2.24 | 8.5 |
 | 0.2.0 | 186 | 456 | 2.45 | 33.1 |
 
 We guessed that spreading the GOAWAYs would be enough. It spares the edge a burst of handshakes, but each phone still dials only for its next request, and HTTP/3 forbids
 it the old connection meanwhile. REDIAL comes 2 s earlier, and the phone moves once the new connection is open. Earlier phones ignore it, and only a spread of minutes could hide their one
-slow request. The quiet p99 of today's phones was higher than theirs. We did not trace that, and suspect the writes that they held behind a ping.
+slow request.
+
+The ratio of 1.04 flattered us: a quiet run was slow then too. Against today's quiet run the aim of 1.25 is missed in those 10 s, and met over the whole run of 24 s (1.03 and 1.08). Over 1% of
+requests take a second round trip. We guessed that a new link takes the gap between two writes for a rest. Mending that gained little, and we did not trace the remainder.
 
 ## Other clients
 
