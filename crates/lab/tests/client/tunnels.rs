@@ -111,9 +111,9 @@ async fn the_app_sees_a_tunnel_as_offline_and_a_dead_edge_as_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn little_is_sent_while_offline_and_nothing_once_no_request_waits() {
-    send_little_while_offline(1000, 480).await;
+    send_little_while_offline(1000, 600).await;
     // The handshake's last flight is then repeated too.
-    send_little_while_offline(0, 900).await;
+    send_little_while_offline(0, 1050).await;
 }
 
 async fn send_little_while_offline(connected_ms: u64, most_a_second: u64) {

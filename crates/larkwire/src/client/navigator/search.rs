@@ -387,7 +387,8 @@ impl Search {
         let round = self.probe_rounds;
         let mut picks = match (board.edges.chart().is_some(), round) {
             (false, 0) => vec![0, 1, 2],
-            (false, _) => vec![round % 2, 2 + round],
+            (false, _) if targets.len() <= 2 => vec![0, 1],
+            (false, _) => vec![round % 2, 2 + round % (targets.len() - 2)],
             (true, 0..=2) => Vec::from_iter(0..CHARTED_FRONT),
             // A whole region may be gone, so this does not go down the list.
             (true, _) => vec![(round + 1) % CHARTED_FRONT, board.pick(targets.len())],
