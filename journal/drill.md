@@ -59,7 +59,8 @@ Every promise held in that run, over 243,677 requests and 21,658 payments.
 - Edges dialled a gatherer at its own address, and so passed by the delays. The far payment's aim was then "met" with 0 ms. The checker now fails a wait that is shorter than the map allows.
 - Five of nine old edges stayed for the whole `drain_timeout`.
 - **With 400 edges and the ledger on three cores, a shard that lost its primary had none five minutes later** (F700). The edges' questions to the standbys took all the CPU, and each election timed out.
-- One small drill of six failed, since no UDP port of the shared machine was free for its dials.
+  With 162a2685 the same fleet was whole again 34 s after it had lost the zone for 15. After a region's cut, its edges still took 39 s to log in again.
+- One small drill of eleven failed, since no UDP port of the shared machine was free for its dials.
 
 ## The audit
 
@@ -68,6 +69,9 @@ All 44 scenes passed on cbce79b with seed 401, on four cores: one at a time for 
 - `deadlines` held, also in the two scenes that had broken it while three shared four cores.
 - `nothing_fails` held in that run, but `upgrade-sqlite` broke it in one of six further plays (F543). A payment of a 0.1.0 phone ended as not processed after 11 s of its 30, on `ledger_down`.
   That client gives up at its fifth refusal, and two of the three edges were shut out by the migration. Both programs are released, so only a shorter time with old edges in service helps.
+
+All 44 ran again on 932586a8, which has the directory, the take-over and regions, with seed 402, six at a time on cores that others overloaded. That run **failed**.
+Every rule of correctness held, over 537,801 requests and 79,698 payments. One request was 1.0 s late while its phones waited 0.72 s for a CPU, and one payment failed as in F543.
 
 `exact_requests` takes one `early-data: 1` on a GET or HEAD with no key and no body. A second reading, by a model, found that sound: a second mark, another value, or a mark on a write still fails.
 It was wider than the manual in one case, a read with `method` in a header's name, and now is not.
