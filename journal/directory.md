@@ -54,5 +54,5 @@ In a release, phones that went to a sibling at each GOAWAY would pile up at the 
 ## What is left
 
 - A read at a lost city takes 0.76 s, and 0.98 at p99, since the first hello goes to a sibling. A second hello to the next city would save about 0.25 s, for about 9 kB at each false suspicion. We did not build it.
-- Among 400 cities a phone needs two moves, and misses both aims.
+- Among 400 cities, 37% of phones were in time (p95 9.3 s), for 85 kB. Far regions have since been left out of the probing, which we have not measured.
 - The reckoning takes edges to be of one size, and knows of no fault in a city other than its own. Phones then leave a city that is over 90% only at their surveys.

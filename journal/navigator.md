@@ -140,10 +140,10 @@ Each was found by printing the packets of the worst of some thousand phones in v
 
 | Tail | Cause | Change | Result |
 | --- | --- | --- | --- |
-| An answer 3.0 s after a pause | The answer met a run of losses. The edge's timer had backed off, and the phone pinged every 2 s, a quarter of its wait | It pings every 100 ms for 2 s after a long silence | The worst of 2,000 was 0.8 s |
+| An answer 3.0 s after a pause | The answer met a run of losses. The edge's timer had backed off, and the phone pinged every 2 s, a quarter of its wait | It pings every 100 ms for 2 s after a long silence | The worst of 2,000 was 0.8 s. On real sockets the worst of 600 stayed at 1.7 to 2.8 s, so that has another cause, which we have not found |
 | 6 of 3,000 phones went back to a sick edge | A run of losses passed for their own edge's death | An edge known to be sick needs four times the proof, and a probe goes with each blind hello | Not measured apart. A standby that has sickened unseen can still be taken |
-| One phone in about 2,000 took over 1.5 s after all edges returned, which failed a test in one run of 16 | A third of its probes went to its dead edge, and a handshake that met losses had no rival for 350 ms | Probes prefer the other edges, and a second dial follows after one round trip | See below |
-| 1.1 kB a second while offline | 0.4 kB was the test's: its tunnel began in the handshake's last flight. Probes were most of the rest | After 15 s, probes slow down with the silence. Pings stay at 200 ms, for the end of a tunnel | 0.4 kB a second, or 0.8 in that test |
+| One phone in about 2,000 took over 1.5 s after all edges returned, which failed a test in one run of 16 | A third of its probes went to its dead edge, and a handshake that met losses had no rival for 350 ms | Probes prefer the other edges, and a second dial follows after one round trip | A first try sent one probe a round by mistake, and failed 19 runs of 100. With two, none of 200 failed, and the worst was 1.38 s |
+| 1.1 kB a second while offline | 0.4 kB was the test's: its tunnel began in the handshake's last flight. Probes were most of the rest | After 15 s, probes slow down with the silence. Pings stay at 200 ms, for the end of a tunnel | 0.54 kB a second, and 0.4 more in that test |
 
 The radio still sends ten packets a second, since losses come in runs of packets and the first answer is due within a second.
 
@@ -151,6 +151,5 @@ A path that drops long packets stopped looking stuck, in 196 of 200 runs, once 1
 
 ## What is left
 
-- At a sick edge, one run of four had a request that waited 7.9 s.
 - With `bench/failover.py`, a paused edge cost 0.57 to 0.70 s at p99 in five runs, against 0.70 in one of 0.3.0, and a killed one 0.57 against 0.60. A sixth gave 0.20, so the fault cannot have caught its phones. In a seventh, 60
   requests failed, and their errors were not kept. A frozen edge that holds SQLite's lock would explain it.

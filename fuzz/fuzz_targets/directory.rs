@@ -23,7 +23,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
             let directory = Directory::new(edges.iter().copied());
             for (dialled, _) in edges.iter().take(3) {
-                let excerpt = directory.excerpt(Question { dialled: *dialled, known: None }, None, &mut SmallRng::seed_from_u64(1));
+                let excerpt = directory.excerpt(
+                    Question { dialled: *dialled, known: None },
+                    None,
+                    &mut SmallRng::seed_from_u64(1),
+                );
                 assert_eq!(Excerpt::decode(&excerpt.encode()), Some(excerpt));
             }
         }
