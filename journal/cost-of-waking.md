@@ -74,3 +74,33 @@ In `storm --workers 1`, 7,500 phones arrive in 4 s at a worker that is already 8
 | Only 8, and no Retry for lag | 7.2, 22.0 | 2.2, 1.0 |
 
 Runs of one design differ as much as the designs do, and the clearest gain for newcomers came from the residents. Nothing was changed, and why 0.3.0's one run was quicker is not known.
+
+## Result
+
+f89205a3 with the decoder's count unboxed, three runs on an idle 32-core machine. The overloads ran on 14 of its cores at the same time as the rest.
+
+| | Default build | Profile-guided | Peer |
+| --- | --- | --- | --- |
+| µs an answer, no cache | 405, 417, 407 | 372, 395, 381 | nginx 359, 390, 384 |
+| With a cache | 407, 415, 412 | 373, 408, 390 | nginx 401, 415, 404 |
+| Small requests alone | 382, 411, 402 | 336, 356, 353 | HAProxy 413, 456, 449 |
+| Phones a core | | 2,356, 1,941, 2,256 | |
+| KiB a phone, idle again | | 49, 54, 46 | |
+| The same at its busiest | | 114, 152, 105 | |
+| Four times the peak: small p99 in ms | | 611, 684, 598 | |
+| The same in the first 5 s | | 5,296, 6,520, 6,051 | |
+| Small requests taken a second there | | 5,264, 4,910, 6,383 | |
+| Its peak with no tiles | | 7,228, 5,723, 6,525 | |
+
+The ratios to the peers are no better than [the last entry's](cost-of-whole-trips.md#result), which had the trains that were then withdrawn, and those of small requests are worse.
+nginx had a small p99 of about 9 s in these runs, and Larkwire 0.44 s.
+
+On four cores of a busy machine, with default builds:
+
+| | Today | Older |
+| --- | --- | --- |
+| Answers a second of 19,000 offered, today's with a cache | 9,981, 12,524, 12,614 | 0.3.0: 6,340, 7,192, 6,832 |
+| µs an answer on whole trips | 418, 385, 370 | 05f4e39: 480, 450, 433 |
+| µs for a small request | 442, 447, 417 | 05f4e39: 426, 439, 413 |
+
+05f4e39 has no multipath. So with one path and all else that has changed, whole trips cost 13 to 14% less, and small requests 4, 2 and 1% more. An idle phone took 50 KiB there, and takes 49.

@@ -1,6 +1,6 @@
 # What an idle connection keeps
 
-**Problem.** A phone that had been busy and was idle again took 57 KiB of an edge's resident memory. The aim is 24. It is still missed, but the blocks that such a phone holds now come to under 20 KiB.
+**Problem.** A phone that had been busy and was idle again took 57 KiB of an edge's resident memory. The aim is 24. It is still missed, at 46 to 54, but the blocks that such a phone holds have halved.
 
 **Method.** 666 phones on two workers, with 12 s of rush hour on `city` and 15 s of rest. A counting allocator listed the live blocks by size, and `mincore` showed what was resident of each of mimalloc's pages. Each figure is one run.
 

@@ -1,5 +1,7 @@
 # Rationing small requests
 
+[cost-of-waking.md](cost-of-waking.md#overload-and-storms) has what is under "Not shown" here.
+
 **Problem.** Small requests were never shed. At four times a worker's peak they alone fill its core, and their p99 was 17 s. The aim is under 1 s
 for those that it takes, which should be 90% of what it can answer with no tiles.
 
