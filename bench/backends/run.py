@@ -27,8 +27,8 @@ HERE = Path(__file__).parent
 Json = dict[str, Any]
 Process = subprocess.Popen[str]
 # The fleet's phones connect for this long before its workload starts.
-COLD_S = 2
 WARM_UP_S = 5
+COLD_S = 2
 SERVERS = {
     "node": "node {here}/app.js {port} {keys}",
     "node-tls": "node {here}/app.js {port} {keys} {cert} {key}",
@@ -97,7 +97,7 @@ class Site:
         }
         waits = {name: round(report["interactive_ms"][name]) for name in ["p50", "p99", "max"]}
         if report["other_ms"]["count"]:
-            waits["others_p99"] = round(report["other_ms"]["p99"])
+            waits |= {f"others_{name}": round(report["other_ms"][name]) for name in ["p99", "max"]}
         return {name: report[name] for name in ["requests", "failed", "wrong"]} | waits | totals
 
 

@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use larkwire::server::ConnectionKey;
 use parking_lot::Mutex;
@@ -85,7 +86,9 @@ impl RateLimit {
         } else {
             Client::Address(network_of(head.peer.expect("only clients' requests are routed").addr.ip()))
         };
-        self.clients.check_key(&client).map_err(|_| Refusal::RATE_LIMITED)
+        self.clients
+            .check_key(&client)
+            .map_err(|until| Refusal::RATE_LIMITED.lasting(until.wait_time_from(self.clients.clock().now())))
     }
 }
 

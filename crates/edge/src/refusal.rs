@@ -1,5 +1,7 @@
 //! Every answer that the edge gives by itself in place of a backend's.
 
+use std::time::Duration;
+
 use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
 use larkwire::Body;
@@ -16,13 +18,15 @@ pub(crate) struct Refusal {
     /// Names it in the response, in metrics and in logs.
     pub(crate) reason: &'static str,
     message: &'static str,
+    /// In seconds, for a verdict that invites a retry.
+    retry_after: u32,
 }
 
 macro_rules! refusals {
     ($($name:ident: $verdict:ident, $status:literal, $reason:literal, $message:literal;)*) => {
         impl Refusal {
             $(pub(crate) const $name: Self =
-                Self { verdict: Verdict::$verdict, status: $status, reason: $reason, message: $message };)*
+                Self { verdict: Verdict::$verdict, status: $status, reason: $reason, message: $message, retry_after: 1 };)*
 
             pub(crate) const ALL: &[Self] = &[$(Self::$name),*];
         }
@@ -81,6 +85,12 @@ refusals! {
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }
 
+impl Refusal {
+    pub(crate) fn lasting(self, wait: Duration) -> Self {
+        Self { retry_after: wait.as_secs_f64().ceil() as u32, ..self }
+    }
+}
+
 impl From<Refusal> for Response<Body> {
     fn from(refusal: Refusal) -> Self {
         let mut response = Response::new(format!("{}: {}\n", refusal.reason, refusal.message).into());
@@ -91,7 +101,7 @@ impl From<Refusal> for Response<Body> {
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         if matches!(refusal.verdict, Verdict::Running | Verdict::Unavailable) {
-            headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            headers.insert(RETRY_AFTER, refusal.retry_after.into());
         } else if refusal == Refusal::BAD_TOKEN {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

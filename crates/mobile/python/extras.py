@@ -105,6 +105,8 @@ class _CallExtras:
     async def write_all(self: Any, pieces: Iterable[bytes] | AsyncIterable[bytes]) -> None:
         """Writes each of `pieces` and finishes, unless the server answers and takes no more. Read the response next."""
         with _cancelling_on_failure(self):
+            if isinstance(pieces, bytes | bytearray | str):
+                raise TypeError("write_all takes pieces of bytes: pass [data] for a single one")
             async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces):
                 if not await self.offer(piece if isinstance(piece, bytes) else bytes(memoryview(piece))):
                     return

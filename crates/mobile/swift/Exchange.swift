@@ -6,7 +6,6 @@ import FoundationNetworking
 
 /// One task's request, and those that follow from it.
 final class Exchange {
-    private static let latestHeader = "larkwire-latest"
     private static let mostFollowUps = 20
     /// Apple's Foundation turns every body into a stream. One of up to this is read back, so that it can follow a 307.
     private static let mostBodyInMemory = 8 << 20
@@ -14,7 +13,6 @@ final class Exchange {
     private let installation: Installation
     private let delivery: Delivery
     private var request: URLRequest
-    private var place: Latest?
     /// A server has answered a write of this task, so no later failure says that nothing ran.
     private var hasWritten: Bool
 
@@ -29,8 +27,6 @@ final class Exchange {
         let first = delivery.task?.originalRequest ?? request
         let isFirst = first.url == request.url && first.httpMethod == request.httpMethod
         hasWritten = !isFirst && !first.isRead
-        // Here, since tasks run in any order.
-        place = request.value(forHTTPHeaderField: Self.latestHeader).map(installation.client.latest)
         for (name, value) in isFirst ? configuration.httpAdditionalHeaders ?? [:] : [:] {
             if let name = name as? String, request.value(forHTTPHeaderField: name) == nil {
                 self.request.setValue("\(value)", forHTTPHeaderField: name)
@@ -94,19 +90,23 @@ final class Exchange {
 
     private func start() throws -> Call {
         guard let url = request.url else { throw refusal("the request has no URL") }
+        // A session starts its tasks in any order, so an older value could replace a newer.
+        guard request.value(forHTTPHeaderField: "larkwire-latest") == nil else {
+            throw refusal("a session keeps no order: send a latest value with Client.start and Request.latest")
+        }
         var fields = request.allHTTPHeaderFields ?? [:]
         if configuration.httpShouldSetCookies, request.value(forHTTPHeaderField: "Cookie") == nil,
            let stored = cookies?.cookies(for: url), !stored.isEmpty {
             fields.merge(HTTPCookie.requestHeaderFields(with: stored)) { own, _ in own }
         }
-        let headers = fields.filter { ![Self.latestHeader, URLRequest.handleHeader].contains($0.key.lowercased()) }
+        let headers = fields.filter { $0.key.lowercased() != URLRequest.handleHeader }
         let hasOwnLimit = request.timeoutInterval != URLRequest(url: url).timeoutInterval
         let limit = hasOwnLimit ? request.timeoutInterval : configuration.timeoutIntervalForRequest
         var own = Request(
             url: url.absoluteString, method: request.httpMethod ?? "GET",
             headers: headers.sorted(by: <).map { Header(name: $0.key, value: $0.value) }, body: request.httpBody,
             timeoutMs: Int64(exactly: (max(limit, 0) * 1000).rounded(.up)) ?? 0, handle: request.payment,
-            isForEdges: installation.lists(url), place: place, gzip: true)
+            isForEdges: installation.lists(url), gzip: true)
         if let priority = delivery.task?.priority, priority != URLSessionTask.defaultPriority, (0...1).contains(priority),
            request.value(forHTTPHeaderField: "Priority") == nil {
             own.urgency = Int32(((1 - priority) * 7).rounded())
@@ -145,7 +145,6 @@ final class Exchange {
             if isAppleFoundation {
                 delivery.propose(next, after: response)
             } else if let next = await delivery.approve(next, after: response), installation.lists(next.url) {
-                if next.isRead { place = nil }
                 return next
             }
         } else if let next = await withPassword(for: head, response, failures: failures) {
@@ -223,7 +222,7 @@ private extension URLRequest {
             next.httpMethod = "GET"
             next.httpBody = nil
             next.httpBodyStream = nil
-            dropped += ["Content-Length", "Content-Type", "Content-Encoding", "larkwire-latest"]
+            dropped += ["Content-Length", "Content-Type", "Content-Encoding"]
         } else if httpBodyStream != nil {
             return nil
         }

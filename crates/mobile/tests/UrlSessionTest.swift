@@ -235,16 +235,8 @@ func testUrlSession() async throws {
             return error.code == .timedOut || describe(error) == "not processed: network"
         }
     }
-    try await test("a header names a latest value, and does not leave") { client, name in
-        let session = session(client)
-        let position = post("/open/held/\(name)", ["larkwire-latest": "position"])
-        async let first = session.ending(position)
-        try await untilCounted(client, name)
-        let later = await withTaskGroup(of: String.self) { group in
-            for _ in 0..<2 { group.addTask { await session.ending(position) } }
-            return await [group.next()!, session.ending(get("/release/\(name)")), group.next()!]
-        }
-        let seen = await session.ending(get("/header/larkwire-latest", ["larkwire-latest": "search"]))
-        return await same([first, seen] + later, ["200 paid 12.50", "200 ", "not processed: replaced", "200 ", "200 paid 12.50"])
+    try await test("a latest value is refused, since tasks start in any order") { client, name in
+        let ending = await session(client).ending(post("/open/pay/\(name)", ["larkwire-latest": "position"]))
+        return try await count(client, name) == 0 && same(ending, "not processed: invalidRequest")
     }
 }

@@ -36,7 +36,10 @@ async fn a_payment_past_the_limit_claims_no_key_and_holds_up_no_other_phone() {
         assert_eq!(site.ask(request("POST", "/rides", &[], "7")).await.status, 200);
     }
     site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
-    assert_eq!(site.ask(payment()).await.gist(), (429, Some(Unavailable)));
+    let refused = site.ask(payment()).await;
+    assert_eq!(refused.gist(), (429, Some(Unavailable)));
+    let wait: u32 = refused.headers["retry-after"].to_str().unwrap().parse().unwrap();
+    assert!((17_000..=18_000).contains(&wait), "{wait}");
     assert_eq!(site.ask(question(payment())).await.verdict, Some(Absent));
     assert_eq!(site.ask(get("/tile")).await.status, 200);
     let other = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
