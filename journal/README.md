@@ -106,3 +106,20 @@ F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 | [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
 | [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
+| [directory](directory.md) | How do phones find their city, and share out a fault? |
+| [take-over](take-over.md) | Who reads the port while two edges run? |
+| [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
+| [ledger-pace](ledger-pace.md) | When may a batch follow another, and what is the peak? |
+| [drill](drill.md) | How is a fleet of 400 edges checked on one machine? |
+| [power-cuts-of-format-2](power-cuts-of-format-2.md) | Does a real power cut lose a confirmed payment? |
+| [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
+| [upload-progress](upload-progress.md) | What is counted on each wire? |
+| [long-streams](long-streams.md) | When is a stream a series of messages? |
+| [url-session](url-session.md) | What does Linux's Foundation do to a protocol? |
+| [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
+| [okhttp-uploads](okhttp-uploads.md) | How is a body of any size streamed within one write? |
+| [whole-ride](whole-ride.md) | What did a whole ride in Kotlin show? |
+| [okhttp-cost](okhttp-cost.md) | What does a call cost beside plain OkHttp? |
+| [long-bursts](long-bursts.md) | When may packets leave in long bursts? |
+| [idle-connections](idle-connections.md) | What does an idle phone hold? |
+| [cost-of-waking](cost-of-waking.md) | What does an edge's CPU go on, and why does the cache save little? |
