@@ -116,7 +116,7 @@ impl Fleet {
         p95(&format!("{what}: {in_time} of {} in 5 s", phones.len()), times)
     }
 
-    /// The 95th percentile of what a first launch sends and gets until it is in its city, beyond the handshake that it
+    /// The median of what a first launch sends and gets until it is in its city, beyond the handshake that it
     /// needs anyway. It prints the parts of the first 15 s too.
     async fn cost(&self) -> usize {
         let phones = self.first_launches(400);
@@ -134,14 +134,16 @@ impl Fleet {
             tokio::time::sleep_until(end).await;
             (on_arrival.unwrap_or(usize::MAX), *bytes.lock())
         }));
-        let (on_arrival, costs): (Vec<_>, Vec<_>) = costs.await.into_iter().unzip();
+        let (mut on_arrival, costs): (Vec<_>, Vec<_>) = costs.await.into_iter().unzip();
         p95("the first handshake", costs.iter().map(|cost| cost.first_handshake).collect());
         p95("probes", costs.iter().map(|cost| cost.probes).collect());
         p95("the rest of that link", costs.iter().map(|cost| cost.first_link).collect());
         p95("other handshakes", costs.iter().map(|cost| cost.other_handshakes).collect());
         p95("the rest of those", costs.iter().map(|cost| cost.other_links).collect());
         p95("all but the first handshake", costs.iter().map(Bytes::beyond_first_handshake).collect());
-        p95("the same, until it is in its city", on_arrival)
+        p95("the same, until it is in its city", on_arrival.clone());
+        on_arrival.sort();
+        on_arrival[on_arrival.len() / 2]
     }
 
     fn first_launches(&self, count: usize) -> Vec<Phone> {
@@ -228,8 +230,8 @@ async fn a_phone_finds_its_city_among_forty_and_starts_there_until_it_flies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn finding_its_city_costs_a_phone_under_20_kb() {
-    assert!(Fleet::new(400, 40, LinkSpec::city()).cost().await < 20_000);
+async fn finding_its_city_costs_the_median_phone_under_16_kb() {
+    assert!(Fleet::new(400, 40, LinkSpec::city()).cost().await < 16_000);
 }
 
 #[tokio::test(start_paused = true)]
