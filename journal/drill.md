@@ -55,12 +55,17 @@ Every promise held in that run, over 243,677 requests and 21,658 payments.
 | Writes with an unknown outcome there | | 10; 0; 25 |
 | The longest stop of a city's drawn keys | 1,500 ms | 1,249 |
 
+Every promise also held with 400 edges in 40 cities and 600 phones on 8 cores, over 214,311 requests and 55,103 payments. The release took 83 s, failed nothing, and had 0.89 of the calm p99.
+Missed were a launch's bytes (37 kB), the ledger's 15 ms (26 and 24), small reads at a lost edge, city and zone (681, 785 and 611 ms, of 10, 6 and 23), and the longest stop in the lost zone (2,004 ms).
+The fullest edge had over four times the mean, but the mean was under two phones.
+
 - An edge needed about 35 round trips to reach a shard. With regions 280 ms apart, a new edge took the ports before it had its far shards.
 - Edges dialled a gatherer at its own address, and so passed by the delays. The far payment's aim was then "met" with 0 ms. The checker now fails a wait that is shorter than the map allows.
 - Five of nine old edges stayed for the whole `drain_timeout`.
 - **With 400 edges and the ledger on three cores, a shard that lost its primary had none five minutes later** (F700). The edges' questions to the standbys took all the CPU, and each election timed out.
   With 162a2685 the same fleet was whole again 34 s after it had lost the zone for 15. After a region's cut, its edges still took 39 s to log in again.
-- One small drill of eleven failed, since no UDP port of the shared machine was free for its dials.
+- Two small drills of twelve failed. In one, no UDP port of the shared machine was free for its dials.
+  In the other the rule was too strict: a phone that was idle through a city's loss sent a write on its dead connection just after the mending, and rightly got "unknown".
 
 ## The audit
 
