@@ -27,6 +27,7 @@ const PAUSE_A_SESSION: Duration = Duration::from_millis(5);
 /// How long a standby still counts after its last sign. One with no slot leaves no trace while it reconnects,
 /// which it tries every 5 s by default.
 const STANDBY_MEMORY: Duration = Duration::from_secs(10);
+const READ_ONLY: &str = "it is a standby, or read-only";
 
 pub(super) struct Servers {
     target: Target,
@@ -45,9 +46,9 @@ pub(super) struct Servers {
 /// What is kept of one server while there is no primary.
 #[derive(Default)]
 struct Watch {
-    /// The login, which outlasts a promotion, and why the server is of no use yet. A fleet that logged in afresh for
+    /// The login, which outlasts a promotion. A fleet that logged in afresh for
     /// every look would take cores from the other shards on those machines.
-    standby: Option<(Arc<Login>, &'static str)>,
+    standby: Option<Arc<Login>>,
     next_look: Option<Instant>,
 }
 
@@ -81,15 +82,14 @@ impl Servers {
     pub(super) async fn connect(&self, server: usize) -> Result<Connection, Error> {
         let connect = async {
             let kept = self.watches[server].lock().standby.take();
-            let login = match kept.and_then(|(login, _)| Arc::into_inner(login)) {
+            let login = match kept.and_then(Arc::into_inner) {
                 Some(login) => login,
                 None => Login::new(&self.target, server).await?,
             };
             let facts = login.facts().await?;
             if facts.is_standby || facts.is_read_only {
-                let reason = if facts.is_standby { "it is a standby" } else { "it is read-only" };
-                self.watches[server].lock().standby = Some((login.into(), reason));
-                return Err(Error::Unavailable(reason.into()));
+                self.watches[server].lock().standby = Some(login.into());
+                return Err(Error::Unavailable(READ_ONLY.into()));
             }
             if !facts.waits_for_standby {
                 self.check_is_alone(facts.standby.as_deref())?;
@@ -109,12 +109,12 @@ impl Servers {
         let pause = PAUSE_A_SESSION * *self.sessions.lock();
         watch.lock().next_look = Some(Instant::now() + pause / 2 + random::part_of(pause));
         let standby = watch.lock().standby.clone();
-        if let Some((login, reason)) = standby {
+        if let Some(login) = standby {
             let name = self.target.servers[server].to_string();
             match with_timeout(&name, login.sessions_while_read_only()).await {
                 Ok(Some(sessions)) => {
                     *self.sessions.lock() = sessions;
-                    return Err(Error::Unavailable(format!("{name}: {reason}")));
+                    return Err(Error::Unavailable(format!("{name}: {READ_ONLY}")));
                 }
                 Ok(None) => {}
                 Err(error) => {
