@@ -40,6 +40,10 @@ A phone keeps its last list for an hour, so after a cut it would go on paying ab
 | Let lists expire | Earlier phones do not, and it costs a question |
 | **Refuse a steerable key of another region, with the list** | Chosen. It costs one round trip of the phone's, once, in place of two between regions for every payment |
 
+**That refusal could charge twice behind a proxy that repeats a request.** A phone's "no attempt can have run" does not cover a proxy's second try, which another region's edge refused without a look.
+The refusal for a slow shard had the same flaw. A steerable key that comes through a proxy now waits for its own shard. Withholding the list would not be enough, since a phone can hear one elsewhere.
+So on a sharded ledger its refusals have the verdict `running` in place of `unavailable`, and the phone keeps its key. Such a phone comes home only with its next list.
+
 ## 400 edges
 
 400 processes start at once on one replicated shard with no gatherer, on a busy machine:

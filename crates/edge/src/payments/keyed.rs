@@ -30,6 +30,11 @@ pub(crate) struct Keyed {
 }
 
 impl Keyed {
+    /// Has it wait for its own shard, whatever its client said.
+    pub(crate) fn keep_key(&mut self) {
+        self.origin = Origin::Caller;
+    }
+
     /// Charges its connection for `bytes`.
     pub(super) async fn reserve(&self, bytes: usize) -> Result<Option<Hold>, Refusal> {
         let Some(allowance) = &self.allowance else { return Ok(None) };

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
-use larkwire::payment::{STAMP, Verdict};
+use larkwire::payment::{STAMP, VERDICT, Verdict};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
@@ -29,6 +29,7 @@ pub(super) struct Visit {
     line: Option<Box<Line>>,
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
+    keeps_key: bool,
 }
 
 pub(super) type Shelf = Rc<Cell<Option<Visit>>>;
@@ -47,7 +48,7 @@ impl Visit {
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self { started: Instant::now(), route, write: None, line: None, shelf }
+        Self { started: Instant::now(), route, write: None, line: None, shelf, keeps_key: false }
     }
 
     /// Notes how the request will cross the edge.
@@ -56,6 +57,11 @@ impl Visit {
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
+    }
+
+    /// Has a passing refusal say that another attempt may be running. Clients of every release then keep their key.
+    pub(super) fn keep_key(&mut self) {
+        self.keeps_key = true;
     }
 
     /// Gives it a line in the access log.
@@ -82,6 +88,9 @@ impl Visit {
         }
         let status = response.status();
         let waited = self.started.elapsed();
+        if self.keeps_key && Verdict::from_headers(response.headers()) == Some(Verdict::Unavailable) {
+            response.headers_mut().insert(VERDICT, Verdict::Running.into());
+        }
         if let Some(route) = &self.route {
             route.meter.record(status, waited);
             let timeouts =

@@ -112,8 +112,16 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
+        let may_be_repeat =
+            route::is_steerable_by_hearsay(&parts, &live.balancers) && worker.payments.is_sharded();
         drop(live);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
+        if may_be_repeat {
+            visit.keep_key();
+            if let Ok(Job::Pay(keyed, ..)) = &mut job {
+                keyed.keep_key();
+            }
+        }
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
         }

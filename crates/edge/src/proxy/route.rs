@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use http::header::{EXPECT, HOST};
+use http::header::{EXPECT, FORWARDED, HOST, VIA};
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::directory::Question;
-use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
+use larkwire::payment::{Drawn, KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
@@ -23,6 +23,8 @@ use crate::payments::{Keyed, Proof};
 use crate::rate_limit::Arrival;
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
+
+const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 
 /// What a valid request asks for.
 pub(super) enum Job {
@@ -50,7 +52,6 @@ pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Ref
 
 /// Who sent the request: the connection's peer, or the client that one of the `balancers` names.
 pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
-    const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
     let mut peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
     if balancers.contains(peer.addr.ip())
         && let Some(client) = forwarded::client(values(parts, &FORWARDED_FOR), balancers)
@@ -59,6 +60,14 @@ pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
         return (peer, Arrival::Forwarded);
     }
     (peer, Arrival::Direct)
+}
+
+/// Whether its client would draw another key after a refusal, although a proxy between may have sent it twice. "No attempt
+/// can have run" holds only for the hop that said it.
+pub(super) fn is_steerable_by_hearsay(parts: &Parts, balancers: &Networks) -> bool {
+    Drawn::from_headers(&parts.headers) == Some(Drawn::Steerable)
+        && (parts.extensions.get::<Peer>().is_some_and(|peer| balancers.contains(peer.addr.ip()))
+            || [VIA, FORWARDED, FORWARDED_FOR].iter().any(|name| values(parts, name).next().is_some()))
 }
 
 /// The values of a header. Over HTTP/3 only the list is sure to have them.

@@ -1,7 +1,7 @@
 //! The real client and an edge, on a ledger of which one shard is stuck.
 
 use larkwire::client::Keyed;
-use larkwire::payment::{Handle, Slots};
+use larkwire::payment::{Handle, Slots, Verdict};
 use larkwire_edge::{Config, Edge};
 use larkwire_ledger::simulation::Simulated;
 
@@ -106,4 +106,33 @@ async fn a_phone_pays_abroad_while_its_region_is_cut_off_and_then_at_home_again(
     })
     .await;
     assert_eq!(backend.requests(), payments);
+}
+
+#[tokio::test]
+async fn a_payment_that_a_proxy_may_have_repeated_is_never_told_to_draw_again() {
+    let behind = async |settings: &str, mark: (&'static str, &str)| {
+        let mut backend = Mock::start();
+        backend.always("paid");
+        let ledger = Simulated::new(2);
+        ledger.place(0, "eu", "eu-a");
+        ledger.place(1, "us", "us-a");
+        let site = on(&ledger, &backend, &format!("region = 'eu'\n{settings}")).await;
+        let abroad = Handle::within(Some(Slots::matching(|slot| slot >= 512)), None);
+        let send = async |drawn| {
+            let mut request = request("POST", "/pay", &[mark, ("authorization", "Bearer ann")], "10 EUR");
+            abroad.apply(request.headers_mut());
+            site.ask(with(request, &[("larkwire-drawn", drawn)])).await.gist()
+        };
+        assert_eq!(send("fixed").await, (200, None));
+        assert_eq!(send("steerable").await, (200, Some(Verdict::Replayed)), "{mark:?}");
+        let _cut = ledger.stall(1).await;
+        assert_eq!(send("steerable").await, (503, Some(Verdict::Running)), "{mark:?}");
+        assert_eq!(backend.requests(), 1);
+    };
+    tokio::join!(
+        behind("", ("via", "1.1 proxy")),
+        behind("", ("forwarded", "for=192.0.2.1")),
+        behind("", ("x-forwarded-for", "192.0.2.1")),
+        behind("forwarded_for_from = ['127.0.0.0/8']\n", ("accept", "*/*")),
+    );
 }
