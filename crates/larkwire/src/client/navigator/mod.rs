@@ -214,7 +214,7 @@ impl Navigator {
 
     /// Whether requests wait, and nothing at all has answered for a while.
     pub(super) fn is_offline(&self) -> bool {
-        self.main.is_offline()
+        self.main.is_offline() || self.parting.iter().any(|parting| parting.is_offline(&self.board))
     }
 
     /// When anything last answered: a link, a dial or a probe.

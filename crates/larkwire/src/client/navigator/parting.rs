@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::action::{Action, LinkId, Transport};
 use super::board::Board;
+use super::lane::OFFLINE_AFTER;
 use super::suspicion::PING_INTERVAL;
 
 /// How long such a link is silent before it tries a new socket, which costs it its window.
@@ -42,6 +43,7 @@ pub(super) struct Parting {
 }
 
 struct Silence {
+    began: Instant,
     /// Another edge has answered while this one did not.
     has_failed: bool,
     is_rebound: bool,
@@ -73,6 +75,13 @@ impl Parting {
 
     pub(super) fn awaits_echoes(&self) -> bool {
         self.silence.is_some()
+    }
+
+    /// Whether its requests wait, and neither it nor any probe has answered for a while.
+    pub(super) fn is_offline(&self, board: &Board) -> bool {
+        let Some(silence) = &self.silence else { return false };
+        let quiet_since = board.heard_at.map_or(silence.began, |heard_at| heard_at.max(silence.began));
+        board.now >= quiet_since + OFFLINE_AFTER
     }
 
     /// The link's edge has answered another socket.
@@ -129,6 +138,7 @@ impl Silence {
         let follows_a_tunnel = silent_for > 2 * TUNNEL;
         let in_reach_since = if follows_a_tunnel { now } else { now - silent_for };
         Self {
+            began: now,
             has_failed,
             is_rebound: false,
             round: Round { began: now, ends: now, own_answers: false, others_answer: false },
