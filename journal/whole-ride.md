@@ -25,7 +25,7 @@ Each enqueued call gets a thread, so two fixes can reach an interceptor in eithe
 | On entering the interceptor | Threads still race, for less long. |
 | In an `EventListener.Factory`, which runs in `newCall` | An app's own listener replaces it. |
 | In a tag that the app makes for each call | It works, but Wire has no tags, and Retrofit could not declare it on the method. |
-| **By the dispatcher's list of running calls** | Chosen. The list is in the order of `enqueue`, so a call first numbers those before it. |
+| **By the dispatcher's list of running calls** | Chosen. A call first numbers those that were enqueued before it. At first the list was taken as it is, and that was wrong: executed calls stand first in it, so `enqueue` and then `execute` left the older value last (F733). |
 
 ## gRPC
 

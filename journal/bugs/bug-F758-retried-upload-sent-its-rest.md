@@ -11,3 +11,7 @@ then be as long. After one was cut short, the call sends no other of unknown len
 **Cost.** Such an upload's failure is reported only once its source has ended or given 8 MiB, unless the call is cancelled.
 
 **Test.** `OkHttpUploadsTest.kt`: "so is one that does not say that it is one-shot", and the test after it.
+
+A reader then found two more ways (F734): a new wrapper of a spent source, and a sized body whose length a network interceptor hides. Plain OkHttp loses data in both.
+So the rule now also holds for the body that really leaves: with no stated length, it may not be shorter than an earlier try's, or follow one that lost its start.
+The test is "a retry that wraps a spent source anew fails".

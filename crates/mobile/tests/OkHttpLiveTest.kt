@@ -99,6 +99,10 @@ suspend fun latestValuesThroughOkHttp() {
         val ends = (1..2).map { http.newCall(position("/open/pay/$name", name, it).build()).started() }
         tasks.asReversed().forEach(Runnable::run)
         assertEquals(listOf(replaced, "paid 2"), ends.map { it.await() })
+        val enqueued = http.newCall(position("/open/pay/$name", name, 3).build()).started()
+        assertEquals("200 paid 4", http.fetch(position("/open/pay/$name", name, 4)))
+        tasks.last().run()
+        assertEquals(replaced, enqueued.await())
     }
     test("a latest value is sent again after a 401, unless a newer one has gone meanwhile") { name ->
         assertEquals("200 paid 1", app(settings = freshToken).fetch(position("/open/guarded/$name", name, 1)))
@@ -219,6 +223,21 @@ suspend fun startsThroughOkHttp() {
             runBlocking { assertEquals(1 to 0, withTimeout(60_000) { untilCount(name) } to count("write-$name")) }
             isDeaf.set(false)
             assertEquals("1" to "paid 1", read.get() to write.get())
+        }
+    }
+    test("a phone is offline in a tunnel although its only stream is at an edge that it has left") { name ->
+        val isCut = AtomicBoolean()
+        withoutTcp(isCut::get, isCut::get) { first, _ ->
+            withoutTcp(isCut::get, isCut::get) { second, _ ->
+                val phone = Client(config.copy(edges = listOf(first), tcpFallback = false))
+                val http = app(phone)
+                http.newCall(request("/events/$name").build()).execute().use {
+                    phone.setEdges(listOf(second))
+                    http.fetch(request("/count/$name"))
+                    isCut.set(true)
+                    runBlocking { withTimeout(40_000) { phone.offline().first { it } } }
+                }
+            }
         }
     }
     test("install lets OkHttp's default timeouts outlast a tunnel, and keeps the app's own") {

@@ -82,6 +82,17 @@ suspend fun uploadsThroughOkHttp() {
         assertFailsWith<IOException> { retried(100) }
         assertFailsWith<IOException> { retried(100) { post(bodyOf(-1, it::writeTo)) } }
     }
+    test("a retry that wraps a spent source anew fails, also where a network interceptor hides its length") { name ->
+        val unsizing = rewriting { it.newBuilder().removeHeader("Content-Length").post(bodyOf(-1, it.body()!!::writeTo)).build() }
+        val retrying = again { it.newBuilder().url("$edge/open/upload/$name").build() }
+        for (http in listOf(ours { retrying(); addInterceptor(unsizing) }, ours { retrying(); addNetworkInterceptor(unsizing) })) {
+            for (parts in listOf(1, 600, 10_000)) {
+                var left = parts
+                val body = bodyOf(parts * 10_000L) { while (left-- > 0) write(ByteArray(10_000)) }
+                assertFailsWith<IOException> { http.fetch(get("/upload/$name").post(body)) }
+            }
+        }
+    }
     test("a long upload of unknown length is sent again after a 401 only if it is as long") { name ->
         var left = 10
         assertFailsWith<IOException> { ours(settings = freshToken).fetch(get("/open/guarded-upload/$name").post(bodyOf(-1) { megabytes(left--) })) }

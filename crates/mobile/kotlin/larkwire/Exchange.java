@@ -180,7 +180,10 @@ final class Exchange {
                 leave(chain, appsBody, isFollowUp, null);
                 return attempt.replay == null ? sink : Okio.blackhole();
             });
-            ByteString content = outbox.take(request.body());
+            // Such as a token request.
+            boolean isAside = marks.kind == LarkwireInterceptor.Kind.REPEATABLE && !request.url().equals(chain.call().request().url());
+            boolean isCopied = appsBody != null && appsBody.contentLength() < 0;
+            ByteString content = outbox.take(request.body(), isAside ? new Lengths() : writes.lengths, isCopied);
             if (content == null) {
                 write.hasEnded(outbox.sha256());
             } else {

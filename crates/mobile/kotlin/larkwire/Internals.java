@@ -5,6 +5,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,6 +70,13 @@ final class Internals {
         return Arrays.stream(type.getDeclaredFields())
                 .filter(field -> !Modifier.isStatic(field.getModifiers()))
                 .toArray(Field[]::new);
+    }
+
+    /** Whether {@code item} is in a collection that is a field of {@code owner}. */
+    static boolean holds(Object owner, Object item) {
+        return Arrays.stream(FIELDS.computeIfAbsent(owner.getClass(), Internals::instanceFields))
+                .map(field -> new Slot<>(owner, field).get())
+                .anyMatch(value -> value instanceof Collection && ((Collection<?>) value).contains(item));
     }
 
     /** Whether {@code owner} has a field of this name that is true. */

@@ -42,16 +42,25 @@ final class Outbox implements Sink {
     static ByteString readPayment(RequestBody body) throws IOException {
         return body == null ? ByteString.EMPTY : new Outbox(MAX_WHOLE_BYTES, () -> {
             throw new LarkwireException(new RequestException.NotProcessed(Cause.TOO_LARGE, "a payment's body is over 8 MiB"));
-        }).take(body);
+        }).take(body, new Lengths(), true);
     }
 
-    /** The bytes of {@code body}, or null if they have been passed on. */
-    ByteString take(RequestBody body) throws IOException {
+    /** The bytes of {@code body}, or null if they have been passed on. An {@link Upload} stands behind one that {@code isCopied}. */
+    ByteString take(RequestBody body, Lengths earlier, boolean isCopied) throws IOException {
         declared = body.contentLength();
         BufferedSink sink = Okio.buffer(this);
-        body.writeTo(sink);
-        sink.close();
-        checkNoFailure();
+        Lengths lengths = declared < 0 ? earlier : new Lengths();
+        lengths.checkStart();
+        boolean isWhole = false;
+        try {
+            body.writeTo(sink);
+            sink.close();
+            checkNoFailure();
+            isWhole = true;
+        } finally {
+            lengths.note(written, !isWhole && !isCopied);
+        }
+        lengths.checkEnd(written);
         if (declared >= 0 && written != declared) {
             throw wrongLength();
         }

@@ -1,5 +1,7 @@
 package larkwire;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import okhttp3.Dispatcher;
@@ -23,7 +25,8 @@ final class Places {
         }
         synchronized (this) {
             if (!places.containsKey(call)) {
-                for (okhttp3.Call earlier : dispatcher.runningCalls()) {
+                // All enqueued calls are older than one that is executed, or were started on another thread.
+                for (okhttp3.Call earlier : enqueued(dispatcher)) {
                     if (earlier == call) {
                         break;
                     }
@@ -34,6 +37,16 @@ final class Places {
                 places.put(call, client.latest(name));
             }
             return places.get(call);
+        }
+    }
+
+    /** In the order of {@code enqueue}. A dispatcher holds an executed call itself, and an enqueued one in a wrapper. */
+    private static List<okhttp3.Call> enqueued(Dispatcher dispatcher) {
+        synchronized (dispatcher) {
+            List<okhttp3.Call> calls = new ArrayList<>(dispatcher.runningCalls());
+            calls.removeIf(call -> Internals.holds(dispatcher, call));
+            calls.addAll(dispatcher.queuedCalls());
+            return calls;
         }
     }
 }

@@ -26,6 +26,7 @@ final class Writes {
         TAKEN,
     }
 
+    final Lengths lengths = new Lengths();
     private final okhttp3.Request own;
     private final Marks declared;
     /** Null unless the app's own request declares one. */
