@@ -19,7 +19,7 @@ use super::board::Board;
 use super::edges::Target;
 use super::farewell::{Farewell, is_farewell};
 use super::health::Fault;
-use super::parting::{Cause, Parting};
+use super::parting::{Cause, OFFLINE_AFTER, Parting};
 use super::search::{Found, Search};
 use super::suspicion::{Standby, Suspicion};
 
@@ -27,8 +27,6 @@ use super::suspicion::{Standby, Suspicion};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(350);
 /// How long dials outlive the last request that waited for them. An app may cancel all of its requests and make others.
 const DIAL_LINGER: Duration = Duration::from_secs(2);
-/// The device is offline once nothing has answered for this long, and for longer than the link's stalls.
-pub(super) const OFFLINE_AFTER: Duration = Duration::from_secs(2);
 /// A link that has been silent for this long ends with its last request. It would go on probing for minutes.
 const DESERTED_SILENCE: Duration = Duration::from_secs(10);
 

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use super::action::{Action, LinkId, Transport};
 use super::board::Board;
-use super::lane::OFFLINE_AFTER;
 use super::suspicion::PING_INTERVAL;
 
+/// The device is offline once nothing has answered for this long, and for longer than the link's stalls.
+pub(super) const OFFLINE_AFTER: Duration = Duration::from_secs(2);
 /// How long such a link is silent before it tries a new socket, which costs it its window.
 const REBIND_AFTER: Duration = Duration::from_secs(1);
 /// How often a link that owes no answer is checked for its last request's end.
