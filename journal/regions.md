@@ -42,7 +42,9 @@ A phone keeps its last list for an hour, so after a cut it would go on paying ab
 
 **That refusal could charge twice behind a proxy that repeats a request.** A phone's "no attempt can have run" does not cover a proxy's second try, which another region's edge refused without a look.
 The refusal for a slow shard had the same flaw. A steerable key that comes through a proxy now waits for its own shard. Withholding the list would not be enough, since a phone can hear one elsewhere.
-So on a sharded ledger its refusals have the verdict `running` in place of `unavailable`, and the phone keeps its key. Such a phone comes home only with its next list.
+So its refusals have the verdict `running` in place of `unavailable`, and the phone keeps its key. Such a phone comes home only with its next list.
+That leaves F691: other keys, other refusals, and requests that the server sheds. Giving them all that verdict would end every rate-limited payment behind a balancer as unknown, though most balancers repeat no POST.
+Only the operator knows whether one does, so a stated setting is the design to try.
 
 ## 400 edges
 

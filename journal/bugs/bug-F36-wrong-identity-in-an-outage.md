@@ -29,5 +29,5 @@ The shard that was rolled back refuses those stamps, and drawn keys are steered 
 **Cost.** That shard takes no drawn keys until an operator's command, which then ends the stamps given meanwhile. And one shard's witness no longer speaks for the others: if several are rolled back,
 each has to be noticed, and so does one whose slots an operator moves before any edge has reached it. The manual never allowed relying on a witness.
 
-**Tests.** In `restores`: `every_edge_learns_of_it_before_that`, which failed before, and `edges_honour_each_others_stamps_whether_or_not_they_reach_a_shard_that_was_rolled_back`.
+**Tests.** In `restores`: `edges_and_operators_agree_on_the_identity_before_that_too`, which failed before, and `edges_honour_each_others_stamps_whether_or_not_they_reach_a_shard_that_was_rolled_back`.
 The simulation finds a double run without the safeguard `Intact`.

@@ -84,10 +84,6 @@ impl Payments {
         response.extend(self.slots().map(|slots| (payment::SLOTS, slots.into())));
     }
 
-    pub(crate) fn is_sharded(&self) -> bool {
-        self.ledger.shards_available().len() > 1
-    }
-
     fn slots(&self) -> Option<Slots> {
         self.ledger.preferred_slots().map(Slots::matching)
     }

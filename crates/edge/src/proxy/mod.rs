@@ -112,8 +112,7 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
-        let may_be_repeat =
-            route::is_steerable_by_hearsay(&parts, &live.balancers) && worker.payments.is_sharded();
+        let may_be_repeat = route::is_steerable_by_hearsay(&parts, &live.balancers);
         drop(live);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if may_be_repeat {

@@ -136,3 +136,31 @@ async fn a_payment_that_a_proxy_may_have_repeated_is_never_told_to_draw_again() 
         behind("forwarded_for_from = ['127.0.0.0/8']\n", ("accept", "*/*")),
     );
 }
+
+/// The verdict on a proxy's repeat of a payment that has run, while the only shard is stuck.
+async fn verdict_on_a_repeat(drawn: &str) -> Option<Verdict> {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    let ledger = Simulated::new(1);
+    let site = on(&ledger, &backend, "").await;
+    let handle = Handle::within(None, None);
+    let send = async || {
+        let mut request = request("POST", "/pay", &[("via", "1.1 proxy")], "10 EUR");
+        handle.apply(request.headers_mut());
+        site.ask(with(request, &[("larkwire-drawn", drawn)])).await
+    };
+    assert_eq!(send().await.gist(), (200, None));
+    let _cut = ledger.stall(0).await;
+    send().await.verdict
+}
+
+#[tokio::test]
+async fn nor_that_it_was_not_processed() {
+    assert_eq!(verdict_on_a_repeat("steerable").await, Some(Verdict::Running));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F691")]
+async fn nor_is_one_with_a_stored_handle() {
+    assert_ne!(verdict_on_a_repeat("fixed").await, Some(Verdict::Unavailable), "known bug F691");
+}

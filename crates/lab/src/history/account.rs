@@ -139,6 +139,8 @@ impl Account {
 
     /// A phone that was idle through its edge's loss learns of it only from its next request. A write then ends as unknown.
     fn met_a_dead_connection(&self, seen: &Sighting) -> bool {
+        /// After this long, a client holds a write until it has heard from its edge.
+        const LONGEST_REST_MS: u64 = 11_000;
         let is_unnoticed = |blow: &Blow| {
             let shows_life = |other: &Sighting| {
                 other.phone == seen.phone
@@ -146,11 +148,14 @@ impl Account {
                     && other.due_ms > blow.struck_ms
                     && other.ended_ms < seen.due_ms
             };
-            blow.struck_ms <= seen.due_ms
+            (blow.struck_ms..=blow.struck_ms + LONGEST_REST_MS).contains(&seen.due_ms)
                 && blow.edges.iter().any(|victim| self.edge(victim.address) == seen.from)
                 && !self.sightings.iter().any(shows_life)
         };
-        seen.repeat == Repeat::Never && seen.from.is_some() && self.blows.iter().any(is_unnoticed)
+        seen.end == End::Unknown
+            && seen.repeat == Repeat::Never
+            && seen.from.is_some()
+            && self.blows.iter().any(is_unnoticed)
     }
 
     fn may_fail(&self, seen: &Sighting, blow: &Blow) -> bool {

@@ -209,7 +209,7 @@ async fn an_operators_connections_outlast_a_long_wait() {
     growth.spread().await.unwrap();
 }
 
-/// The identity that an edge announces while it cannot reach the second shard, and the true one. That shard has changed
+/// The identity that an edge announces while it cannot reach the second shard, and an operator's. That shard has changed
 /// its own, as when an edge finds its last commit missing.
 async fn identities_after_an_unannounced_rollback(is_accepted: bool) -> [u64; 2] {
     let stores = [Store::simulated(), Store::simulated()];
@@ -231,7 +231,7 @@ async fn every_edge_learns_of_an_unannounced_rollback_once_its_loss_is_accepted(
 }
 
 #[tokio::test]
-async fn every_edge_learns_of_it_before_that() {
+async fn edges_and_operators_agree_on_the_identity_before_that_too() {
     let [announced, actual] = identities_after_an_unannounced_rollback(false).await;
     assert_eq!(announced, actual);
 }
