@@ -92,7 +92,16 @@ follows the gap between its writes. An app that writes at a steady pace thus sti
 
 It was first one and a half gaps, from 2 to 10 s, and its test had only steady writes. **That set the main number.** Rush hour's writes come at random, and its phones connect
 5 s ahead, so over 1% of small requests were held. Their p99 on `city` was 280 ms against 214 for 0.3.0, and 268 against 149 with no tiles or loss. The simulator lacks
-this layer, and showed 181. It is now eight gaps, from 2 to 10 s, and 10 s on a connection that has yet to be used. A least rest of 3 s failed the test of restarts.
+this layer, and showed 181. It is now eight gaps, from 3 to 10 s, and 10 s on a connection that has yet to be used.
+
+| 200 phones on `city`, three runs side by side | Small p99 in ms |
+| --- | --- |
+| The client of 0.3.0 | 197, 201, 210 |
+| At least 2 s since the edge was heard | 258, 262, 262 |
+| At least 3 s since then | It failed the test of restarts, as late copies shorten a rest |
+| At least 3 s since the last request, and 2 s since the edge was heard | 209, 218, 265 |
+
+Nearly 1% of these requests need a second round trip anyway, so holding even 0.2% moves the p99 by 60 ms. The price is not measured: more writes end as unknown after a crash during a rest of under 10 s.
 
 ## Drains
 

@@ -36,7 +36,9 @@ const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
 const MAX_READS: usize = 16;
 
 /// An edge may have restarted in a rest this long. A write that comes at the app's usual pace follows no rest.
-const SHORTEST_REST: Duration = Duration::from_secs(2);
+const SHORTEST_REST: Duration = Duration::from_secs(3);
+/// A rest counts from the last request, though the edge may be heard for this much longer as its answer settles.
+const SETTLING: Duration = Duration::from_secs(1);
 /// This long is a rest whatever that pace, and also while open requests have the edge pinged now and then.
 const LONGEST_REST: Duration = Duration::from_secs(10);
 /// A rest is so many times the longest recent gap between writes. Under 1% of writes may be held even if they come at random.
@@ -296,7 +298,8 @@ impl Link {
             true => (usage.write_gap * GAPS_IN_A_REST).clamp(SHORTEST_REST, LONGEST_REST),
             false => LONGEST_REST,
         };
-        connection.heard_at().elapsed() + usage.last_request.time_asleep() > usual
+        let unheard = connection.heard_at().elapsed() + usage.last_request.time_asleep();
+        usage.last_request.elapsed().min(unheard + SETTLING) > usual
     }
 
     pub(super) fn time_since_request(&self) -> Duration {
