@@ -214,6 +214,9 @@ BEGIN
         UPDATE larkwire.runs SET sequence = n[2], heard = (SELECT now FROM larkwire.ledger)
             WHERE id = n[1] AND sequence >= n[3] AND sequence < n[2] AND (sequence = n[2] - 1 OR NOT follows[i + 1]);
         IF NOT FOUND AND follows[i + 1] THEN
+            IF EXISTS (SELECT FROM larkwire.runs WHERE id = n[1] AND sequence >= n[2]) THEN
+                RAISE 'a later batch has overtaken this one';
+            END IF;
             RAISE 'the batch before this one is missing';
         ELSIF NOT FOUND THEN
             INSERT INTO larkwire.runs AS former SELECT n[1], n[2], now FROM larkwire.ledger
