@@ -3,6 +3,8 @@
 //! One rule covers the ID that a client makes up for its first packets and all that the server issues later,
 //! so a client keeps its worker whatever its address. On Linux the kernel computes the same hash to pick a
 //! socket. A packet that reaches the wrong worker all the same is passed on.
+//!
+//! The hash is not cryptographic. Whoever learned its key could tell which worker an ID belongs to, and nothing more.
 
 use larkwire_runtime::net;
 

@@ -1,4 +1,4 @@
-//! The settings of the TOML file and their defaults. `docs/edge.md` describes each one.
+//! The settings of the TOML file and their defaults. `docs/edge.md` and `docs/payments.md` describe them.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};

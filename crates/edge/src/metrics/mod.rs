@@ -1,4 +1,4 @@
-//! The edge's Prometheus metrics. `docs/operations.md` explains each one.
+//! The edge's Prometheus metrics. Each one's help text explains it.
 
 mod backends;
 mod meter;

@@ -1,4 +1,7 @@
 //! Gives a phone one link, whatever its sockets and whichever threads they land on.
+//!
+//! A fleet starts each connection ID with the phone's number, in four big-endian bytes. Any other client gets a link for
+//! each address.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
