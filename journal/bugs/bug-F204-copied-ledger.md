@@ -36,7 +36,7 @@ test, and a file system without birth times not at all.
 
 ## The argument was wrong
 
-The operator tester of the last session pointed out that more than the boot ID differs in most clones.
+A tester who worked as an operator pointed out that more than the boot ID differs in most clones.
 
 **Fix.** The ledger also records the serial numbers of its disk, as Linux shows them, and a disk with none of them is a new home. Host names and MAC addresses
 were left out, since containers change them at a restart, when retries matter most.

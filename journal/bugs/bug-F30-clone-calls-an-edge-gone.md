@@ -38,7 +38,7 @@ waits 6 s to learn of the doubt. Each edge process that takes a payment leaves a
 
 ## Claims from after the snapshot
 
-The operator tester of the last session saw that the argument covers only claims from before the snapshot. The mark was made once, so a clone whose edge had
+A tester who worked as an operator saw that the argument covers only claims from before the snapshot. The mark was made once, so a clone whose edge had
 exited called every later claim of the original's gone too, for as long as that ran.
 
 **Fix.** The mark holds the second of its edge's latest claim, and proves nothing about a later one. That takes one write a second.
