@@ -1,125 +1,176 @@
 # Journal
 
 Why each design won: the problem, the options with their numbers, and the wrong guesses. An entry's figures are
-those of its day. Today's are in [performance.md](../docs/performance.md).
+those of its day. Today's are in [performance.md](../docs/performance.md). An entry that a later design has replaced says so in its first line.
 
 The *reference workload* is a generated ride-hailing rush hour that is kept outside this repository. The built-in
 `rush-hour` of [the lab](../docs/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
 
 Each file in [bugs](bugs) tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
-F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor do the gaps after F420.
+Their numbers have gaps, and a few bugs are told only in their design's entry.
+
+## Header compression
 
 | Entry | Question |
 | --- | --- |
-| [baseline](baseline.md) | What are later versions measured against? |
-| [figures-of-0.1.0](figures-of-0.1.0.md) | What did the first release measure? |
-| [figures-after-the-rebuild](figures-after-the-rebuild.md) | What did each part measure as it was rebuilt, with its breakdowns? |
-| [figures-of-0.2.0](figures-of-0.2.0.md) | Which runs are behind today's figures, and what did they show? |
-| [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
+
+## The transport
+
+| Entry | Question |
+| --- | --- |
 | [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
 | [quic-audit](quic-audit.md) | How was the engine tested against a hostile peer, and what did that find? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
 | [crawling-links](crawling-links.md) | What do the slowest small requests wait behind? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
+| [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
+| [long-streams](long-streams.md) | When is a stream a series of messages? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
+| [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
+| [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |
+| [early-data](early-data.md) | What may go as 0-RTT, and how is a ticket good only once? |
+| [path-state](path-state.md) | What belongs to a path, and what to its connection? |
+| [second-network](second-network.md) | What must a client with two paths beat? |
+| [two-paths](two-paths.md) | When is a second path used, and what does it cost? |
+
+## The client
+
+| Entry | Question |
+| --- | --- |
 | [failover](failover.md) | What becomes of the requests that a failing edge catches? |
 | [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |
+| [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
 | [edge-choice](edge-choice.md) | Which of 400 edges should a phone use, and would 0-RTT get it there sooner? |
+| [directory](directory.md) | How do phones find their city, and share out a fault? |
 | [waiting](waiting.md) | What may a waiting phone send, and what happens to its limits while it is suspended or policed? |
+| [edge-hosts](edge-hosts.md) | Which hosts may an edge speak for? |
+| [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
+| [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
+| [upload-progress](upload-progress.md) | What is counted on each wire? |
+
+## The bindings
+
+| Entry | Question |
+| --- | --- |
+| [okhttp](okhttp.md) | Where in OkHttp does Larkwire go, and how does one call pay once? |
+| [one-write](one-write.md) | How does one OkHttp call pay once, without guessing which request is the payment? |
+| [okhttp-uploads](okhttp-uploads.md) | How is a body of any size streamed within one write? |
+| [okhttp-cost](okhttp-cost.md) | What does a call cost beside plain OkHttp? |
+| [phone-streams](phone-streams.md) | How does an app stream a request, and where does it go when no edge answers? |
+| [whole-ride](whole-ride.md) | What did a whole ride in Kotlin show? |
+| [url-session](url-session.md) | What does Linux's Foundation do to a protocol? |
+| [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
+| [python-exit](python-exit.md) | Why did Python abort at exit? |
+
+## The edge's CPU and memory
+
+| Entry | Question |
+| --- | --- |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
 | [edge-cpu](edge-cpu.md) | What does a packet cost the edge? |
 | [proxy-cost](proxy-cost.md) | What does a request cost it? |
-| [stalled-transfers](stalled-transfers.md) | How do rides pass transfers that have stalled? |
 | [data-path](data-path.md) | How near to the roofline is a proxied request, and what is in the way? |
+| [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
+| [long-bursts](long-bursts.md) | When may packets leave in long bursts? |
+| [cost-of-waking](cost-of-waking.md) | What does an edge's CPU go on, and why does the cache save little? |
+| [stalled-transfers](stalled-transfers.md) | How do rides pass transfers that have stalled? |
 | [memory-account](memory-account.md) | How is the budget kept with nothing reserved? |
 | [edge-memory](edge-memory.md) | What does a phone keep resident, and which code makes parity? |
-| [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
+| [idle-connections](idle-connections.md) | What does an idle phone hold? |
 | [overload](overload.md) | What does an edge do past its capacity? |
+| [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
+
+## The proxy
+
+| Entry | Question |
+| --- | --- |
+| [ordinary-traffic](ordinary-traffic.md) | What did nginx serve that we did not, and why? |
 | [backend-connections](backend-connections.md) | Why does a payment take a new connection, and what does the proxy cost? |
+| [reusing-connections](reusing-connections.md) | When may writes share a backend's connection? |
 | [backend-faults](backend-faults.md) | When is a request hedged, and a backend ejected? |
+| [changing-pools](changing-pools.md) | How do backends come and go, and who is busy? |
 | [proof-of-not-running](proof-of-not-running.md) | How can the edge know that a backend never ran a payment? |
 | [early-responses](early-responses.md) | What becomes of an upload that is answered before its end? |
-| [ordinary-traffic](ordinary-traffic.md) | What did nginx serve that we did not, and why? |
+| [whole-writes](whole-writes.md) | How does a write reach its backend whole? |
+| [http2-neighbours](http2-neighbours.md) | Which requests may share an HTTP/2 connection, and how is a dead one found? |
+| [http2-windows](http2-windows.md) | How does each stream get a window of its own size? |
+| [cache](cache.md) | What may be shared, and on which libraries? |
+| [front-door](front-door.md) | Whose rate is limited, and who may name a client? |
+| [take-over](take-over.md) | Who reads the port while two edges run? |
 | [log-queue](log-queue.md) | What happens when the log takes nothing? |
+| [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
+
+## Payments
+
+| Entry | Question |
+| --- | --- |
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
 | [what-is-a-payment](what-is-a-payment.md) | Which POSTs get a key, and who decides? |
 | [what-is-a-retry](what-is-a-retry.md) | When are two requests the same key, caller and payment? |
-| [ledger-shards](ledger-shards.md) | How does a ledger grow and fail in parts, under one stamp? |
+| [scopes](scopes.md) | What had the rules for whose key it is to keep, in 0.3.0? |
+| [one-scope-a-host](one-scope-a-host.md) | Who says whose key it is? |
+| [stated-refusals](stated-refusals.md) | Which statuses free a key? |
+| [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
+
+## The ledger
+
+| Entry | Question |
+| --- | --- |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
-| [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
-| [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
-| [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
+| [ledger-shards](ledger-shards.md) | How does a ledger grow and fail in parts, under one stamp? |
+| [ledger-format-2](ledger-format-2.md) | How does a key have one row, whatever the settings? |
+| [ledger-migration](ledger-migration.md) | How are earlier edges shut out, with a pause that does not depend on the ledger's size? |
+| [upgrade-order](upgrade-order.md) | In which order should a fleet take the migration? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
 | [ledger-shard-cost](ledger-shard-cost.md) | How are shards laid out, do they need gatherers, and what do 100 million keys cost? |
-| [losing-a-zone](losing-a-zone.md) | What do 180,000 phones see when a third of the edges and a ledger node fail together? |
+| [ledger-pace](ledger-pace.md) | When may a batch follow another, and what is the peak? |
+| [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
+| [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
+| [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
+| [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
+| [ledger-limits-of-three-nodes](ledger-limits-of-three-nodes.md) | Which faults must stop a shard of three nodes? |
+| [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
+
+## Tests
+
+| Entry | Question |
+| --- | --- |
 | [link](link.md) | How are links and workloads emulated cheaply? |
+| [whole-trips](whole-trips.md) | How are launches, returns and pans measured, and where does 0.3.0 stand on them? |
+| [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
+| [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
-| [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |
-| [okhttp](okhttp.md) | Where in OkHttp does Larkwire go, and how does one call pay once? |
-| [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
-| [python-exit](python-exit.md) | Why did Python abort at exit? |
+| [campaign-stranger-who-moves](campaign-stranger-who-moves.md) | Why did the fault campaign fail once, with nothing run twice? |
+| [drill](drill.md) | How is a fleet of 400 edges checked on one machine? |
+| [losing-a-zone](losing-a-zone.md) | What do 180,000 phones see when a third of the edges and a ledger node fail together? |
+| [power-cuts-of-format-2](power-cuts-of-format-2.md) | Does a real power cut lose a confirmed payment? |
+| [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
 | [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
 | [loosened-tests](loosened-tests.md) | Do the tests that were loosened pass as first written, and can the audit fail? |
-| [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
-| [design-reading](design-reading.md) | What does a new maintainer stumble on? |
-| [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
-| [ledger-format-2](ledger-format-2.md) | How does a key have one row, whatever the settings? |
-| [ledger-migration](ledger-migration.md) | How are earlier edges shut out, with a pause that does not depend on the ledger's size? |
-| [upgrade-order](upgrade-order.md) | In which order should a fleet take the migration? |
-| [one-scope-a-host](one-scope-a-host.md) | Who says whose key it is? |
-| [stated-refusals](stated-refusals.md) | Which statuses free a key? |
-| [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
-| [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
-| [one-write](one-write.md) | How does one OkHttp call pay once, without guessing which request is the payment? |
-| [edge-hosts](edge-hosts.md) | Which hosts may an edge speak for? |
-| [phone-streams](phone-streams.md) | How does an app stream a request, and where does it go when no edge answers? |
-| [whole-writes](whole-writes.md) | How does a write reach its backend whole? |
-| [reusing-connections](reusing-connections.md) | When may writes share a backend's connection? |
-| [path-state](path-state.md) | What belongs to a path, and what to its connection? |
-| [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
-| [whole-trips](whole-trips.md) | How are launches, returns and pans measured, and where does 0.3.0 stand on them? |
-| [second-network](second-network.md) | What must a client with two paths beat? |
 | [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
-| [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
-| [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
-| [http2-neighbours](http2-neighbours.md) | Which requests may share an HTTP/2 connection, and how is a dead one found? |
-| [http2-windows](http2-windows.md) | How does each stream get a window of its own size? |
-| [changing-pools](changing-pools.md) | How do backends come and go, and who is busy? |
-| [front-door](front-door.md) | Whose rate is limited, and who may name a client? |
-| [early-data](early-data.md) | What may go as 0-RTT, and how is a ticket good only once? |
-| [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |
-| [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
 | [chance-failures-under-patroni](chance-failures-under-patroni.md) | Why did tests of the guard fail now and then? |
-| [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
-| [two-paths](two-paths.md) | When is a second path used, and what does it cost? |
-| [cache](cache.md) | What may be shared, and on which libraries? |
-| [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
-| [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
-| [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
-| [directory](directory.md) | How do phones find their city, and share out a fault? |
-| [take-over](take-over.md) | Who reads the port while two edges run? |
-| [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
-| [ledger-pace](ledger-pace.md) | When may a batch follow another, and what is the peak? |
-| [drill](drill.md) | How is a fleet of 400 edges checked on one machine? |
-| [power-cuts-of-format-2](power-cuts-of-format-2.md) | Does a real power cut lose a confirmed payment? |
-| [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
-| [upload-progress](upload-progress.md) | What is counted on each wire? |
-| [long-streams](long-streams.md) | When is a stream a series of messages? |
-| [url-session](url-session.md) | What does Linux's Foundation do to a protocol? |
-| [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
-| [okhttp-uploads](okhttp-uploads.md) | How is a body of any size streamed within one write? |
-| [whole-ride](whole-ride.md) | What did a whole ride in Kotlin show? |
-| [okhttp-cost](okhttp-cost.md) | What does a call cost beside plain OkHttp? |
-| [long-bursts](long-bursts.md) | When may packets leave in long bursts? |
-| [idle-connections](idle-connections.md) | What does an idle phone hold? |
-| [cost-of-waking](cost-of-waking.md) | What does an edge's CPU go on, and why does the cache save little? |
+| [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
+| [design-reading](design-reading.md) | What does a new maintainer stumble on? |
+
+## Measurements and releases
+
+| Entry | Question |
+| --- | --- |
+| [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
+| [baseline](baseline.md) | What are later versions measured against? |
+| [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | What did the first release measure? |
+| [figures-after-the-rebuild](figures-after-the-rebuild.md) | What did each part measure as it was rebuilt, with its breakdowns? |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | What did 0.2.0 measure? |
+| [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
+| [release-0.3.0](release-0.3.0.md) | Which checks did 0.3.0 pass and fail? |

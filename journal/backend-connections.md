@@ -1,6 +1,6 @@
 # Connections to backends
 
-Writes with no key now [share connections](reusing-connections.md).
+Superseded by [reusing-connections.md](reusing-connections.md) for writes with no key, which now share connections.
 
 This entry dates from when hyper spoke HTTP/1.1 to backends. Payments now reuse connections where [it is safe](proof-of-not-running.md), and
 [proxy-cost.md](proxy-cost.md) tells of the client that replaced it.

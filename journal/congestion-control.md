@@ -1,6 +1,6 @@
 # Congestion control
 
-[radio-links.md](radio-links.md) has since replaced the rate estimate, the probe and the steering.
+Superseded by [radio-links.md](radio-links.md) for the rate estimate, the probe and the steering.
 
 Figures are from virtual time unless marked. "The reference" is the reference workload, 100 phones for 40 s, run three
 times over with different link seeds. Others come from `crates/lab/tests/transport`.

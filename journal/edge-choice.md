@@ -1,6 +1,6 @@
 # Choosing among many edges
 
-Where edges have [a directory](directory.md), that supersedes the sections on nearness and zones.
+Superseded by [early-data.md](early-data.md) for 0-RTT, and by [directory.md](directory.md) for nearness and zones where edges have a directory.
 
 A phone picked an edge at random and stayed. With edges 20, 150 and 300 ms away, 60 phones split 23/20/17. The figures here are from
 `crates/lab/tests/client/balancing.rs`, on `city` in virtual time.

@@ -1,6 +1,6 @@
 # Telling a tunnel from a dead edge
 
-The timing of dials and pings here has since given way to [the failure detector](failure-detector.md).
+Superseded by [the failure detector](failure-detector.md) and then [the navigator](navigator.md), for the timing of dials and pings.
 
 From the phone, a tunnel, a run of lost packets and a dead edge all look the same: silence. Requests caught by a
 dead edge must finish elsewhere with p99 at most 3 s. Yet a move costs a handshake, a cold header table and a cold

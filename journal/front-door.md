@@ -13,4 +13,4 @@ One phone made 3,000 POSTs in 3 s, and all passed. Behind a TCP balancer, backen
 
 A route with no limit pays for an empty loop. HAProxy 3.0 was tried in front of the edge with both versions of the header, and its health checks on.
 
-Not built: the PROXY protocol for UDP, and a `retry-after` that says when the next request would pass. It is always 1.
+Not built: the PROXY protocol for UDP. A true `retry-after` [came later](bugs/bug-F684-429-always-said-one-second.md).

@@ -1,5 +1,7 @@
 # Failover: Debian's Patroni lost commits
 
+Superseded by [ledger-old-disks.md](ledger-old-disks.md) for what makes an election safe, and by [ledger-early-failover.md](ledger-early-failover.md) for its timing.
+
 ## How it showed
 
 The first run of the paused-primary test ended with edges refusing their own stamps as another ledger's. They had

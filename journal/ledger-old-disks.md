@@ -1,5 +1,7 @@
 # A node returns with an old disk
 
+Superseded by [one-shape-of-shard.md](one-shape-of-shard.md) for a shard's members, and by [ledger-format-2.md](ledger-format-2.md) for what follows lost commits.
+
 A primary that came back inside its 20 s lease with an older disk promoted itself. The standbys could not follow, and after a clean restart
 the shipped settings had them delete their data. With a copy 240 s old, 14,214 confirmed payments were lost and 8,619 ran again.
 

@@ -1,5 +1,7 @@
 # 400 edges on one primary
 
+Superseded by [ledger-gatherer.md](ledger-gatherer.md) and [ledger-pace.md](ledger-pace.md).
+
 The aim was 10,000 payments a second from 400 processes, with 10 million keys stored and expiry running, adding at
 most 20 ms at p99. **The rate holds and the wait does not: 105 ms.** At 5,000 a second, with few keys, it is 12 ms.
 Every run had the clients and all three PostgreSQL nodes on one 32-core virtual machine (AMD EPYC) and one disk. Each

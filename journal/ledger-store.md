@@ -1,5 +1,7 @@
 # The ledger's store: compare-and-swap, and one row for each process
 
+Superseded by [ledger-format-2.md](ledger-format-2.md) for the tables.
+
 ## The problem
 
 The rules for a key had to be written once for SQLite and PostgreSQL, and hold through five faults that an

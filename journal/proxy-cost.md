@@ -1,5 +1,7 @@
 # What a proxied request costs
 
+Superseded by [memory-account.md](memory-account.md) for a connection's limit of 1 MiB.
+
 Figures are from one worker on 4 cores of a shared, busy 32-core machine, with the phones and the backend on the same
 cores. Absolute times are inflated, so the variants in a row ran at the same moment.
 

@@ -1,5 +1,7 @@
 # Rides behind stalled transfers
 
+Superseded by [memory-account.md](memory-account.md) for the limit of 1 MiB and its reserve.
+
 **Problem.** With a connection held to 1 MiB, a phone that left 100 or more large responses unread delayed its own rides by up to 30 s: 529 of
 2,876 in an audit, after four earlier fixes ([proxy-cost.md](proxy-cost.md#what-the-limit-broke)). Each of those had closed the one hole that a trace showed.
 This time we listed all that a ride needs, asked who else can take it, and wrote the tests first (`crates/edge/tests/it/stalls.rs`). All five failed.

@@ -34,7 +34,7 @@ None of 35,860 requests failed in any run.
 | Today's, with GOAWAY alone (two runs) | 269, 272 | 319, 333 | 1.19, 1.22 | 5.0, 3.9 |
 | Today's, with REDIAL | 270 | 280 | 1.04 | 4.3 |
 | **The same, once fewer writes were held behind a ping** (seeds 2 and 3) | 191, 189 | 276, 277 | 1.45, 1.47 | 4.4, 4.3 |
-| The same, and the new link keeps the old one's pace of writes (not kept) | 189, 225 | 257, 272 | 1.36, 1.21 | 4.3, 4.3 |
+| The same, and the new link keeps the old one's pace of writes (not kept: [the patch](studies/take-over-pace.patch) applies to 05a361ce) | 189, 225 | 257, 272 | 1.36, 1.21 | 4.3, 4.3 |
 | 0.3.0 | 188 | 421 | 2.24 | 8.5 |
 | 0.2.0 | 186 | 456 | 2.45 | 33.1 |
 
@@ -79,4 +79,4 @@ Behind HAProxy 2.6, with PROXY version 2, `x-forwarded-for` and health checks, a
 - A chain whose second certificate had lost a line was served.
 - `x-forwarded-for` with an empty element or a bracketed address counted as the balancer's own.
 - No alert paged when all edges were down, and none saw an edge that crashed between scrapes.
-- A 429 says `retry-after: 1` whatever the limit. It stays so, since Larkwire's clients would sleep through the true wait before they told the app.
+- A 429 said `retry-after: 1` whatever the limit. That was [mended later](bugs/bug-F684-429-always-said-one-second.md).

@@ -1,5 +1,7 @@
 # When a second request is the first one's retry
 
+Superseded by [ledger-format-2.md](ledger-format-2.md) for a key's spellings, and by [stated-refusals.md](stated-refusals.md) for redirects. The comparison of callers and requests still holds.
+
 0.1.0 compared bytes: of the key, of the `authorization` and `cookie` headers, and of the request. Each was wrong in one direction or both.
 `"K"` and `K` ran twice. `cookie: lang=en` let a stranger read a response, and a new load balancer cookie locked the owner out. The same JSON
 in another order got a 422, which the app took for the payment's result.
