@@ -41,8 +41,7 @@ STAGES = [
     Stage("build-release", "cargo build --locked --release --package larkwire-cli"),
     Stage("build-released", "known-bugs/build.sh released"),
     Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
-    Stage("build-apps", "known-bugs/build.sh apps"),
-    Stage("build-bindings", building_in("bindings", "known-bugs/build.sh bindings"), ("install",)),
+    Stage("build-bindings", building_in("bindings", "crates/mobile/generate.sh target/ci/generated dev"), ("install",)),
     Stage("build-peers", "cargo build --release --manifest-path bench/Cargo.toml --workspace", ("install",)),
     Stage("lint-rust", building_in("clippy", ".ci/lint workspace manual")),
     Stage("lint-tools", building_in("clippy-tools", ".ci/lint tools"), ("install",)),
@@ -80,12 +79,7 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
-    Stage(
-        "known-bugs",
-        f"LARKWIRE_AUDIT={TARGET}/debug/larkwire-audit known-bugs/run.py --steady",
-        ("build", "build-release", "build-released", "build-apps", "build-bindings"),
-        own_cores=3,
-    ),
+    Stage("known-bugs", "known-bugs/run.py --steady", ("install", "build-release", "build-released"), own_cores=3),
     Stage("examples", f"crates/larkwire/examples/run.sh {WORKSPACE}", ("build",), own_cores=1),
     Stage("qlog", QLOG, ("build-qlog",), own_cores=1),
 ]

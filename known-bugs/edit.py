@@ -13,21 +13,17 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from catalogue import CASES, HERE, LIST, ROOT, Bug, load
+from catalogue import CASES, LIST, ROOT, Bug, load
 from pages import render
-
-APPS = HERE / "apps/src/bin"
 
 
 def names(text: str, file: Path) -> bool:
-    """Whether code imports the file, or names it as a program, a class or a file."""
-    stem = re.escape(file.stem)
-    forms = {".py": rf"^\s*(from|import) {stem}\b", ".java": rf"\b{stem}\.java\b", ".rs": rf'"{stem}"'}
-    return file.name in text or (file.suffix in forms and bool(re.search(forms[file.suffix], text, re.MULTILINE)))
+    """Whether code imports the file, or names it."""
+    return file.name in text or bool(re.search(rf"^\s*(from|import) {re.escape(file.stem)}\b", text, re.MULTILINE))
 
 
 def unused(bugs: list[Bug]) -> list[Path]:
-    files = {file for file in [*CASES.glob("*/*"), *APPS.glob("*.rs")] if file.is_file()}
+    files = {file for file in CASES.glob("*/*") if file.is_file()}
     used = {CASES / case for bug in bugs for case in bug.cases} & files
     # A case is used only if it is listed, whoever mentions it.
     support = {file for file in files - used if not os.access(file, os.X_OK)}
@@ -35,7 +31,7 @@ def unused(bugs: list[Bug]) -> list[Path]:
     while unread:
         user = unread.pop()
         text = user.read_text()
-        found = {file for file in support - used if file.parent in (user.parent, APPS) and names(text, file)}
+        found = {file for file in support - used if file.parent == user.parent and names(text, file)}
         used |= found
         unread += found
     return sorted(files - used)

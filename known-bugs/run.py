@@ -2,7 +2,7 @@
 """Runs the case of each open bug, which is expected to fail. It needs root, and build.sh to have run.
 
 A steady case that passes, or cannot run, fails the run. An unsteady case is only reported, whatever it does.
-$LARKWIRE, $LARKWIRE_AUDIT, $LARKWIRE_RELEASED (0.1.0), $LARKWIRE_0_2_0 and $LARKWIRE_0_3_0 name other builds.
+$LARKWIRE, $LARKWIRE_RELEASED (0.1.0), $LARKWIRE_0_2_0 and $LARKWIRE_0_3_0 name other builds.
 """
 
 import argparse
@@ -21,7 +21,6 @@ from pathlib import Path
 
 from catalogue import CASES, ROOT, Bug, load
 
-BUILT = ROOT / "target/known-bugs"
 RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWIRE_0_3_0": "976cd9b"}
 SHOWS, PASSES, BROKEN, LATE = "shows its bug", "passes", "could not run", "timed out"
 # A case has its own loopback, shared memory and process IDs. When it ends, the kernel ends all that it started.
@@ -50,14 +49,9 @@ def environment() -> dict[str, str]:
     released = {name: ROOT / f"target/interop/released/{commit}/larkwire" for name, commit in RELEASES.items()}
     return {
         "LARKWIRE": str(ROOT / "target/release/larkwire"),
-        "LARKWIRE_AUDIT": str(ROOT / "target/release/larkwire-audit"),
         **{name: str(program) for name, program in released.items() if program.exists()},
         **{name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")},
-        "CHECKOUT": str(ROOT),
-        "PEERS": str(BUILT / "peers/bin"),
-        "APPS": str(BUILT / "apps/release"),
-        "BINDINGS": str(BUILT / "bindings"),
-        "PATH": f"{BUILT}/venv/bin:{os.environ['PATH']}",
+        "PEERS": str(ROOT / "target/known-bugs/peers/bin"),
         "PYTHONDONTWRITEBYTECODE": "1",
         "PYTHONUNBUFFERED": "1",
     }

@@ -4,6 +4,7 @@
 --control pauses it between commits.
 """
 
+import contextlib
 import signal
 import sqlite3
 

@@ -4,6 +4,8 @@
 --control has a reader that keeps up.
 """
 
+import contextlib
+
 from common import *
 
 

@@ -6,6 +6,8 @@ Such a phone takes turns between its edge and one other, five times. It keeps th
 --control has all three on today's program before the migration.
 """
 
+import json
+
 from common import *
 
 
