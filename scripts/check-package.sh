@@ -59,7 +59,11 @@ answers() { [ "$(larkwire request https://localhost/bytes/8 --ca cert.pem -d rid
 
 check() {
     [ "$(findmnt --noheadings --output FSTYPE /etc)" = overlay ]
-    dpkg --install "$package"
+    echo "an install names the files of an earlier release that would hide it"
+    by_hand=(/usr/local/bin/larkwire /etc/systemd/system/larkwire-edge.service)
+    echo '[Unit]' | tee "${by_hand[@]}" >/dev/null
+    [ "$(dpkg --install "$package" 2>&1 | grep --count hides)" = 2 ]
+    rm "${by_hand[@]}"
     systemd-analyze verify larkwire-edge.service
     mkdir /etc/systemd/system/larkwire-edge.service.d
     printf '[Service]\nStandardOutput=append:/run/edge.log\n' >/etc/systemd/system/larkwire-edge.service.d/log.conf
