@@ -159,6 +159,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
 | [chance-failures-under-patroni](chance-failures-under-patroni.md) | Why did tests of the guard fail now and then? |
 | [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
+| [assumptions](assumptions.md) | Why can no system do without the promises' assumptions? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |
 
 ## Measurements and releases
@@ -173,4 +174,5 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [figures-of-0.2.0](figures-of-0.2.0.md) | What did 0.2.0 measure? |
 | [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
+| [manual](manual.md) | What left the manual, and why is it no shorter? |
 | [release-0.3.0](release-0.3.0.md) | Which checks did 0.3.0 pass and fail? |
