@@ -118,3 +118,14 @@ The wrong guess was the edges' run queues, from trials at a twelfth of the size.
 
 Minutes earlier, the three-thread fleet above had 15 / 39 for payments and 3.0 / 9.7 with no key, with at most 0.1 cores held back. Why these runs were slower is not known.
 The host is one suspect. They also keep every payment's handle for the replay, and their gatherer dispatches on its main thread.
+
+## A test that failed by chance
+
+The test of a paused gatherer once waited in vain for the server to log that a stale batch was overtaken. 24 further runs passed. The first guess was that a pipelined batch had been refused with another message.
+That could happen, and the message was corrected, but the test could still fail.
+
+The pause outlasts the 5 s that a gatherer gives its server. If a commit or a keep-alive is open as it begins, that times out at its end, and the gatherer closes the link without sending the stale batch.
+Nothing is then refused or logged. With a commit held open by a lock, or a keep-alive by a stopped server process, the old test failed in that way at the first try of each.
+
+The gatherer is right to do so. The test is now two. One pauses it, and checks that the claims take no effect, which held in both forced cases.
+The other holds the edge's bytes in a relay, so the batch is sure to arrive late, and keeps every assertion of the old test.

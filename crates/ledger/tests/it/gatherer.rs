@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Decision, Gatherer, Options, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Gatherer, Ledger, Options, Reclaim, Status};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::AsyncReadExt;
@@ -59,15 +59,8 @@ async fn racing_edges_see_no_error_and_win_each_key_once_while_gatherers_come_an
     assert!(Operator::open(&server.url()).await.unwrap().list().await.unwrap().is_empty());
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_paused_gatherer_is_left_and_the_claims_that_it_held_take_no_effect() {
-    let server = Postgres::start(&[]);
-    let (gatherer, admin) = (Gathering::start(&server.url()).await, server.admin().await);
-    let ledger = open_with(&gathered(&server.url()), impatient()).await;
-    let before = credential(&admin).await.unwrap();
-
-    let pause = gatherer.pause().await;
+/// Makes claims that a silent gatherer never answers, and waits until the edge has gone on without it.
+async fn claims_in_vain(ledger: &Ledger) -> [Attempt; 3] {
     let attempts = ["a", "b", "c"].map(attempt);
     for result in
         join_all(attempts.iter().map(async |it| ledger.claim(it, &payment(), Reclaim::Never).await)).await
@@ -75,7 +68,42 @@ async fn a_paused_gatherer_is_left_and_the_claims_that_it_held_take_no_effect() 
         assert!(result.is_err());
     }
     until("the releases are durable", async || ledger.flush().await.is_ok()).await;
+    attempts
+}
+
+/// A question to the server that was open at the pause times out after it, and the gatherer then drops the batches that it
+/// held. So only the next test is sure to see them refused.
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_paused_gatherer_is_left_and_the_claims_that_it_held_take_no_effect() {
+    let server = Postgres::start(&[]);
+    let gatherer = Gathering::start(&server.url()).await;
+    let ledger = open_with(&gathered(&server.url()), impatient()).await;
+
+    let pause = gatherer.pause().await;
+    let attempts = claims_in_vain(&ledger).await;
     drop(pause);
+
+    let other = open(&gathered(&server.url())).await;
+    for attempt in &attempts {
+        assert_eq!(other.status(attempt).await, Ok(Status::Absent));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn claims_that_reach_a_gatherer_after_their_edge_has_left_are_refused_and_close_no_other_link() {
+    let server = Postgres::start(&[]);
+    larkwire_ledger::init(&server.url(), &[]).await.unwrap();
+    let gatherer = Gathering::start(&server.url()).await;
+    let admin = server.admin().await;
+    let hold = gatherer.put_behind_a_relay(&admin).await;
+    let ledger = open_with(&gathered(&server.url()), impatient()).await;
+    let before = credential(&admin).await.unwrap();
+
+    hold.send_replace(true);
+    let attempts = claims_in_vain(&ledger).await;
+    hold.send_replace(false);
 
     until("the batch is refused", async || server.log().contains("a later batch has overtaken")).await;
     let other = open(&gathered(&server.url())).await;

@@ -1,11 +1,15 @@
 //! A gatherer of a test's own, and a way to tell that edges use it.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc;
 
 use larkwire_ledger::{Gatherer, Ledger};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use tokio_postgres::Client;
 
 use super::{connect, until};
 
@@ -39,6 +43,40 @@ impl Gathering {
         paused.await.unwrap();
         resume
     }
+
+    /// Lists a relay in its place. What edges send waits there while the result is `true`.
+    pub(crate) async fn put_behind_a_relay(&self, admin: &Client) -> watch::Sender<bool> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let list = format!("UPDATE larkwire.gatherers SET address = '{}'", listener.local_addr().unwrap());
+        until("the gatherer is listed", async || matches!(admin.execute(&list, &[]).await, Ok(1))).await;
+        let (hold, is_held) = watch::channel(false);
+        let address = self.address;
+        tokio::spawn(async move {
+            while let Ok((edge, _)) = listener.accept().await {
+                tokio::spawn(carry(edge, address, is_held.clone()));
+            }
+        });
+        hold
+    }
+}
+
+async fn carry(
+    mut edge: TcpStream,
+    address: SocketAddr,
+    mut is_held: watch::Receiver<bool>,
+) -> io::Result<()> {
+    let mut gatherer = TcpStream::connect(address).await?;
+    let (mut from_edge, mut to_edge) = edge.split();
+    let (mut from_gatherer, mut to_gatherer) = gatherer.split();
+    let up = async {
+        let mut piece = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from_edge.read(&mut piece).await {
+            is_held.wait_for(|is_held| !is_held).await.map_err(io::Error::other)?;
+            to_gatherer.write_all(&piece[..length]).await?;
+        }
+        to_gatherer.shutdown().await
+    };
+    tokio::join!(up, tokio::io::copy(&mut from_gatherer, &mut to_edge)).0
 }
 
 impl Drop for Gathering {
