@@ -1,6 +1,7 @@
 //! `larkwire edge --take-over` and `--reload`.
 
 mod site;
+mod two_paths;
 
 use std::cell::Cell;
 use std::fs;
