@@ -1,6 +1,8 @@
 """What can be done to a running system. Each fault ends before it returns."""
 
 import asyncio
+import contextlib
+import itertools
 import random
 import resource
 import shutil
@@ -11,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
 
 from relay import Relay
-from system import EDGES, PATIENCE, Process, System, run
+from system import BACKENDS, EDGES, PATIENCE, Process, System, run
 
 Fault = Callable[[], Awaitable[None]]
 
@@ -45,11 +47,63 @@ class Faults:
                 process.send(signal.SIGCONT)
             elif name == "reload":
                 process.send(signal.SIGHUP)
+            elif name == "take-over":
+                await self.take_over(process)
             else:
                 await process.stop(signal.SIGTERM if name == "restart" else signal.SIGKILL)
                 if name == "kill":
                     await self.a_while()
                 await process.start()
+
+    async def take_over(self, edge: Process) -> None:
+        elder, edge.child = edge.child, await edge.spawn("--take-over")
+        assert elder
+        async with asyncio.timeout(PATIENCE):
+            while elder.returncode is None and not edge.has_died():
+                await asyncio.sleep(0.1)
+        if elder.returncode != 0:
+            raise RuntimeError(f"a take-over of {edge.name} failed: {edge.log.read_text()[-600:]}")
+
+    async def spoil_take_over(self) -> None:
+        """The old edge or the new one crashes at some step, and then the operator tries again."""
+        edge = self.random.choice(self.system.edges)
+        assert edge.child
+        victim, survivor = self.random.sample([edge.child, await edge.spawn("--take-over")], 2)
+        await asyncio.sleep(self.random.choice([0.02, 0.1, 0.5, 3]) * self.random.random())
+        with self.system.fault(f"crash {edge.name}", victim.pid):
+            with contextlib.suppress(ProcessLookupError):  # An old edge with no phones leaves at once.
+                victim.kill()
+            await victim.wait()
+            edge.child = survivor
+            await asyncio.sleep(3)
+        await self.strike(edge, "take-over")
+
+    async def purge(self) -> None:
+        with self.system.fault("purge"):
+            for index, pool in itertools.product(range(EDGES), ("http", "h2c")):
+                answer = await self.system.ask_admin(index, f"POST /purge?prefix=/{pool}/maps")
+                if "purged" not in answer:
+                    raise RuntimeError(f"edge{index} answered a purge with {answer!r}")
+
+    async def change_pools(self) -> None:
+        """Backends leave and join, and a canary grows or shrinks."""
+        self.system.members = self.random.sample(range(BACKENDS), self.random.randint(1, BACKENDS))
+        self.system.canary_percent = self.random.choice([0, 10, 50, 90])
+        await self.reload(self.random.randrange(EDGES))
+
+    async def reload(self, index: int) -> None:
+        await self.system.configure(index)
+        await self.strike(self.system.edges[index], "reload")
+
+    async def replace_edge(self) -> None:
+        """As docs/directory.md says to remove an edge, and to add one."""
+        system, index = self.system, self.random.randrange(EDGES)
+        with system.fault(f"replace edge{index}"):
+            system.list_edges(set(range(EDGES)) - {index})
+            await system.edges[index].stop(signal.SIGTERM)
+            await self.a_while()
+            system.list_edges(range(EDGES))
+            await system.edges[index].start()
 
     async def cut(self, relay: Relay, name: str) -> None:
         with self.system.fault(name):
@@ -100,6 +154,12 @@ class Faults:
 
     async def long_tunnel(self) -> None:
         await self.pause_all(self.system.links, self.random.choice([12, 25, 40]), "tunnel")
+
+    async def lose_wifi(self) -> None:
+        await self.pause_all(self.system.links, self.random.choice([1, 3, 12, 40]), "lose Wi-Fi")
+
+    async def lose_cellular(self) -> None:
+        await self.pause_all(self.system.cellular_links, self.random.choice([1, 3, 12]), "lose cellular")
 
     async def fill_disk(self) -> None:
         """No edge can write to its ledger or its log."""

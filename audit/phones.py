@@ -9,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from record import Order, Send
-from system import PATIENCE, Programs, System, set_up_child
+from system import CELLULAR, PATIENCE, Programs, System, set_up_child
 
 
 class Phones:
@@ -23,6 +23,7 @@ class Phones:
         pipe = asyncio.subprocess.PIPE
         role = "patient-phones" if is_patient else "phones"
         command = [programs.actors, role, str(system.folder / "cert.pem"), system.addresses()]
+        command += [str(CELLULAR)] * system.setup.two_networks
         with (path := system.folder / "phones.log").open("ab") as log:
             child = await asyncio.create_subprocess_exec(
                 *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=set_up_child

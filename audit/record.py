@@ -53,7 +53,7 @@ class Order:
     # The record holds its SHA-256 and its size.
     body: str = ""
     size: int = 0
-    # send, stream (the body), keyed (the extension), prepare (and send), resume or status.
+    # send, stream (the body), keyed or latest (the extensions), prepare (and send), resume or status.
     verb: str = "send"
     handle: str | None = None
     deadline: float = DEADLINE
@@ -91,6 +91,11 @@ class Send:
     def answered(self) -> bool:
         """It got a whole response that claims to be a backend's, and is no refusal."""
         return self.outcome == "Response" and self.verdict in (None, "replayed") and self.ending["status"] != 401
+
+    @property
+    def replaced(self) -> bool:
+        """It was a latest value that gave way to a newer one."""
+        return self.outcome == "NotProcessed" and "has replaced it" in self.ending.get("error", "")
 
     @property
     def called_completed(self) -> bool:

@@ -1,12 +1,14 @@
 """The checker. A rule yields one item for each case that it judges: None, or what is wrong."""
 
 import math
+import re
 import statistics
 from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import zip_longest
 
 from record import DEADLINE, Fields, Json, Record, Send
+from system import EDGES
 
 Cases = Iterator[str | None]
 Rule = Callable[[Record], Cases]
@@ -25,6 +27,7 @@ FRAMING = {"content-length", "transfer-encoding", "connection"}
 EARLY_MARK = ["early-data", "1"]
 ADDED_TO_REQUESTS = FRAMING | {"host", "expect", "via", "x-forwarded-for", "x-forwarded-proto", "x-forwarded-host"}
 ADDED_TO_RESPONSES = FRAMING | {"date", "alt-svc"}
+ADDED_BY_CACHES = {"age", "cache-status"}
 
 
 def unless(right: object, wrong: object) -> str | None:
@@ -35,8 +38,9 @@ def without(fields: Fields, names: set[str]) -> Fields:
     return [field for field in fields if field[0] not in names]
 
 
-def has_head_of(send: Send, run: Json) -> bool:
-    got = [field for field in without(send.ending["headers"], ADDED_TO_RESPONSES) if "larkwire-" not in field[0]]
+def has_head_of(record: Record, send: Send, run: Json) -> bool:
+    added = ADDED_TO_RESPONSES | (ADDED_BY_CACHES if record.facts["setup"]["cache"] else set())
+    got = [field for field in without(send.ending["headers"], added) if "larkwire-" not in field[0]]
     answer = run["answer"]
     return bool(send.ending["status"] == answer["status"] and got == without(answer["headers"], FRAMING))
 
@@ -64,6 +68,8 @@ def exact_requests(record: Record) -> Cases:
         may_go_early = is_read and not order.size and not run["key"]
         if may_go_early and EARLY_MARK in got:
             got.remove(EARLY_MARK)
+        if order.kind == "map":  # The cache may ask whether what it has still holds.
+            got = without(got, {"if-none-match"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
         wanted = (order.method, dict(order.headers).get("host", "localhost"), order.target, order.body, key)
         found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
@@ -74,7 +80,9 @@ def exact_requests(record: Record) -> Cases:
 def exact_responses(record: Record) -> Cases:
     """A response is the status, headers in order and whole body of one run of its own call: no splice, no cut."""
     for send in filter(is_from_backend, record.sends):
-        runs = [run for run in record.runs_of[send.order.call] if has_head_of(send, run)]
+        if send.order.kind == "map":
+            continue
+        runs = [run for run in record.runs_of[send.order.call] if has_head_of(record, send, run)]
         if send.verdict is None:
             runs = [run for run in runs if run["send"] == send.order.send]
         if send.outcome == "Response":
@@ -82,12 +90,42 @@ def exact_responses(record: Record) -> Cases:
         yield unless(runs, send)
 
 
+def cache_is_true(record: Record) -> Cases:
+    """A map is one whole run for its URL and language. Another call's run was shareable, fresh and not purged."""
+    runs, purges = {f"{run['run']:016X}": run for run in record.runs}, record.faults("purge")
+    for send in filter(is_from_backend, record.sends):
+        if send.order.kind != "map":
+            continue
+        run = runs.get(dict(send.ending["headers"]).get("x-run", ""))
+        if not run or not has_head_of(record, send, run):
+            yield f"no backend gave the head of {send}"
+        elif send.outcome == "Response" and (run["broken"] or run["answer"]["body"] != send.ending["body"]):
+            yield f"no backend gave the body of {send}"
+        elif (run["target"], language(run["headers"])) != (send.order.target, language(send.order.headers)):
+            yield f"another URL's or language's response went to {send}"
+        elif run["call"] == send.order.call:
+            yield None
+        elif not re.search("public|s-maxage", control := dict(run["answer"]["headers"])["cache-control"]):
+            yield f"another caller's response went to {send}"
+        elif any(run["at"] < purge["start"] and purge["end"] < send.began for purge in purges):
+            yield f"a purged response went to {send}"
+        else:
+            # Ages are in whole seconds.
+            stale = send.began - run["at"] - sum(map(int, re.findall(r"\d+", control)))
+            yield unless(stale <= 1, f"a response that was {stale:.1f} s too old went to {send}")
+
+
+def language(headers: Fields) -> str | None:
+    return dict(headers).get("accept-language")
+
+
 def right_caller(record: Record) -> Cases:
     """Another user with the same key, or another request under it, gets nothing of the first one's response."""
     for send in record.sends:
         if send.order.kind == "thief":
             marked = "etag" in dict(send.ending.get("headers", [])) or send.verdict == "replayed"
-            yield unless(not marked or any(has_head_of(send, run) for run in record.runs_of[send.order.call]), send)
+            own = record.runs_of[send.order.call]
+            yield unless(not marked or any(has_head_of(record, send, run) for run in own), send)
 
 
 def one_ending(record: Record) -> Cases:
@@ -129,7 +167,7 @@ def posts_once(record: Record) -> Cases:
     """A write with no key is neither retried nor hedged."""
     for send in record.sends:
         is_repeated_by_0_1_0 = record.facts["setup"]["released"] and send.order.method == "PUT"
-        if send.order.kind in ("post", "edit") and not is_repeated_by_0_1_0:
+        if send.order.kind in ("post", "edit", "position") and not is_repeated_by_0_1_0:
             yield unless(len(record.effects(send.order.call)) <= 1, send)
 
 
@@ -141,6 +179,30 @@ def writes_keep_order(record: Record) -> Cases:
             times = [run["at"] for run in record.effects(send.order.call)]
             earlier, latest[send.order.phone] = latest.get(send.order.phone, 0), max(times, default=0)
             yield unless(earlier <= latest[send.order.phone], f"an earlier write has undone {send}")
+
+
+def latest_values(record: Record) -> Cases:
+    """Positions that were answered ran in their order, and only a newer one replaces one."""
+    positions = [send for send in record.sends if send.order.kind == "position"]
+    for phone in {send.order.phone for send in positions}:
+        own, ran = [send for send in positions if send.order.phone == phone], 0.0
+        for send, newer in zip_longest(own, own[1:]):
+            if send.replaced:
+                yield unless(newer and newer.began <= send.ended, f"nothing newer had come for {send}")
+            elif is_from_backend(send):
+                times = [run["at"] for run in record.effects(send.order.call)]
+                yield unless(times and min(times) >= ran, f"an older value ran after {send}")
+                ran = max([ran, *times])
+
+
+def rate_limits(record: Record) -> Cases:
+    """In no 10 s do more writes of a route run than its limits at all edges allow."""
+    if rate := record.facts["setup"]["rate_limit"] * EDGES:
+        lifted = min((fault["start"] for fault in record.faults("lift")), default=math.inf)
+        writes = [run for run in record.runs if run["method"] != "GET" and run["at"] < lifted]
+        counts = Counter((run["target"].split("/")[1], "/pay" in run["target"], run["at"] // 10) for run in writes)
+        # A second's worth may come at once, and another may have been on its way.
+        yield from (unless(count <= 12 * rate, f"{count} writes ran in {span}") for span, count in counts.items())
 
 
 def whole_uploads(record: Record) -> Cases:
@@ -267,6 +329,21 @@ def some_are_answered(record: Record) -> Cases:
     yield unless(answered > len(record.sends) / 4, f"only {answered} of {len(record.sends)} requests were answered")
 
 
+def features_are_used(record: Record) -> Cases:
+    """A scene in which its feature never acts would keep every other rule, too."""
+    setup, sends = record.facts["setup"], record.sends
+    if setup["cache"]:
+        statuses = [dict(send.ending.get("headers", [])).get("cache-status", "") for send in sends]
+        for word in ("hit", "collapsed", "stale"):
+            yield unless(any(word in status for status in statuses), f"no cache-status had {word}")
+    if setup["idle_timeout"]:
+        yield unless(any(EARLY_MARK in run["headers"] for run in record.runs), "no read went early")
+    if setup["rate_limit"]:
+        yield unless(any("rate_limited" in str(send.ending) for send in sends), "no request met a rate limit")
+    if any(send.order.kind == "position" for send in sends):
+        yield unless(any(send.replaced for send in sends), "no value was replaced")
+
+
 def deadlines(record: Record) -> Cases:
     """A request has its head or its error within a second of its deadline."""
     for send in record.sends:
@@ -319,8 +396,10 @@ def nothing_fails(record: Record) -> Cases:
         # A payment that is sent with an expired token, or that a thief got to first, is rightly refused.
         if send.order.kind == "payment" and "calm" in marks and send.order.verb in ("keyed", "prepare"):
             yield unless(send.outcome == "Response", send)
-        elif send.order.kind in ("tile", "ride", "post") and {"calm", "ledger-only"} & set(marks):
+        elif send.order.kind in ("tile", "ride", "post", "map", "events") and {"calm", "ledger-only"} & set(marks):
             yield unless(send.answered, send)
+        elif send.order.kind == "position" and "calm" in marks:
+            yield unless(send.answered or send.replaced, send)
         # A response that differs from run to run cannot go on from another edge, once its head has come.
         elif send.order.kind in ("tile", "ride") and "failover" in marks:
             yield unless(send.answered or "status" in send.ending, send)
@@ -338,6 +417,7 @@ def payments_resume(record: Record) -> Cases:
 CORRECTNESS: list[Rule] = [
     exact_requests,
     exact_responses,
+    cache_is_true,
     right_caller,
     one_ending,
     not_processed_is_true,
@@ -345,6 +425,8 @@ CORRECTNESS: list[Rule] = [
     resumable,
     posts_once,
     writes_keep_order,
+    latest_values,
+    rate_limits,
     whole_uploads,
     completed_is_true,
     replays,
@@ -357,5 +439,6 @@ CORRECTNESS: list[Rule] = [
     quiet_logs,
     survival,
     some_are_answered,
+    features_are_used,
 ]
 TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections]

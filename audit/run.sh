@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Audits this checkout: see README.md. AUDITED may name a commit to audit in its place.
-# LARKWIRE_RELEASED may name a `larkwire` of 0.1.0, which is otherwise built.
+# LARKWIRE may name that code's `larkwire`, and LARKWIRE_RELEASED one of 0.1.0. They are otherwise built.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 unset CARGO_TARGET_DIR LARKWIRE_LEDGER
@@ -26,13 +26,16 @@ new=$root
     cargo build --quiet --release -p larkwire-audit --no-default-features
     [ -n "${LARKWIRE_RELEASED:-}" ] || cargo build --quiet --release -p larkwire-cli
 ) &
-(cd "$new" && cargo build --quiet --release -p larkwire-cli -p larkwire-audit)
+packages=(-p larkwire-audit)
+[ -n "${LARKWIRE:-}" ] || packages+=(-p larkwire-cli)
+(cd "$new" && cargo build --quiet --release "${packages[@]}")
 wait $!
 
 # Copies, so that a build meanwhile does not change what a restart runs.
 bin=$(mktemp -d)
 trap 'rm -r "$bin"' EXIT
-cp "$new"/target/release/larkwire{,-audit} "$bin"
+cp "${LARKWIRE:-$new/target/release/larkwire}" "$bin/larkwire"
+cp "$new/target/release/larkwire-audit" "$bin"
 python3 -B "$root/audit/main.py" "$@" --programs "$bin"/larkwire{,-audit} \
     "${LARKWIRE_RELEASED:-$old/target/release/larkwire}" "$old/target/release/larkwire-audit" \
     "$new/crates/ledger/cluster/cluster"

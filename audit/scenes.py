@@ -160,6 +160,44 @@ async def restore(faults: Faults, _: Workload) -> None:
     await asyncio.sleep(20)
 
 
+def take_overs(faults: Faults, _: Workload) -> Awaitable[object]:
+    releases = faults.deal(AIMED_SECONDS, *faults.of(faults.system.edges, "take-over"))
+    return asyncio.gather(releases, faults.deal(AIMED_SECONDS, faults.purge))
+
+
+def spoilt_take_overs(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.spoil_take_over)
+
+
+def cache_faults(faults: Faults, workload: Workload) -> Awaitable[object]:
+    strikes = faults.deal(AIMED_SECONDS, *faults.of_backends())
+    return asyncio.gather(strikes, take_overs(faults, workload))
+
+
+def changing_pools(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(AIMED_SECONDS, faults.change_pools)
+
+
+async def limited_rates(faults: Faults, _: Workload) -> None:
+    """No edge restarts, which would start its counts again."""
+    system = faults.system
+    await faults.deal(AIMED_SECONDS, *faults.of(system.edges, "reload"), *faults.of(system.backends, "crash"))
+    with system.fault("lift the rate limit"):
+        system.rate_limit = 0
+        for index in range(EDGES):
+            await faults.reload(index)
+
+
+async def changing_directory(faults: Faults, _: Workload) -> None:
+    await asyncio.sleep(5)  # Until then a phone may know only the first edge.
+    await faults.deal(SECONDS, faults.replace_edge, faults.replace_edge, *faults.of_edges())
+
+
+def dying_networks(faults: Faults, workload: Workload) -> Awaitable[object]:
+    losses = faults.deal(AIMED_SECONDS, faults.lose_wifi, faults.lose_wifi, faults.lose_cellular)
+    return asyncio.gather(losses, on_edges("take-over", "restart")(faults, workload))
+
+
 def upgrade(crashes: bool) -> Script:
     async def script(faults: Faults, workload: Workload) -> None:
         await asyncio.sleep(15)
@@ -182,6 +220,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         return f"--link city --up-trace {traces}/{recording}.up.xz --down-trace {traces}/{recording}.down.xz"
 
     sparse = Habits(rest=2)
+    riding = Habits(mishaps=False, rest=2, maps=True, live=True)
     tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
     return {
         "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
@@ -232,6 +271,21 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "long-tunnels": Scene(
             Setup(CITY), long_tunnels, Habits(mishaps=False, rest=2, deadline=75), ("patient", "calm", "healthy")
         ),
+        "take-overs": Scene(Setup(CITY, cache=True), take_overs, riding, ("patient", "calm")),
+        "take-overs-tcp": Scene(Setup(None, cache=True), take_overs, riding, ("patient", "calm")),
+        "spoilt-take-overs": Scene(Setup(CITY, cache=True), spoilt_take_overs, riding, ("patient",)),
+        "cache": Scene(Setup(CITY, cache=True), cache_faults, Habits(maps=True), ("patient",)),
+        "pools": Scene(Setup(CITY), changing_pools, GENTLE, ("patient", "calm")),
+        "rate-limits": Scene(Setup(None, direct=True, rate_limit=2), limited_rates, marks=("patient",)),
+        "directory": Scene(Setup(CITY, directory=True), changing_directory, GENTLE, ("patient", "failover")),
+        "returns": Scene(
+            Setup(None, direct=True, idle_timeout="2s"),
+            on_edges("crash", "take-over"),
+            Habits(phones=80, rest=8),
+            ("patient",),
+        ),
+        "two-networks": Scene(Setup(CITY, two_networks=True), dying_networks, riding, ("patient", "calm")),
+        "live": Scene(Setup(CITY, relayed=1, two_networks=True), storm, Habits(live=True), ("patient",)),
     }
 
 

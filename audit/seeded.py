@@ -84,11 +84,11 @@ def eject(record: Record) -> None:
     record.facts.update(marks=["healthy"], faults=faults, ejections=[[2, 0, "slow"], [2, 1, "slow"]])
 
 
-def undo_write(record: Record) -> None:
+def undo_write(record: Record, kind: str = "edit") -> None:
     first, second = answered(record, "ride"), answered(record, "ride", 1)
     run_of(record, "ride")["at"] = second.ended + 1
     for send in first, second:
-        send.order = replace(send.order, kind="edit", phone=0)
+        send.order = replace(send.order, kind=kind, phone=0)
 
 
 def cut_upload(record: Record) -> None:
@@ -109,6 +109,37 @@ def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
 
 
+def share(control: str = "public, max-age=9", age: float = 0, purged: bool = False, **changes: object) -> Seed:
+    """With no argument, a ride becomes a map that is rightly answered with another call's run."""
+
+    def seed(record: Record) -> None:
+        send = answered(record, "ride")
+        run = next(run for run in record.runs if f"{run['run']:016X}" == dict(send.ending["headers"])["x-run"])
+        send.order = replace(send.order, kind="map", call="another")
+        for headers in send.ending["headers"], run["answer"]["headers"]:
+            headers.append(["cache-control", control])
+        run.update(at=send.began - age, **changes)
+        if purged:
+            record.facts["faults"].append({"name": "purge", "start": send.began - 2, "end": send.began - 1})
+
+    return seed
+
+
+def undo_position(record: Record) -> None:
+    undo_write(record, "position")
+
+
+def replace_newest(record: Record) -> None:
+    send = answered(record, "ride")
+    send.order = replace(send.order, kind="position")
+    send.endings = [{"outcome": "NotProcessed", "error": "a newer one has replaced it"}]
+
+
+def exceed_rate(record: Record) -> None:
+    record.facts["setup"]["rate_limit"] = 1
+    record.runs += [run_of(record, "post")] * 36
+
+
 def peak(name: str) -> Seed:
     return lambda record: record.facts["peaks"].update({name: 1e12})
 
@@ -124,6 +155,12 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_responses, "a header lost", lambda r: answered(r, "tile").ending["headers"].remove(["x-empty", ""])),
     (rules.exact_responses, "another's", lambda r: answered(r, "ride").ending.update(answered(r, "ride", 1).ending)),
     (rules.exact_responses, "a cut body", lambda r: [run.update(broken=True) for run in r.runs]),
+    (rules.cache_is_true, "not shareable", share("max-age=9")),
+    (rules.cache_is_true, "stale", share(age=11)),
+    (rules.cache_is_true, "purged", share(age=3, purged=True)),
+    (rules.cache_is_true, "a cut body", share(broken=True)),
+    (rules.cache_is_true, "another URL", share(target="/other")),
+    (rules.cache_is_true, "another language", share(headers=[["accept-language", "fr"]])),
     (rules.right_caller, "a replay to a thief", rob),
     (rules.one_ending, "no ending", lambda r: answered(r, "ride").endings.clear()),
     (rules.one_ending, "two responses", lambda r: answered(r, "ride").endings.append({})),
@@ -134,6 +171,9 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.resumable, "no handle", lose_handle),
     (rules.posts_once, "a hedged POST", lambda r: r.runs.append(run_of(r, "post"))),
     (rules.writes_keep_order, "a write undone", undo_write),
+    (rules.latest_values, "an older value last", undo_position),
+    (rules.latest_values, "the newest replaced", replace_newest),
+    (rules.rate_limits, "37 writes", exceed_rate),
     (rules.whole_uploads, "an upload cut", cut_upload),
     (rules.completed_is_true, "a handler stopped", leave_unfinished),
     (rules.replays, "a payment forgotten", forget),
@@ -146,6 +186,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),
     (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
     (rules.some_are_answered, "all are refused", refuse_all),
+    (rules.features_are_used, "no hit", lambda r: r.facts["setup"].update(cache=True)),
     (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
     (rules.deadlines, "a late POST", lambda r: answered(r, "post").ending.update(head_seconds=60)),
     (rules.silence_limit, "32 s", black_out),

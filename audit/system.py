@@ -11,7 +11,7 @@ import secrets
 import signal
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -24,7 +24,7 @@ LIBC = ctypes.CDLL(None)
 # No step takes this long, even on a busy machine.
 PATIENCE = 180
 EDGES, BACKENDS = 3, 3
-EDGE, LINK, ADMIN, BACKEND, GATHERER = 21001, 21002, 21003, 21004, 21005
+EDGE, LINK, ADMIN, BACKEND, GATHERER, CELLULAR = 21001, 21002, 21003, 21004, 21005, 21006
 
 
 @dataclass(frozen=True)
@@ -61,11 +61,14 @@ class Process:
         self.log = folder / f"{name}.log"
         self.child: asyncio.subprocess.Process | None = None
 
-    async def start(self) -> None:
+    async def spawn(self, *flags: str) -> asyncio.subprocess.Process:
         with self.log.open("ab") as log:
-            self.child = await asyncio.create_subprocess_exec(
-                *self.command, stdout=log, stderr=log, preexec_fn=set_up_child
+            return await asyncio.create_subprocess_exec(
+                *self.command, *flags, stdout=log, stderr=log, preexec_fn=set_up_child
             )
+
+    async def start(self) -> None:
+        self.child = await self.spawn()
         async with asyncio.timeout(PATIENCE):
             while self.listens:
                 if self.has_died():
@@ -96,6 +99,8 @@ class Setup:
     link: str | None
     # Phones can use TCP, even though there is a link.
     tcp: bool = field(default=False, kw_only=True)
+    # Phones dial the edges themselves, and so all have one IP address. A link gives each connection its own.
+    direct: bool = field(default=False, kw_only=True)
     # With none, the ledger is on SQLite.
     shards: int = 0
     gatherers: bool = False
@@ -113,6 +118,14 @@ class Setup:
     table_bytes: int = 16384
     # Of each HTTP/2 stream to a backend.
     backend_window: int = 1 << 20
+    cache: bool = False
+    # Each route of each edge takes so many writes a second, from each address.
+    rate_limit: int = 0
+    # Apps list only the first edge, and learn of the others.
+    directory: bool = False
+    # Each edge has a second link, which phones know as another network.
+    two_networks: bool = False
+    idle_timeout: str | None = None
 
 
 class System:
@@ -122,7 +135,12 @@ class System:
         self.edges: list[Process] = []
         self.backends: list[Process] = []
         self.links: list[Process] = []
+        self.cellular_links: list[Process] = []
         self.gatherers: list[Process] = []
+        # What the edges' next reload gives them.
+        self.members = list(range(BACKENDS))
+        self.canary_percent = 0
+        self.rate_limit = setup.rate_limit
         self.fronts = [Relay() for _ in range(EDGES)]
         self.behind = Relay()
         self.ledger = [str(folder / "ledger.db")]
@@ -135,10 +153,16 @@ class System:
         return f"{self.network}.{100 + index}"
 
     def addresses(self) -> str:
-        return ",".join(f"{self.host(index)}:{LINK}" for index in range(EDGES))
+        port = EDGE if self.setup.direct else LINK
+        return ",".join(f"{self.host(index)}:{port}" for index in range(1 if self.setup.directory else EDGES))
+
+    def list_edges(self, indices: Iterable[int]) -> None:
+        draft = self.folder / "edges.new"
+        draft.write_text("".join(f"{self.host(index)}:{LINK} city{index % 2} zone{index}\n" for index in indices))
+        draft.replace(self.folder / "edges.txt")
 
     def processes(self) -> list[Process]:
-        return [*self.edges, *self.backends, *self.links, *self.gatherers]
+        return [*self.edges, *self.backends, *self.links, *self.cellular_links, *self.gatherers]
 
     @contextlib.contextmanager
     def fault(self, name: str, pid: int | None = None) -> Iterator[None]:
@@ -185,15 +209,20 @@ class System:
             if setup.link is None or setup.tcp:
                 await self.fronts[index].add(host, f"{host}:{EDGE}", LINK)
             if setup.link:
-                ends = [f"--listen={host}:{LINK}", f"--to={host}:{EDGE}", f"--seed={self.seed + index}"]
-                command = [self.new.larkwire, "link", "--workers=1", *ends, *setup.link.split()]
-                self.links.append(Process(folder, f"link{index}", command, None))
-        for process in [*self.backends, *self.links, *self.edges, *self.gatherers]:
+                command = [self.new.larkwire, "link", "--workers=1", f"--to={host}:{EDGE}", *setup.link.split()]
+                flags = [f"--listen={host}:{LINK}", f"--seed={self.seed + index}"]
+                self.links.append(Process(folder, f"link{index}", [*command, *flags], None))
+                if setup.two_networks:
+                    flags = [f"--listen={host}:{CELLULAR}", f"--seed={self.seed + EDGES + index}"]
+                    self.cellular_links.append(Process(folder, f"cellular{index}", [*command, *flags], None))
+        if setup.directory:
+            self.list_edges(range(EDGES))
+        for process in [*self.backends, *self.links, *self.cellular_links, *self.edges, *self.gatherers]:
             await process.start()
 
     async def configure(self, index: int) -> None:
         setup, host = self.setup, self.host(index)
-        backends = [f"{self.host(backend)}:{BACKEND}" for backend in range(BACKENDS)]
+        backends = [f"{self.host(backend)}:{BACKEND}" for backend in self.members]
         ledger = self.ledger[: self.shards_in_use]
         if index < setup.relayed:
             backends = [await self.behind.add(host, backend) for backend in backends]
@@ -214,13 +243,30 @@ class System:
             http3.blocked_streams = {setup.blocked_streams}
             http3.table_bytes = {setup.table_bytes}
         """
+        if setup.idle_timeout:
+            text += f'http3.idle_timeout = "{setup.idle_timeout}"\n'
+        if setup.directory:
+            text += f'directory = "edges.txt"\nlisted_as = "{host}:{LINK}"\n'
+        if setup.cache:
+            text += 'cache_budget = "1MiB"\n'  # So that responses are evicted too.
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
-        for pool in ("http", "h2c"):
-            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{more}'
-            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{more}'
+        more += "cache = true\n" * setup.cache
+        if self.rate_limit:
+            more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
+        for pool, other in (("http", "h2c"), ("h2c", "http")):
+            canary = f'[[route.canary]]\npool = "{other}"\npercent = {self.canary_percent}\n'
+            rest = more + canary * bool(self.canary_percent)
+            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{rest}'
+            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{rest}'
         (self.folder / f"edge{index}.toml").write_text(text)
+
+    async def ask_admin(self, index: int, request: str) -> str:
+        reader, writer = await asyncio.open_connection(self.host(index), ADMIN)
+        with contextlib.closing(writer):
+            writer.write(f"{request} HTTP/1.0\r\n\r\n".encode())
+            return (await reader.read()).decode()
 
     async def watch(self) -> None:
         """Keeps the peaks of each edge's gauges and of its resident memory, and the last value of its counters."""
@@ -235,10 +281,7 @@ class System:
         with contextlib.suppress(OSError, IndexError):
             values["resident"] = 1024 * int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
             async with asyncio.timeout(1):
-                reader, writer = await asyncio.open_connection(self.host(index), ADMIN)
-                with contextlib.closing(writer):
-                    writer.write(b"GET /metrics HTTP/1.0\r\n\r\n")
-                    text = (await reader.read()).decode()
+                text = await self.ask_admin(index, "GET /metrics")
             for line in text.splitlines():
                 if line.startswith("larkwire_"):
                     name = line.split("{")[0].split()[0].removeprefix("larkwire_")

@@ -47,6 +47,10 @@ class Habits:
     tenants: bool = False
     # Phones do nothing but write one version after another, with PUT and DELETE.
     edits: bool = False
+    # Phones load the same few maps, of which backends let most be shared.
+    maps: bool = False
+    # Phones send their positions as latest values, and listen to event streams.
+    live: bool = False
     deadline: float = DEADLINE
 
 
@@ -82,6 +86,10 @@ class Workload:
             habits += [(self.flood, 8.0), (self.hoard, 15.0)]
         if self.habits.slow_endpoints:
             habits += [(self.search, 0.5)]
+        if self.habits.maps:
+            habits += [(self.load_map, 0.1)]
+        if self.habits.live:
+            habits += [(self.position, 0.15), (self.listen, 4.0)]
         async with self.tasks:
             if self.habits.edits:
                 habits = []
@@ -176,6 +184,27 @@ class Workload:
         for _ in range(self.random.choice([1] * 8 + [6, 25])):
             plan = Plan(500, wait=min(3000, int(wait * self.random.lognormvariate(0, 0.6))))
             self.tasks.create_task(self.send(self.order("ride", phone, "GET", name, plan)))
+
+    async def load_map(self, phone: int) -> None:
+        """One URL is shareable for one caller and not for the next, so that both kinds of fetch meet."""
+        draw = self.random
+        shareable = ["public, max-age=2", "public, max-age=600", "s-maxage=1, stale-while-revalidate=3"]
+        control = draw.choice(shareable if self.chance(50) else ["private, max-age=600", "max-age=600", "no-store"])
+        plan = Plan(draw.randint(500, 30000), chunked=int(self.chance(40)), wait=draw.choice([0, 50, 400]))
+        plan = replace(plan, gap=draw.choice([0, 0, 100]), broken=int(self.mishap(10)))
+        extra = ["x-cache-control", control], ["accept-language", draw.choice(["en", "en", "fr"])]
+        order = self.order("map", phone, "GET", f"maps/{int(draw.paretovariate(0.5))}", plan, *extra)
+        await self.send(replace(order, target=order.target.partition("?")[0]))
+
+    async def position(self, phone: int) -> None:
+        plan = Plan(20, wait=self.random.choice([0, 0, 50, 400]))
+        order = self.order("position", phone, "PUT", f"positions/{phone}", plan)
+        await self.send(replace(order, body=self.text(40), verb="latest"))
+
+    async def listen(self, phone: int) -> None:
+        """An event stream of up to 12 s, which a drain lets finish."""
+        plan = Plan(4000 * self.random.randint(2, 12), chunked=1, gap=1000, events=1, broken=int(self.mishap(10)))
+        await self.send(self.order("events", phone, "GET", f"events/{phone}", plan, ["accept", "text/event-stream"]))
 
     def handler(self, plan: Plan) -> Plan:
         """How this scene's handlers of payments and posts behave."""

@@ -68,6 +68,7 @@ fn write(mut record: &File, line: &Value) -> std::io::Result<()> {
 }
 
 /// The header `x-plan` says what to do: see `Plan` in `audit/record.py`.
+/// With `x-cache-control`, the response has that `cache-control`, varies by language and sets no cookie.
 async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Response<Body>, BoxError> {
     let (head, body) = request.into_parts();
     let Some(plan) = head.headers.get("x-plan") else { return Ok(Response::new(Body::empty())) };
@@ -109,7 +110,13 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     } else if plan["chunked"] == 0 {
         response = response.header("content-length", body.len());
     }
-    let response = response.body(())?;
+    let mut response = response.body(())?;
+    if let Some(control) = head.headers.get("x-cache-control") {
+        let headers = response.headers_mut();
+        headers.remove("set-cookie");
+        headers.insert("cache-control", control.clone());
+        headers.insert("vary", HeaderValue::from_static("accept-language"));
+    }
 
     let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
     let line = json!({

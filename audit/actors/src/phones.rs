@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::{HeaderValue, Request, Response};
+use http::{Extensions, HeaderValue, Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::client::Status;
@@ -35,7 +35,13 @@ struct Order {
     read_after: f64,
 }
 
-pub(crate) async fn obey(root: &str, edges: &str, silence_limit: Duration) -> Result<(), BoxError> {
+/// `equip` is shown each new phone's client.
+pub(crate) async fn obey(
+    root: &str,
+    edges: &str,
+    silence_limit: Duration,
+    equip: impl Fn(&Client),
+) -> Result<(), BoxError> {
     let root = std::fs::read(root)?;
     let mut phones = HashMap::new();
     // A full pipe must not stop the phones' timers.
@@ -49,17 +55,36 @@ pub(crate) async fn obey(root: &str, edges: &str, silence_limit: Duration) -> Re
             let builder = builder.config(Config { silence_limit, ..Config::client() });
             // A few phones do without compact blocks and repair, as a stock client does.
             let builder = builder.standard(order.phone % 5 == 4);
-            edges.split(',').fold(builder, |builder, edge| builder.edge(edge)).build().expect("a client")
+            let builder = edges.split(',').fold(builder, |builder, edge| builder.edge(edge));
+            builder.build().inspect(&equip).expect("a client")
         });
-        tokio::spawn(carry_out(client.clone(), order, endings.clone()));
+        // Not in the task, since latest values take their order from this call.
+        let marks = marks(client, &order.verb);
+        tokio::spawn(carry_out(client.clone(), order, marks, endings.clone()));
     }
     Ok(())
 }
 
-async fn carry_out(client: Client, order: Order, endings: Sender<Value>) {
+#[cfg(feature = "current")]
+fn marks(client: &Client, verb: &str) -> Extensions {
+    let mut marks = Extensions::new();
+    match verb {
+        "keyed" => _ = marks.insert(larkwire::client::Keyed),
+        "latest" => _ = marks.insert(client.latest("position")),
+        _ => {}
+    }
+    marks
+}
+
+#[cfg(not(feature = "current"))]
+fn marks(_: &Client, _: &str) -> Extensions {
+    Extensions::new()
+}
+
+async fn carry_out(client: Client, order: Order, marks: Extensions, endings: Sender<Value>) {
     let mut ending = json!({ "send": order.send });
     let limit = order.cancel_after.map_or(Duration::MAX, Duration::from_secs_f64);
-    match timeout(limit, exchange(&client, &order, &mut ending)).await {
+    match timeout(limit, exchange(&client, &order, marks, &mut ending)).await {
         Ok(Ok(())) => {}
         Ok(Err(error)) => {
             ending["outcome"] = format!("{:?}", error.outcome()).into();
@@ -73,8 +98,14 @@ async fn carry_out(client: Client, order: Order, endings: Sender<Value>) {
     endings.send(ending).ok();
 }
 
-async fn exchange(client: &Client, order: &Order, ending: &mut Value) -> Result<(), Error> {
+async fn exchange(
+    client: &Client,
+    order: &Order,
+    marks: Extensions,
+    ending: &mut Value,
+) -> Result<(), Error> {
     let mut request = request(order).expect("the workload makes valid requests");
+    request.extensions_mut().extend(marks);
     let handle = || order.handle.as_ref().expect("a handle").parse().expect("a stored handle parses");
     let start = Instant::now();
     ending["started"] = now().into();
@@ -129,10 +160,6 @@ fn request(order: &Order) -> Result<Request<Body>, BoxError> {
         .extension(Timeouts { head: limit, body_stall: limit });
     for (name, value) in &order.headers {
         request = request.header(name, HeaderValue::from_bytes(&bytes(value))?);
-    }
-    #[cfg(feature = "keyed")]
-    if order.verb == "keyed" {
-        request = request.extension(larkwire::client::Keyed);
     }
     let body = Bytes::from(bytes(&order.body));
     Ok(request.body(match order.verb.as_str() {
