@@ -83,6 +83,9 @@ private class GrpcCall<S, R>(
     private lateinit var listener: Listener<R>
     private var context: Context.CancellableContext? = null
 
+    /** Only [events] use it. It replaces a status that is already on its way, since the listener has missed a message. */
+    private var listenerFailure: Status? = null
+
     /** It guards all that follows. */
     private val lock = ReentrantLock()
     private val changed = lock.newCondition()
@@ -234,9 +237,10 @@ private class GrpcCall<S, R>(
         if (isClosed) return
         events.execute {
             try {
-                listener.event()
-            } catch (failure: RuntimeException) {
-                cancel("the listener has thrown", failure)
+                if (listenerFailure == null) listener.event()
+            } catch (failure: Throwable) {
+                listenerFailure = Status.CANCELLED.withDescription("the listener has thrown").withCause(failure)
+                close(Status.CANCELLED)
             }
         }
     }
@@ -252,7 +256,8 @@ private class GrpcCall<S, R>(
             call?.cancel()
         }
         context?.cancel(null)
-        events.execute { listener.onClose(if (isLate) Status.DEADLINE_EXCEEDED.withCause(status.cause) else status, trailers) }
+        val outcome = if (isLate) Status.DEADLINE_EXCEEDED.withCause(status.cause) else status
+        events.execute { listener.onClose(listenerFailure ?: outcome, trailers) }
     }
 }
 

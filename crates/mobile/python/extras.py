@@ -107,9 +107,13 @@ class _CallExtras:
         with _cancelling_on_failure(self):
             if isinstance(pieces, bytes | bytearray | str):
                 raise TypeError("write_all takes pieces of bytes: pass [data] for a single one")
+            earlier = _cancellations()
             async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces):
                 if not await self.offer(piece if isinstance(piece, bytes) else bytes(memoryview(piece))):
                     return
+            # A generator may catch the cancellation and end as if it were whole.
+            if _cancellations() > earlier:
+                raise asyncio.CancelledError
             self.finish()
 
     async def progress(self: Any) -> AsyncIterator[int]:
@@ -127,6 +131,11 @@ def _cancelling_on_failure(call: Any) -> Iterator[None]:
     except BaseException:
         call.cancel()
         raise
+
+
+def _cancellations() -> int:
+    task = asyncio.current_task()
+    return task.cancelling() if task else 0
 
 
 async def _in_turn(pieces: Iterable[bytes]) -> AsyncIterator[bytes]:

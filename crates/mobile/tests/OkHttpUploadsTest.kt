@@ -82,6 +82,20 @@ suspend fun uploadsThroughOkHttp() {
         assertFailsWith<IOException> { retried(100) }
         assertFailsWith<IOException> { retried(100) { post(bodyOf(-1, it::writeTo)) } }
     }
+    if (!isOkHttp3) test("a retry of a one-shot part of a longer source sends that part, and not the next") { name ->
+        val source = okio.Buffer().writeUtf8("part1part2")
+        val part = object : RequestBody() {
+            override fun contentType(): MediaType? = null
+
+            override fun contentLength() = 5L
+
+            fun isOneShot() = true
+
+            override fun writeTo(sink: BufferedSink) = sink.write(source, 5)
+        }
+        val elsewhere = ours(settings = again { it.newBuilder().url("$edge/open/pay/$name").build() })
+        assertEquals("200 paid part1" to 1, elsewhere.fetch(get("/pay/$name").post(part)) to count(name))
+    }
     test("a retry that wraps a spent source anew fails, also where a network interceptor hides its length") { name ->
         val unsizing = rewriting { it.newBuilder().removeHeader("Content-Length").post(bodyOf(-1, it.body()!!::writeTo)).build() }
         val retrying = again { it.newBuilder().url("$edge/open/upload/$name").build() }

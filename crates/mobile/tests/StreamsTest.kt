@@ -6,8 +6,10 @@ import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertTrue
+import kotlinx.coroutines.cancel
 import kotlinx.coroutines.channels.Channel
 import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.flow.consumeAsFlow
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.map
@@ -54,6 +56,17 @@ suspend fun streams() {
     test("a stream whose source fails never ends as a whole one") { name ->
         client.open(larkwire.Request("$URL/open/echo/$name", "POST")).use { call ->
             assertFailsWith<IOException> { call.writeAll(flow { emit("half".toByteArray()); call.read(0); throw IOException() }) }
+            assertEquals(-1, untilCount(name))
+        }
+    }
+    test("nor does one whose source stops because it was cancelled") { name ->
+        client.open(larkwire.Request("$URL/open/echo/$name", "POST")).use { call ->
+            val untilCancelled = flow {
+                emit("half".toByteArray())
+                call.read(0)
+                currentCoroutineContext().cancel()
+            }
+            coroutineScope { launch { call.writeAll(untilCancelled) } }
             assertEquals(-1, untilCount(name))
         }
     }
@@ -105,6 +118,34 @@ suspend fun streams() {
                 call.cancel()
                 body.sink.close()
                 assertEquals(-1, untilCount("$name-$it"))
+            }
+        }
+    }
+    test("a duplex body that closes its sink as it fails never ends as a whole one") { name ->
+        val failing = object : RequestBody() {
+            override fun contentType(): MediaType? = null
+
+            fun isDuplex() = true
+
+            override fun writeTo(sink: BufferedSink) {
+                sink.writeUtf8("half").flush()
+                // The pauses give a wrong end the time to arrive, and by itself.
+                Thread.sleep(500)
+                sink.close()
+                Thread.sleep(500)
+                throw IOException("the source has failed")
+            }
+        }
+        assertFailsWith<IOException> { ours().fetch(get("/open/echo/$name").post(failing)) }
+        assertTrue(count(name) <= 0, "the backend got a whole stream")
+    }
+    test("a retry never sends the rest of a duplex body, through Larkwire or through OkHttp") { name ->
+        val takesEchoes = larkwire.LarkwireInterceptor(client) { it.query() != "left" }
+        for (query in listOf("taken", "left")) {
+            for (kind in listOf(null, Kind.REPEATABLE)) {
+                val http = ours(takesEchoes, again { it.newBuilder().url("$edge/open/echo/$name?$query").build() })
+                val refused = get("/echo/$name").post(Duplex("hello")).tag(kind).build()
+                assertIs<RequestException.NotProcessed>(outcomeOf { http.newCall(refused).execute().close() })
             }
         }
     }

@@ -1,6 +1,7 @@
 """Streams, uploads and latest values through the Python binding, against a live edge. Run it with test.sh."""
 
 import asyncio
+import contextlib
 import io
 import itertools
 import os
@@ -82,6 +83,35 @@ class Live(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(OSError, "disk"):
             await call.write_all(failing())
         self.assertEqual(await self.first_count(), -1)
+
+    async def test_a_source_that_ends_because_it_was_cancelled_is_never_taken_for_a_whole_body(self):
+        call, is_waiting = self.client.upload(self.post("pay")), asyncio.Event()
+
+        async def until_cancelled():
+            yield b"half"
+            is_waiting.set()
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Future()
+
+        writing = asyncio.create_task(call.write_all(until_cancelled()))
+        await is_waiting.wait()
+        writing.cancel()
+        with self.assertRaises(RequestError.Cancelled):
+            await call.response()
+        self.assertEqual((writing.cancelled(), await self.ask("count")), (True, b"0"))
+
+    async def test_a_cancelled_task_can_still_upload_as_it_cleans_up(self):
+        call = self.client.upload(self.post("pay"))
+
+        async def leaving():
+            try:
+                asyncio.current_task().cancel()
+                await asyncio.Future()
+            finally:
+                await call.write_all([b"last"])
+
+        await asyncio.wait([asyncio.create_task(leaving())])
+        self.assertEqual((await call.response()).body, b"paid last")
 
     async def test_a_file_that_has_nothing_yet_is_not_taken_to_have_ended(self):
         reading, writing = os.pipe()

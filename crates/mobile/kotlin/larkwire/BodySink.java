@@ -3,8 +3,11 @@ package larkwire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import okhttp3.RequestBody;
 import okio.Buffer;
+import okio.Okio;
 import okio.Sink;
 import okio.Timeout;
 
@@ -16,6 +19,8 @@ final class BodySink implements Sink {
     private final Progress progress;
     private final LongConsumer whenClosed;
     private final Timeout timeout = new Timeout();
+    /** What must happen before the body is whole: its close, and the return of a duplex body's {@code writeTo}. */
+    private final AtomicInteger stepsToEnd = new AtomicInteger(1);
     private long bodyBytes;
     private volatile Long closedAt;
     private volatile boolean hasFailed;
@@ -26,6 +31,13 @@ final class BodySink implements Sink {
         this.progress = progress;
         this.whenClosed = whenClosed;
         timeout.timeout(writeTimeoutMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** A duplex body keeps the sink, and writes to it whenever it likes. One that fails may close it on the way out. */
+    void handTo(RequestBody duplex) throws IOException {
+        stepsToEnd.incrementAndGet();
+        duplex.writeTo(Okio.buffer(this));
+        stepTowardsEnd();
     }
 
     /** Whether a write has found the call at its end. */
@@ -77,6 +89,12 @@ final class BodySink implements Sink {
     public void close() {
         if (closedAt == null) {
             closedAt = System.nanoTime();
+            stepTowardsEnd();
+        }
+    }
+
+    private void stepTowardsEnd() {
+        if (stepsToEnd.decrementAndGet() == 0) {
             call.finish();
             whenClosed.accept(bodyBytes);
         }

@@ -171,8 +171,7 @@ final class Exchange {
         try {
             if (isDuplex) {
                 leave(chain, appsBody, isFollowUp, null);
-                // The body keeps the sink, and writes to it whenever it likes.
-                request.body().writeTo(Okio.buffer(sink));
+                sink.handTo(request.body());
                 return;
             }
             boolean isNeededWhole = writes.compares() || writes.isKeyed() || marks.key != null;
@@ -182,7 +181,7 @@ final class Exchange {
             });
             // Such as a token request.
             boolean isAside = marks.kind == LarkwireInterceptor.Kind.REPEATABLE && !request.url().equals(chain.call().request().url());
-            boolean isCopied = appsBody != null && appsBody.contentLength() < 0;
+            boolean isCopied = Upload.isNeededFor(appsBody);
             ByteString content = outbox.take(request.body(), isAside ? new Lengths() : writes.lengths, isCopied);
             if (content == null) {
                 write.hasEnded(outbox.sha256());

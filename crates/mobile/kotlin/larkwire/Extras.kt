@@ -14,6 +14,8 @@ import javax.net.ssl.X509TrustManager
 import kotlin.io.encoding.Base64
 import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.async
+import kotlinx.coroutines.currentCoroutineContext
+import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.firstOrNull
 import kotlinx.coroutines.flow.flow
@@ -76,6 +78,8 @@ fun Call.body(): Flow<ByteArray> = flow {
 suspend fun Call.writeAll(pieces: Flow<ByteArray>) {
     try {
         val refused = pieces.firstOrNull { !offer(it) }
+        // A flow may see the cancellation and end as if it were whole.
+        currentCoroutineContext().ensureActive()
         if (refused == null) finish()
     } catch (failure: Throwable) {
         cancel()

@@ -252,7 +252,7 @@ final class Transport implements Interceptor {
                 }
                 payment.checkTarget(request);
             }
-            if (upload != null && isUnsized(body)) {
+            if (upload != null && Upload.isNeededFor(body)) {
                 upload.checkNotCutShort();
             }
             Objection objection = null;
@@ -315,7 +315,7 @@ final class Transport implements Interceptor {
         }
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
         writes.becomeOurs();
-        if (isUnsized(body) && (upload == null || !upload.standsFor(body))) {
+        if (Upload.isNeededFor(body) && (upload == null || !upload.standsFor(body))) {
             upload = new Upload(body, cancellation);
         }
         Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
@@ -343,10 +343,6 @@ final class Transport implements Interceptor {
             }
             throw failure;
         }
-    }
-
-    private static boolean isUnsized(RequestBody body) throws IOException {
-        return body != null && !Eligibility.isDuplex(body) && body.contentLength() < 0;
     }
 
     private okhttp3.Request withUpload(okhttp3.Request request) {

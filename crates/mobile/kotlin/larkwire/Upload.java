@@ -10,7 +10,7 @@ import okio.ForwardingSink;
 import okio.Okio;
 
 /**
- * Stands in for a request's body of unknown length.
+ * Stands in for a request's body that is one-shot, or of unknown length.
  *
  * <p>Such a body can often be written just once, and need not say so. So it is read to its end, even if its request fails,
  * and a copy answers a retry. One that is too long for that is written again only if its length is known by then.
@@ -30,6 +30,10 @@ final class Upload extends RequestBody {
         this.cancellation = cancellation;
     }
 
+    static boolean isNeededFor(RequestBody body) throws IOException {
+        return body != null && !Eligibility.isDuplex(body) && (body.contentLength() < 0 || isOneShot(body));
+    }
+
     /** The body that {@code body} stands in for, or else itself. */
     static RequestBody sourceOf(RequestBody body) {
         return body instanceof Upload ? ((Upload) body).body : body;
@@ -43,17 +47,22 @@ final class Upload extends RequestBody {
         return body == other;
     }
 
-    /** Fails if the body's source may have lost its start. Another body of unknown length may be a new wrapper of it. */
+    /** Fails if the body's source may have lost its start. Another such body may be a new wrapper of it. */
     void checkNotCutShort() throws ProtocolException {
         if (reading == Reading.UNFINISHED) {
-            throw new ProtocolException("an earlier try has read only the start of an upload of unknown length, which this one"
-                    + " may lack. Send it in a new call, or give it a contentLength");
+            throw new ProtocolException("an earlier try has read only the start of an upload that is one-shot or of unknown"
+                    + " length, which this one may lack. Send it in a new call");
         }
     }
 
     @Override
     public MediaType contentType() {
         return body.contentType();
+    }
+
+    @Override
+    public long contentLength() throws IOException {
+        return body.contentLength();
     }
 
     /** It overrides that of OkHttp 4 and 5. */

@@ -56,6 +56,8 @@ final class Writes {
     private int sends;
     /** An interceptor has shown a handle that an earlier call may have paid with. */
     private boolean hasSeenUsedHandle;
+    /** A duplex body has had its turn. Nothing keeps what it wrote, so a second could send only the rest. */
+    private boolean hasStreamed;
 
     /** One request's leave to go, and where its end is reported. */
     final class Attempt {
@@ -252,6 +254,12 @@ final class Writes {
      */
     synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
         Marks marks = check(request);
+        if (Eligibility.isDuplex(request.body())) {
+            if (hasStreamed && isOurs) {
+                throw refusal(request, "an earlier try has taken the start of its duplex body. Open the stream again in a new call");
+            }
+            hasStreamed = true;
+        }
         if (!marks.isWrite) {
             return new Attempt(null, false, null, null, null);
         }

@@ -5,6 +5,7 @@ import io.grpc.CallOptions
 import io.grpc.Channel
 import io.grpc.ClientCall
 import io.grpc.Context
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener
 import io.grpc.Metadata
 import io.grpc.MethodDescriptor
 import io.grpc.MethodDescriptor.MethodType
@@ -13,6 +14,7 @@ import io.grpc.Status.Code
 import io.grpc.stub.ClientCalls
 import java.io.InputStream
 import java.lang.ref.WeakReference
+import java.util.concurrent.ConcurrentLinkedQueue
 import java.util.concurrent.CopyOnWriteArrayList
 import java.util.concurrent.TimeUnit
 import kotlin.test.assertContentEquals
@@ -119,6 +121,20 @@ suspend fun grpcCalls() {
         val megabyte = "x".repeat(1 shl 20)
         repeat(1000) { if (!open.end.isCompleted) open.call.sendMessage(megabyte) }
         assertEquals(emptyList<String>() to Code.RESOURCE_EXHAUSTED, open.result())
+    }
+    step("a stream whose listener fails on a message hears no later one, and does not end as OK") {
+        val events = ConcurrentLinkedQueue<Runnable>()
+        val open = Open(channel.newCall(split, CallOptions.DEFAULT.withExecutor(events::add)))
+        val failing = object : SimpleForwardingClientCallListener<String>(open) {
+            override fun onMessage(message: String) = if (message == "b") error("the disk is full") else super.onMessage(message)
+        }
+        open.call.start(failing, Metadata())
+        open.call.request(3)
+        open.sendAll("a,b,c")
+        // The listener is behind: the whole response has been read before it hears of any.
+        until { http.dispatcher.runningCallsCount() == 0 }
+        generateSequence(events::poll).forEach(Runnable::run)
+        assertEquals(listOf("a") to Code.CANCELLED, open.result())
     }
     step("all of gRPC went over HTTP/3, and no call is left running or in memory") {
         assertEquals(listOf(Protocol.QUIC), seen.protocols)
