@@ -380,6 +380,7 @@ fn install_routes(
         let live = Live {
             routes: Routes::new(config, &pools, rate_limits, &spool, metrics),
             balancers: config.settings.forwarded_for_from.clone(),
+            balancers_send_writes_once: config.settings.balancers_send_writes_once,
             access_log: config.settings.access_log,
         };
         let _old = std::mem::replace(&mut *worker.lock(), live);

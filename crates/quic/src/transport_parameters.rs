@@ -87,6 +87,8 @@ parameters! {
     timestamps = 0x4c57_0010, 0;
     /// Larkwire's own. With 1 a client asks for urgent frames on two paths always, and not only when one is late.
     always_copies = 0x4c57_0020, 0;
+    /// Larkwire's own. With 1 the sender is Larkwire, although it asks for no timestamps.
+    plain_larkwire = 0x4c57_0030, 0;
 }
 
 impl TransportParameters {

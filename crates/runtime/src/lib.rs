@@ -20,6 +20,8 @@ pub mod message;
 #[doc(hidden)]
 pub mod probe;
 #[doc(hidden)]
+pub mod relays;
+#[doc(hidden)]
 pub mod rewritten;
 #[doc(hidden)]
 pub mod semantics;

@@ -20,4 +20,5 @@ pub(super) struct Responder {
     pub(super) hold: Hold,
     /// Present if the request has come before the end of its handshake.
     pub(super) early: Option<EarlyData>,
+    pub(super) peer_is_larkwire: bool,
 }

@@ -67,10 +67,16 @@ impl Connection {
             return None;
         };
         let early = state.h3.is_reading_early().then(|| self.early.get_or_insert_default().clone());
+        let peer_is_larkwire = state.h3.quic().peer_is_larkwire();
         let exchange = Exchange {
             peer: Peer::new(state.h3.quic().proven_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
-            responder: Responder { sender: Sender::new(&self.session, state, id), hold, early },
+            responder: Responder {
+                sender: Sender::new(&self.session, state, id),
+                hold,
+                early,
+                peer_is_larkwire,
+            },
             head,
         };
         Some((exchange, class))

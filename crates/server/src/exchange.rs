@@ -10,6 +10,7 @@ use http::{Method, Request, Response, StatusCode, header, response};
 use http_body_util::{Either, Full};
 use larkwire_h3::{SendError, Timeouts};
 use larkwire_runtime::driver::{Head, Receiver, Sender};
+use larkwire_runtime::relays::Hearsay;
 use larkwire_runtime::semantics;
 use larkwire_runtime::{Body, BoxError};
 use tower_service::Service;
@@ -92,8 +93,12 @@ impl Responder {
     ) -> Result<Request<Body>, http::Error> {
         let mut request = heads::request(head.fields, mapped)?;
         let (session, id) = self.sender.session();
+        let hearsay = if self.peer_is_larkwire { None } else { Hearsay::of(request.headers()) };
         let extensions = request.extensions_mut();
         extensions.insert(peer);
+        if let Some(hearsay) = hearsay {
+            extensions.insert(hearsay);
+        }
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, head.profile, Some((Arc::downgrade(session), id))));
         if let Some(early) = &self.early {

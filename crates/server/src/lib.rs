@@ -88,6 +88,7 @@ pub use larkwire_runtime::http2::receive::{
 };
 pub use larkwire_runtime::http2::sections::{Observer as Http2Observer, observe_http2};
 pub use larkwire_runtime::http2::{check_http2_sections, mark_never_indexed, send_http2_body};
+use larkwire_runtime::relays::DIRECT_H2;
 use larkwire_runtime::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.
@@ -197,7 +198,7 @@ impl Settings {
     fn new(tls: &ServerTls, protocol: Config) -> Self {
         Self {
             quic_tls: tls.config(&[tls::H3]),
-            tcp_tls: tls.config(&[b"h2", b"http/1.1", b"http/1.0"]),
+            tcp_tls: tls.config(&[DIRECT_H2, b"h2", b"http/1.1", b"http/1.0"]),
             protocol: Arc::new(protocol),
         }
     }

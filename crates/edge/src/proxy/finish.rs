@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
-use larkwire::payment::{STAMP, VERDICT, Verdict};
+use larkwire::payment::{STAMP, Verdict};
+use larkwire::relays::{Hearsay, ONCE};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
@@ -29,7 +30,16 @@ pub(super) struct Visit {
     line: Option<Box<Line>>,
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
-    keeps_key: bool,
+    pub(super) relay: Relay,
+}
+
+/// What an HTTP proxy before the edge means for the answer.
+pub(super) enum Relay {
+    /// There is none, or the client judges that by itself.
+    Irrelevant,
+    Possible(Hearsay),
+    /// The operator has stated that it repeats no write.
+    Vouched,
 }
 
 pub(super) type Shelf = Rc<Cell<Option<Visit>>>;
@@ -48,7 +58,7 @@ impl Visit {
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self { started: Instant::now(), route, write: None, line: None, shelf, keeps_key: false }
+        Self { started: Instant::now(), route, write: None, line: None, shelf, relay: Relay::Irrelevant }
     }
 
     /// Notes how the request will cross the edge.
@@ -57,11 +67,6 @@ impl Visit {
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
-    }
-
-    /// Has a passing refusal say that another attempt may be running. Clients of every release then keep their key.
-    pub(super) fn keep_key(&mut self) {
-        self.keeps_key = true;
     }
 
     /// Gives it a line in the access log.
@@ -88,8 +93,12 @@ impl Visit {
         }
         let status = response.status();
         let waited = self.started.elapsed();
-        if self.keeps_key && Verdict::from_headers(response.headers()) == Some(Verdict::Unavailable) {
-            response.headers_mut().insert(VERDICT, Verdict::Running.into());
+        match self.relay {
+            Relay::Possible(hearsay) => hearsay.qualify(response.headers_mut()),
+            Relay::Vouched if reason.is_some() || self.write.is_some() => {
+                response.headers_mut().insert(ONCE, FLAG);
+            }
+            Relay::Vouched | Relay::Irrelevant => {}
         }
         if let Some(route) = &self.route {
             route.meter.record(status, waited);

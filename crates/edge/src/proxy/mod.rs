@@ -29,10 +29,11 @@ use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::STAMP;
+use larkwire::relays::Hearsay;
 use larkwire::server::EarlyData;
 use parking_lot::Mutex;
 
-use self::finish::{Turn, Visit};
+use self::finish::{Relay, Turn, Visit};
 use self::route::Job;
 use crate::cache::{Cache, Lookup};
 use crate::config::Networks;
@@ -56,6 +57,7 @@ pub(crate) struct Live {
     pub(crate) routes: Routes,
     /// Those whose `x-forwarded-for` is believed.
     pub(crate) balancers: Networks,
+    pub(crate) balancers_send_writes_once: bool,
     pub(crate) access_log: bool,
 }
 
@@ -112,11 +114,16 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
-        let may_be_repeat = route::is_steerable_by_hearsay(&parts, &live.balancers);
+        let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {
+            visit.relay = Relay::Vouched;
+            None
+        } else {
+            parts.extensions.remove::<Hearsay>()
+        };
         drop(live);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
-        if may_be_repeat {
-            visit.keep_key();
+        if let Some(hearsay) = hearsay {
+            visit.relay = Relay::Possible(hearsay);
             if let Ok(Job::Pay(keyed, ..)) = &mut job {
                 keyed.keep_key();
             }

@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use http::header::{EXPECT, FORWARDED, HOST, VIA};
+use http::header::{EXPECT, HOST};
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::directory::Question;
-use larkwire::payment::{Drawn, KEY, QUERY, Query, SECRET, STAMP};
+use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
@@ -62,12 +62,9 @@ pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
     (peer, Arrival::Direct)
 }
 
-/// Whether its client would draw another key after a refusal, although a proxy between may have sent it twice. "No attempt
-/// can have run" holds only for the hop that said it.
-pub(super) fn is_steerable_by_hearsay(parts: &Parts, balancers: &Networks) -> bool {
-    Drawn::from_headers(&parts.headers) == Some(Drawn::Steerable)
-        && (parts.extensions.get::<Peer>().is_some_and(|peer| balancers.contains(peer.addr.ip()))
-            || [VIA, FORWARDED, FORWARDED_FOR].iter().any(|name| values(parts, name).next().is_some()))
+/// Whether the connection's peer is one of the `balancers`.
+pub(super) fn is_from(parts: &Parts, balancers: &Networks) -> bool {
+    parts.extensions.get::<Peer>().is_some_and(|peer| balancers.contains(peer.addr.ip()))
 }
 
 /// The values of a header. Over HTTP/3 only the list is sure to have them.

@@ -30,6 +30,7 @@ mod payment_streams;
 mod payments;
 mod pools;
 mod redirects;
+mod relays;
 mod resets;
 mod retries;
 mod reuse;

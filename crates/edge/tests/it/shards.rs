@@ -1,7 +1,7 @@
 //! The real client and an edge, on a ledger of which one shard is stuck.
 
 use larkwire::client::Keyed;
-use larkwire::payment::{Handle, Slots, Verdict};
+use larkwire::payment::{Handle, Slots};
 use larkwire_edge::{Config, Edge};
 use larkwire_ledger::simulation::Simulated;
 
@@ -9,7 +9,7 @@ use crate::support::{
     Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with,
 };
 
-async fn on(ledger: &Simulated, backend: &Mock, settings: &str) -> Site {
+pub(crate) async fn on(ledger: &Simulated, backend: &Mock, settings: &str) -> Site {
     larkwire_ledger::init(&ledger.location(), &[]).await.unwrap();
     let folder = folder();
     let file = folder.path().join("edge.toml");
@@ -106,61 +106,4 @@ async fn a_phone_pays_abroad_while_its_region_is_cut_off_and_then_at_home_again(
     })
     .await;
     assert_eq!(backend.requests(), payments);
-}
-
-#[tokio::test]
-async fn a_payment_that_a_proxy_may_have_repeated_is_never_told_to_draw_again() {
-    let behind = async |settings: &str, mark: (&'static str, &str)| {
-        let mut backend = Mock::start();
-        backend.always("paid");
-        let ledger = Simulated::new(2);
-        ledger.place(0, "eu", "eu-a");
-        ledger.place(1, "us", "us-a");
-        let site = on(&ledger, &backend, &format!("region = 'eu'\n{settings}")).await;
-        let abroad = Handle::within(Some(Slots::matching(|slot| slot >= 512)), None);
-        let send = async |drawn| {
-            let mut request = request("POST", "/pay", &[mark, ("authorization", "Bearer ann")], "10 EUR");
-            abroad.apply(request.headers_mut());
-            site.ask(with(request, &[("larkwire-drawn", drawn)])).await.gist()
-        };
-        assert_eq!(send("fixed").await, (200, None));
-        assert_eq!(send("steerable").await, (200, Some(Verdict::Replayed)), "{mark:?}");
-        let _cut = ledger.stall(1).await;
-        assert_eq!(send("steerable").await, (503, Some(Verdict::Running)), "{mark:?}");
-        assert_eq!(backend.requests(), 1);
-    };
-    tokio::join!(
-        behind("", ("via", "1.1 proxy")),
-        behind("", ("forwarded", "for=192.0.2.1")),
-        behind("", ("x-forwarded-for", "192.0.2.1")),
-        behind("forwarded_for_from = ['127.0.0.0/8']\n", ("accept", "*/*")),
-    );
-}
-
-/// The verdict on a proxy's repeat of a payment that has run, while the only shard is stuck.
-async fn verdict_on_a_repeat(drawn: &str) -> Option<Verdict> {
-    let mut backend = Mock::start();
-    backend.always("paid");
-    let ledger = Simulated::new(1);
-    let site = on(&ledger, &backend, "").await;
-    let handle = Handle::within(None, None);
-    let send = async || {
-        let mut request = request("POST", "/pay", &[("via", "1.1 proxy")], "10 EUR");
-        handle.apply(request.headers_mut());
-        site.ask(with(request, &[("larkwire-drawn", drawn)])).await
-    };
-    assert_eq!(send().await.gist(), (200, None));
-    let _cut = ledger.stall(0).await;
-    send().await.verdict
-}
-
-#[tokio::test]
-async fn nor_that_it_was_not_processed() {
-    assert_eq!(verdict_on_a_repeat("steerable").await, Some(Verdict::Running));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known bug F691")]
-async fn nor_is_one_with_a_stored_handle() {
-    assert_ne!(verdict_on_a_repeat("fixed").await, Some(Verdict::Unavailable), "known bug F691");
 }

@@ -38,7 +38,7 @@ impl Hedges {
             let response = attempt.await.ok()?;
             // Anything else is about this attempt alone, and a later one has already taken its place.
             match Verdict::from_headers(response.headers()) {
-                None if !safeguard.may_hide_a_run(response.status()) => {}
+                None if !safeguard.may_hide_a_run(response.status(), link.hop_of(response.headers())) => {}
                 Some(Verdict::Replayed) => {}
                 _ => return None,
             }

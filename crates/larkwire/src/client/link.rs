@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
+use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, oneshot, watch};
@@ -24,10 +24,11 @@ use super::early::EarlyDial;
 use super::moment::Moment;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
+use super::repeat::Hop;
 use super::tcp::{FirstDial, Tcp};
 use crate::connection::EarlyRequest;
 use crate::directory::Edition;
-use crate::{Body, Connection, Error, Timeouts};
+use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts, relays};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
 const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
@@ -227,10 +228,26 @@ impl Link {
             }
             Wire::Tcp(tcp) => {
                 let response = Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await?;
-                if tcp.is_edge || self.has_ledger() { overload::unless_shed(response) } else { Ok(response) }
+                if (tcp.is_edge || self.has_ledger()) && overload::is_shed(response.headers()) {
+                    let outcome = match self.hop_of(response.headers()) {
+                        Hop::Direct => Outcome::NotProcessed,
+                        Hop::Relayed => Outcome::OutcomeUnknown,
+                    };
+                    return Err(Error::new(outcome, ErrorKind::Rejected, "the server is overloaded"));
+                }
+                Ok(response)
             }
         }?;
         Ok(self.on_response(response))
+    }
+
+    /// How a response with these `headers` has come.
+    pub(super) fn hop_of(&self, headers: &HeaderMap) -> Hop {
+        let peer_is_larkwire = match &self.wire {
+            Wire::Quic(connection) => connection.inspect(|h3| h3.quic().peer_is_larkwire()),
+            Wire::Tcp(tcp) => tcp.peer_is_larkwire,
+        };
+        if peer_is_larkwire || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
     }
 
     /// What a question for the edge itself is addressed to.

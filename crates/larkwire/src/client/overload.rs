@@ -9,14 +9,14 @@
 
 use std::time::Duration;
 
-use http::{HeaderMap, Response};
+use http::HeaderMap;
 use larkwire_h3::{Profile, ShedOrder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::payment::{QUERY, Verdict};
 use crate::shedding::SHEDDING;
-use crate::{Body, Error, ErrorKind, Outcome, semantics};
+use crate::{Error, ErrorKind, Outcome, semantics};
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -156,13 +156,9 @@ impl Overload {
     }
 }
 
-/// Over TCP a server turns a request away with a response. It gets the error that HTTP/3's rejection does.
-pub(super) fn unless_shed(response: Response<Body>) -> Result<Response<Body>, Error> {
-    let headers = response.headers();
-    if !headers.contains_key(SHEDDING) || Verdict::from_headers(headers) != Some(Verdict::Unavailable) {
-        return Ok(response);
-    }
-    Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, "the server is overloaded"))
+/// Whether a response over TCP stands for HTTP/3's rejection of a request.
+pub(super) fn is_shed(headers: &HeaderMap) -> bool {
+    headers.contains_key(SHEDDING) && Verdict::from_headers(headers) == Some(Verdict::Unavailable)
 }
 
 fn is_recent(time: Option<Instant>, within: Duration) -> bool {

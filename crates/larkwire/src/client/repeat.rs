@@ -24,6 +24,15 @@ pub(super) enum Past {
     Answered,
 }
 
+/// What an edge's answer proves about the attempt that got it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hop {
+    /// It is the edge's own, and the edge got the only copy.
+    Direct,
+    /// A proxy may have sent other copies, or may have made the answer itself.
+    Relayed,
+}
+
 /// What makes a second run of a request harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Safeguard {
@@ -60,9 +69,10 @@ impl Safeguard {
     }
 
     /// Whether a response with no verdict could read as "it did not run" although another attempt did.
-    pub(super) fn may_hide_a_run(self, status: StatusCode) -> bool {
+    pub(super) fn may_hide_a_run(self, status: StatusCode, hop: Hop) -> bool {
         match self {
             Self::Read | Self::None => false,
+            Self::Ledger if hop == Hop::Relayed => status.as_u16() >= 400,
             // An edge's HTTP libraries refuse a head that they cannot read with these, and add no verdict.
             Self::Ledger => matches!(status.as_u16(), 400 | 414 | 431),
             // The other attempt may be why the condition failed, or why the resource is gone.

@@ -28,6 +28,7 @@ use crate::transport_parameters::TransportParameters;
 
 /// What is kept of the peer's transport parameters.
 pub(super) struct Peer {
+    pub(super) is_larkwire: bool,
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
     pub(super) allows_migration: bool,
@@ -129,6 +130,7 @@ impl Setup {
             initial_max_streams_uni: config.uni_streams.into(),
             active_connection_id_limit: ACTIVE_IDS,
             timestamps: config.repair.into(),
+            plain_larkwire: (!config.repair).into(),
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
             initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
             always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
@@ -365,6 +367,7 @@ impl Quic {
 
         self.path.peer_ack_delay = Span::from_millis(peer.max_ack_delay);
         self.peer = Peer {
+            is_larkwire: peer.timestamps == 1 || peer.plain_larkwire == 1,
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
             allows_migration: !peer.disable_active_migration,

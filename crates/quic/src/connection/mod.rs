@@ -129,6 +129,7 @@ impl Quic {
             control: Pending::default(),
             ack_request: AckRequest::default(),
             peer: Peer {
+                is_larkwire: false,
                 ack_delay_exponent: 3,
                 takes_ack_frequency: false,
                 allows_migration: true,
@@ -218,6 +219,11 @@ impl Quic {
     /// a new address, so go by this one to trust or to count a peer. It means nothing before the first is validated.
     pub fn proven_address(&self) -> SocketAddr {
         if self.path.route.is_validated() { self.remote_address() } else { self.last_proven }
+    }
+
+    /// Whether the peer's transport parameters have named it as Larkwire.
+    pub fn peer_is_larkwire(&self) -> bool {
+        self.peer.is_larkwire
     }
 
     /// For a client, the chain that the server presented, or that of the session which it resumed.

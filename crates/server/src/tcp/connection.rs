@@ -15,6 +15,7 @@ use http::{Request, Response};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
+use larkwire_runtime::relays::Hearsay;
 use larkwire_runtime::{Body, BoxError, driver, semantics};
 use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
@@ -41,6 +42,7 @@ pub(super) struct TcpConnection<S> {
     front: Rc<Front<S>>,
     pub(super) config: Config,
     peer: Peer,
+    peer_is_larkwire: bool,
     quota: RefCell<Quota>,
     pub(super) member: Arc<Member>,
     pub(super) limits: Rc<Limits>,
@@ -85,11 +87,12 @@ impl<S> TcpConnection<S> {
         front: Rc<Front<S>>,
         config: Config,
         peer: Peer,
+        peer_is_larkwire: bool,
         member: Arc<Member>,
         limits: Rc<Limits>,
     ) -> Self {
         let quota = RefCell::new(Quota::new(member.account.clone(), driver::now()));
-        Self { front, config, peer, quota, member, limits }
+        Self { front, config, peer, peer_is_larkwire, quota, member, limits }
     }
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
@@ -125,6 +128,9 @@ impl<S> TcpConnection<S> {
         {
             rewrite::restore(&mut request);
             request.extensions_mut().insert(self.peer);
+            if let Some(hearsay) = self.hearsay(&request) {
+                request.extensions_mut().insert(hearsay);
+            }
             let allowance = Allowance::new(&admission.hold, profile(&request), None);
             request.extensions_mut().insert(allowance);
             heads::join_cookies(request.headers_mut())?;
@@ -133,10 +139,24 @@ impl<S> TcpConnection<S> {
             let response = service.call(request).await.map_err(Into::into)?;
             response.map(|body| Either::Left(Running { body, _admission: admission }))
         } else {
-            refusal(&request).map(|text| Either::Right(Full::new(text)))
+            self.refusal(&request).map(|text| Either::Right(Full::new(text)))
         };
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
+    }
+
+    fn hearsay(&self, request: &Request<Body>) -> Option<Hearsay> {
+        if self.peer_is_larkwire { None } else { Hearsay::of(request.headers()) }
+    }
+
+    /// Tells the client that its request was not processed.
+    pub(super) fn refusal(&self, request: &Request<Body>) -> Response<Bytes> {
+        let mut response = own_answers::busy();
+        response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
+        if let Some(hearsay) = self.hearsay(request) {
+            hearsay.qualify(response.headers_mut());
+        }
+        response
     }
 
     /// Counts a request that the client cancelled before its answer.
@@ -188,13 +208,6 @@ impl<S> TcpConnection<S> {
 /// What a head or trailers are charged, which have so many fields and bytes.
 pub(super) fn section_cost(fields: usize, bytes: usize) -> usize {
     fields * FIELD_BYTES + bytes * FIELD_COPIES
-}
-
-/// Tells the client that its request was not processed.
-pub(super) fn refusal(request: &Request<Body>) -> Response<Bytes> {
-    let mut response = own_answers::busy();
-    response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
-    response
 }
 
 /// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.

@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tower_service::Service;
 
-use super::connection::{Admission, TcpConnection, refusal};
+use super::connection::{Admission, TcpConnection};
 use super::rewrite;
 use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
@@ -144,7 +144,7 @@ fn start<S, B>(
     let admitted = if request.headers().contains_key(TOO_LARGE) {
         Err(own_answers::unreadable(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE).map(|()| Bytes::new()))
     } else {
-        client.admit(&request, window as usize).ok_or_else(|| refusal(&request))
+        client.admit(&request, window as usize).ok_or_else(|| client.refusal(&request))
     };
     let admission = match admitted {
         Ok(admission) => admission,

@@ -32,6 +32,7 @@ use self::socket::Socket;
 use super::handover::tenure::Tenure;
 use super::roster::{Member, Roster};
 use super::{Peer, Protocol, proxy_protocol};
+use larkwire_runtime::relays::DIRECT_H2;
 use larkwire_runtime::{Body, BoxError};
 
 /// TLS records, the buffers of hyper or h2, and the header tables.
@@ -122,18 +123,20 @@ where
         self.resources.tally.count(|stats| stats.handshakes += 1);
 
         let limits = stream.get_ref().0.limits();
+        let is_larkwire = stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2);
         let client = |protocol| {
             Rc::new(TcpConnection::new(
                 self.clone(),
                 Config::clone(config),
                 Peer::new(addr, protocol),
+                is_larkwire,
                 member,
                 limits,
             ))
         };
         // Boxed, or each would carry the room for the other.
         match stream.get_ref().1.alpn_protocol() {
-            Some(b"h2") => Box::pin(http2::serve(client(Protocol::Http2), stream)).await,
+            Some(DIRECT_H2 | b"h2") => Box::pin(http2::serve(client(Protocol::Http2), stream)).await,
             _ => Box::pin(http1::serve(client(Protocol::Http1), stream)).await,
         }
     }

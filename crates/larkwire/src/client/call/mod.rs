@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Body as _;
 use larkwire_h3::Profile;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -58,8 +58,8 @@ pub(super) struct Call {
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
     past: Past,
-    /// A refusal with no verdict has been asked about once.
-    has_doubted_a_refusal: bool,
+    /// The status of the last refusal with no verdict, which has been asked about.
+    doubted: Option<StatusCode>,
     pub(super) timeouts: Timeouts,
     pub(super) profile: Profile,
     pub(super) latest: Option<(Latest, Departure)>,
@@ -152,7 +152,7 @@ impl Call {
             key_is_drawn: false,
             awaits_shard: false,
             past: Past::NoneRan,
-            has_doubted_a_refusal: false,
+            doubted: None,
             timeouts,
             latest: None,
             accepted,

@@ -9,7 +9,7 @@ use super::Call;
 use super::head::is_query;
 use crate::client::link::Link;
 use crate::client::payments;
-use crate::client::repeat::Safeguard;
+use crate::client::repeat::{Hop, Past, Safeguard};
 use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused};
 use crate::payment::{self, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
@@ -25,11 +25,13 @@ impl Call {
 
         let verdict = match Verdict::from_headers(response.headers()) {
             Some(verdict) if Box::pin(self.is_an_edge(link)).await => verdict,
-            _ => return self.unless_it_hides_a_run(response),
+            _ => return self.unless_it_hides_a_run(link, response),
         };
-        let retry_after =
-            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
+        // A refusal speaks for one copy, and a proxy may have sent another.
+        if link.hop_of(response.headers()) == Hop::Relayed {
+            self.past = self.past.max(Past::MayHaveRun);
+        }
+        let retry_after = retry_after(&response);
         payments::hear(link, &response);
         let status = response.status();
         self.awaits_shard = response.headers().contains_key(payment::SLOTS);
@@ -92,17 +94,40 @@ impl Call {
         Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
     }
 
-    /// A response with no verdict is the outcome, unless it is a refusal and another attempt may have run.
-    fn unless_it_hides_a_run(&mut self, response: Response<Body>) -> Result<Response<Body>, Failure> {
-        let (status, safeguard) = (response.status(), self.safeguard());
-        if !self.may_have_run() || is_query(&self.head) || !safeguard.may_hide_a_run(status) {
+    /// A response with no verdict is the outcome, unless it is a refusal and another copy may have run.
+    fn unless_it_hides_a_run(
+        &mut self,
+        link: &Link,
+        response: Response<Body>,
+    ) -> Result<Response<Body>, Failure> {
+        let status = response.status();
+        if status.as_u16() < 400 || is_query(&self.head) {
             return Ok(response);
         }
-        // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
-        let asks_again =
-            safeguard == Safeguard::Ledger && !std::mem::replace(&mut self.has_doubted_a_refusal, true);
-        let cause = format!("this attempt was answered {status}, but an earlier one may have run");
+        let (safeguard, hop) = (self.safeguard(), link.hop_of(response.headers()));
+        // A proxy that fails the question for a stamp leaves a payment without one.
+        let lacks_a_stamp =
+            self.handle.is_some() && self.route.context.has_edges && link.announcement.lock().is_none();
+        let may_be_a_proxys = hop == Hop::Relayed && (safeguard == Safeguard::Ledger || lacks_a_stamp);
+        let may_hide_a_run = self.may_have_run() && safeguard.may_hide_a_run(status, hop);
+        if !may_be_a_proxys && !may_hide_a_run {
+            return Ok(response);
+        }
+        let remedy = if self.doubted.replace(status) != Some(status) && safeguard == Safeguard::Ledger {
+            // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
+            Remedy::Resend
+        } else if may_be_a_proxys && status.is_server_error() {
+            Remedy::BackOff(retry_after(&response))
+        } else {
+            Remedy::None
+        };
+        let cause = format!("this attempt was answered {status}, but the request may have run");
         let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
-        Err(Failure { error, remedy: if asks_again { Remedy::Resend } else { Remedy::None } })
+        Err(Failure { error, remedy })
     }
+}
+
+fn retry_after(response: &Response<Body>) -> Duration {
+    let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    Duration::from_secs(seconds.map_or(0, |seconds: u32| seconds.into()))
 }

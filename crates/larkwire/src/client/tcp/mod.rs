@@ -36,11 +36,12 @@ use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
 use crate::net::Network;
+use crate::relays::DIRECT_H2;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
 
-pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
+pub(super) const ALPN: &[&[u8]] = &[DIRECT_H2, b"h2", b"http/1.1"];
 
 /// An HTTP/2 connection, or the HTTP/1.1 connections that stand in for one.
 pub(super) struct Tcp {
@@ -49,6 +50,7 @@ pub(super) struct Tcp {
     rtt: Duration,
     /// The app has named the server as an edge.
     pub(super) is_edge: bool,
+    pub(super) peer_is_larkwire: bool,
 }
 
 /// The dial that the navigator has asked for. HTTP/1.1 makes others by itself.
@@ -111,11 +113,14 @@ impl Tcp {
         let stream = dialer.dial(Some(first)).await?;
         // TCP and TLS took a round trip each.
         let rtt = started.elapsed() / 2;
+        let peer_is_larkwire = stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2);
         let version = match stream.get_ref().1.alpn_protocol() {
-            Some(b"h2") => Version::Http2(Http2::start(stream, &dialer, &options.protocol).await?),
+            Some(DIRECT_H2 | b"h2") => {
+                Version::Http2(Http2::start(stream, &dialer, &options.protocol).await?)
+            }
             _ => Version::Http1(Http1::start(stream, &dialer).await?),
         };
-        Ok(Self { dialer, version, rtt, is_edge })
+        Ok(Self { dialer, version, rtt, is_edge, peer_is_larkwire })
     }
 
     pub(super) async fn send(

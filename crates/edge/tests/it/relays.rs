@@ -1,0 +1,210 @@
+//! Writes that reach an edge through an HTTP proxy, which may repeat them or answer in the edge's place.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use hyper_util::rt::TokioIo;
+use larkwire::client::Keyed;
+use larkwire::payment::{Handle, Slots};
+use larkwire::{Body, Client, Connection, Outcome};
+use larkwire_ledger::simulation::Simulated;
+use tokio::net::TcpListener;
+
+use crate::shards::on;
+use crate::support::{Mock, Site, acceptor, client_tls, one_route, request, with};
+
+/// One write, and after it a wait that no deadline has room for.
+const ONE_WRITE: &str = "rate_limit = { requests = 1, per = '10h', writes_only = true }";
+
+/// A write that the proxy has read.
+struct Write {
+    request: Request<Bytes>,
+    edge: Connection,
+}
+
+impl Write {
+    async fn forward(&self) -> Response<Body> {
+        let request = with(self.request.clone().map(Body::from), &[("x-forwarded-for", "192.0.2.1")]);
+        self.edge.send(request).await.unwrap()
+    }
+
+    async fn forward_twice(self) -> Response<Body> {
+        self.forward().await;
+        self.forward().await
+    }
+}
+
+/// A client whose only edge is an HTTP/1.1 proxy, which answers each write with `treat`.
+async fn behind<F>(site: &Site, treat: impl Fn(Write) -> F + Clone + Send + Sync + 'static) -> Client
+where
+    F: Future<Output = Response<Body>> + Send + 'static,
+{
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+    let client = Client::builder().edge(listener.local_addr().unwrap()).edge_host("api.test");
+    let (tls, edge) = (acceptor(site.folder.path(), b"http/1.1"), site.phone.clone());
+    let service = hyper::service::service_fn(move |request: Request<hyper::body::Incoming>| {
+        let (treat, edge) = (treat.clone(), edge.clone());
+        async move {
+            let (mut head, body) = request.into_parts();
+            head.uri = format!("https://api.test{}", head.uri).parse().unwrap();
+            head.headers.remove("host");
+            let is_read = head.method.is_safe();
+            let request = Request::from_parts(head, Body::new(body).bytes(1024).await.unwrap());
+            let write = Write { request, edge };
+            let mut response = if is_read { write.forward().await } else { treat(write).await };
+            *response.version_mut() = http::Version::HTTP_11;
+            Ok::<_, Infallible>(response)
+        }
+    });
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (stream, service) = (tls.accept(stream), service.clone());
+            tokio::spawn(async move {
+                let stream = TokioIo::new(stream.await.ok()?);
+                hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
+            });
+        }
+    });
+    client.server_name("localhost").tls(client_tls(site.folder.path())).build().unwrap()
+}
+
+fn post() -> Request<Body> {
+    request("POST", "/pay", &[("authorization", "Bearer ann")], "10 EUR")
+}
+
+fn keyed() -> Request<Body> {
+    let mut request = post();
+    request.extensions_mut().insert(Keyed);
+    request
+}
+
+fn status(status: u16) -> Response<Body> {
+    Response::builder().status(status).body(Body::empty()).unwrap()
+}
+
+#[tokio::test]
+async fn a_refused_repeat_does_not_make_a_write_not_processed() {
+    let own_key = with(post(), &[("idempotency-key", crate::support::KEY)]);
+    for (mut write, is_prepared) in [(post(), false), (keyed(), false), (own_key, false), (post(), true)] {
+        let (site, mut backend) = Site::with_mock(ONE_WRITE).await;
+        backend.always("paid");
+        let client = behind(&site, Write::forward_twice).await;
+        if is_prepared {
+            client.prepare(&mut write).await.unwrap();
+        }
+        let error = client.send(write).await.unwrap_err();
+        assert_eq!((error.outcome(), error.status().unwrap().as_u16()), (Outcome::OutcomeUnknown, 429));
+        assert_eq!(backend.requests(), 1);
+    }
+}
+
+#[tokio::test]
+async fn nor_does_a_repeat_at_an_edge_that_lacks_the_route() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let other = site.sibling(&one_route(&[&backend.url], "path = '/tiles'")).await;
+    let second = other.phone.clone();
+    let client = behind(&site, move |write| {
+        let edge = second.clone();
+        async move {
+            write.forward().await;
+            Write { edge, ..write }.forward().await
+        }
+    });
+    let error = client.await.send(keyed()).await.unwrap_err();
+    assert_eq!((error.outcome(), error.status().unwrap().as_u16()), (Outcome::OutcomeUnknown, 404));
+    assert!(error.handle().is_some());
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_proxys_own_error_is_not_taken_for_a_payments_result() {
+    for (own, failures) in [(502, 1), (504, 3), (429, 1), (403, 1), (403, usize::MAX)] {
+        let (site, mut backend) = Site::with_mock("").await;
+        backend.always("paid");
+        let writes = Arc::new(AtomicUsize::new(0));
+        let client = behind(&site, move |write| {
+            let fails = writes.fetch_add(1, Relaxed) < failures;
+            async move { Some(write.forward().await).filter(|_| !fails).unwrap_or(status(own)) }
+        });
+        let result = client.await.send(keyed()).await;
+        let expected = if failures == usize::MAX { Err(Outcome::OutcomeUnknown) } else { Ok(200) };
+        assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected, "{own}");
+        assert_eq!(backend.requests(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_backends_error_is_still_the_result() {
+    for own in [402, 502] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let client = behind(&site, async |write| write.forward().await).await;
+        let declined = format!("HTTP/1.1 {own} No\r\ncontent-length: 0\r\n\r\n");
+        let (result, _) =
+            tokio::join!(client.send(keyed()), async { backend.next().await.respond(declined).await });
+        assert_eq!(result.unwrap().status(), own);
+        assert_eq!(backend.requests(), 1);
+    }
+}
+
+#[tokio::test]
+async fn an_operators_word_for_a_listed_balancer_brings_not_processed_back() {
+    for (listed, outcome) in [("127.0.0.1", Outcome::NotProcessed), ("10.0.0.1", Outcome::OutcomeUnknown)] {
+        let mut backend = Mock::start();
+        backend.always("paid");
+        let settings = format!("forwarded_for_from = ['{listed}']\nbalancers_send_writes_once = true\n");
+        let site = Site::start(&(settings + &one_route(&[&backend.url], ONE_WRITE))).await;
+        let client = behind(&site, async |write| write.forward().await).await;
+        assert_eq!(client.send(keyed()).await.unwrap().status(), 200);
+        assert_eq!(client.send(keyed()).await.unwrap_err().outcome(), outcome);
+        assert_eq!(backend.requests(), 1);
+    }
+}
+
+/// Phones of 0.2.0 and 0.3.0 believe any `unavailable`, and may then draw another key.
+#[tokio::test]
+async fn an_earlier_phone_keeps_its_key_behind_any_proxy() {
+    let through = async |settings: &str, mark: &str, refused: &str| {
+        let mut backend = Mock::start();
+        backend.always("paid");
+        let ledger = Simulated::new(2);
+        ledger.place(0, "eu", "eu-a");
+        ledger.place(1, "us", "us-a");
+        let site = on(&ledger, &backend, &format!("region = 'eu'\n{settings}")).await;
+        let abroad = Handle::within(Some(Slots::matching(|slot| slot >= 512)), None);
+        let mut headers = http::HeaderMap::new();
+        abroad.apply(&mut headers);
+        let lines = headers.iter().map(|(name, value)| format!("{name}: {}\r\n", value.to_str().unwrap()));
+        let handle: String = lines.collect();
+        let send = async |drawn: &str| {
+            let text = format!(
+                "POST /pay HTTP/1.1\r\nhost: api.test\r\n{mark}\r\n{handle}larkwire-drawn: {drawn}\r\n\
+                 connection: close\r\ncontent-length: 6\r\n\r\n10 EUR"
+            );
+            let answer = site.send_http1(&text).await.unwrap();
+            let verdict = answer.lines().find_map(|line| line.strip_prefix("larkwire-verdict: "));
+            format!("{} {}", &answer[9..12], verdict.unwrap_or("-"))
+        };
+        assert_eq!(send("fixed").await, "200 -");
+        let repeated = if refused == "503 running" { "200 replayed" } else { refused };
+        assert_eq!(send("steerable").await, repeated, "{mark}");
+        let _cut = ledger.stall(1).await;
+        let answers = tokio::join!(send("steerable"), send("fixed"));
+        assert_eq!(answers, (refused.into(), refused.into()), "{mark}");
+        assert_eq!(backend.requests(), 1);
+    };
+    let listed = "forwarded_for_from = ['127.0.0.0/8']\n";
+    let vouched = format!("{listed}balancers_send_writes_once = true\n");
+    tokio::join!(
+        through("", "accept: */*", "503 running"),
+        through("", "via: 1.1 proxy", "503 running"),
+        through("", "forwarded: for=192.0.2.1", "503 running"),
+        through("", "x-forwarded-for: 192.0.2.1", "503 running"),
+        through(listed, "accept: */*", "503 running"),
+        through(&vouched, "accept: */*", "503 unavailable"),
+    );
+}
