@@ -44,7 +44,7 @@ A phone keeps its last list for an hour, so after a cut it would go on paying ab
 The refusal for a slow shard had the same flaw. A steerable key that comes through a proxy now waits for its own shard. Withholding the list would not be enough, since a phone can hear one elsewhere.
 So its refusals have the verdict `running` in place of `unavailable`, and the phone keeps its key. Such a phone comes home only with its next list.
 That leaves F691: other keys, other refusals, and requests that the server sheds. Giving them all that verdict would end every rate-limited payment behind a balancer as unknown, though most balancers repeat no POST.
-Only the operator knows whether one does, so a stated setting is the design to try.
+Only the operator knows whether one does, so a stated setting was the design to try. [Another rule](proxies.md) has replaced all of this.
 
 ## 400 edges
 

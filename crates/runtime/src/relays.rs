@@ -3,9 +3,9 @@
 //! A refusal speaks for the one copy of a request that the edge got. A proxy may have sent others, and may answer by
 //! itself. Headers cannot show that there is none, so the two ends name themselves in their handshake.
 
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, Request, Version};
 
-use crate::payment::{Drawn, VERDICT, Verdict};
+use crate::payment::{Drawn, SECRET, STAMP, Slots, VERDICT, Verdict};
 
 /// The ALPN name of HTTP/2 between Larkwire's own client and server. QUIC has transport parameters for the purpose.
 pub const DIRECT_H2: &[u8] = b"larkwire-h2";
@@ -13,22 +13,42 @@ pub const DIRECT_H2: &[u8] = b"larkwire-h2";
 /// Response header: this is the edge's answer, and its operator states that no proxy before it repeats a write.
 pub const ONCE: HeaderName = HeaderName::from_static("larkwire-once");
 
-/// A request extension: it says that no attempt under its key can have run, but may have come through a proxy.
+/// A request extension: a phone's payment has come from a peer that has not named itself as Larkwire.
 ///
-/// Phones of 0.2.0 and 0.3.0 take any refusal of such a request as leave to draw another key.
-#[derive(Clone, Copy, Debug)]
-pub struct Hearsay;
+/// Phones up to 0.3.0 believe every refusal, and cannot name themselves over TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hearsay {
+    /// It has come through a proxy.
+    Certain,
+    /// It may have, and its phone would change its key or stamp if it were asked to.
+    Possible,
+}
 
 impl Hearsay {
-    /// For a request with these `headers`, from a peer that has not named itself as Larkwire.
-    pub fn of(headers: &HeaderMap) -> Option<Self> {
-        matches!(Drawn::from_headers(headers)?, Drawn::Fixed | Drawn::Steerable).then_some(Self)
+    /// For a `request` from a peer that has not named itself.
+    pub fn of<B>(request: &Request<B>) -> Option<Self> {
+        let headers = request.headers();
+        if request.method().is_safe() || !headers.contains_key(STAMP) || !headers.contains_key(SECRET) {
+            return None;
+        }
+        // No phone speaks HTTP/1.1 to an edge.
+        let shows_a_proxy = request.version() < Version::HTTP_2
+            || ["via", "forwarded", "x-forwarded-for"].iter().any(|name| headers.contains_key(*name));
+        if shows_a_proxy {
+            return Some(Self::Certain);
+        }
+        (Drawn::from_headers(headers) == Some(Drawn::Steerable)).then_some(Self::Possible)
     }
 
-    /// Has a passing refusal say that another attempt may be running, so that its client keeps its key.
+    /// Has a refusal say that another attempt may have run, so that its phone keeps its key and stamp.
     pub fn qualify(self, answer: &mut HeaderMap) {
-        if Verdict::from_headers(answer) == Some(Verdict::Unavailable) {
-            answer.insert(VERDICT, Verdict::Running.into());
-        }
+        // Any other refusal must still send a phone that has no proxy to another edge.
+        let invites_a_new_key = Slots::from_headers(answer).is_some_and(|slots| !slots.is_empty());
+        let verdict = match Verdict::from_headers(answer) {
+            Some(Verdict::Unavailable) if self == Self::Certain || invites_a_new_key => Verdict::Running,
+            Some(Verdict::Stale) => Verdict::Unknown,
+            _ => return,
+        };
+        answer.insert(VERDICT, verdict.into());
     }
 }

@@ -93,7 +93,7 @@ impl Responder {
     ) -> Result<Request<Body>, http::Error> {
         let mut request = heads::request(head.fields, mapped)?;
         let (session, id) = self.sender.session();
-        let hearsay = if self.peer_is_larkwire { None } else { Hearsay::of(request.headers()) };
+        let hearsay = if self.peer_is_larkwire { None } else { Hearsay::of(&request) };
         let extensions = request.extensions_mut();
         extensions.insert(peer);
         if let Some(hearsay) = hearsay {

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use http::{Request, Response};
 use hyper_util::rt::TokioIo;
 use larkwire::client::Keyed;
-use larkwire::payment::{Handle, Slots};
+use larkwire::payment::{Handle, LedgerId, Slots, Stamp, Verdict};
 use larkwire::{Body, Client, Connection, Outcome};
 use larkwire_ledger::simulation::Simulated;
 use tokio::net::TcpListener;
 
 use crate::shards::on;
-use crate::support::{Mock, Site, acceptor, client_tls, one_route, request, with};
+use crate::support::{Mock, PREAMBLE, Site, acceptor, client_tls, folder, one_route, request, with};
 
 /// One write, and after it a wait that no deadline has room for.
 const ONE_WRITE: &str = "rate_limit = { requests = 1, per = '10h', writes_only = true }";
@@ -123,7 +123,7 @@ async fn nor_does_a_repeat_at_an_edge_that_lacks_the_route() {
 
 #[tokio::test]
 async fn a_proxys_own_error_is_not_taken_for_a_payments_result() {
-    for (own, failures) in [(502, 1), (504, 3), (429, 1), (403, 1), (403, usize::MAX)] {
+    for (own, failures) in [(502, 1), (302, 1), (504, 3), (429, 1), (403, 1), (403, usize::MAX)] {
         let (site, mut backend) = Site::with_mock("").await;
         backend.always("paid");
         let writes = Arc::new(AtomicUsize::new(0));
@@ -165,46 +165,79 @@ async fn an_operators_word_for_a_listed_balancer_brings_not_processed_back() {
     }
 }
 
-/// Phones of 0.2.0 and 0.3.0 believe any `unavailable`, and may then draw another key.
+#[test]
+fn that_word_is_refused_if_no_balancer_is_listed() {
+    let settings =
+        format!("{PREAMBLE}balancers_send_writes_once = true\n{}", one_route(&["http://127.0.0.1:1"], ""));
+    let error = larkwire_edge::Config::parse(&settings, folder().path()).err().unwrap();
+    assert!(error.to_string().contains("`forwarded_for_from`: list them"), "{error}");
+}
+
 #[tokio::test]
-async fn an_earlier_phone_keeps_its_key_behind_any_proxy() {
-    let through = async |settings: &str, mark: &str, refused: &str| {
+async fn a_shed_repeat_does_not_have_a_write_sent_again() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let client = behind(&site, async |write| {
+        write.forward().await;
+        let shed = Response::builder().status(503).header("larkwire-verdict", "unavailable");
+        shed.header("larkwire-shedding", "?1").body(Body::empty()).unwrap()
+    });
+    assert_eq!(client.await.send(post()).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    assert_eq!(backend.requests(), 1);
+}
+
+/// Sends on a connection of its own, as a peer that is not Larkwire.
+async fn as_a_stranger(site: &Site, alpn: &[u8], request: Request<Body>) -> (u16, Option<Verdict>) {
+    let stream = crate::tcp_clients::dial(site, alpn).await;
+    let head = if alpn == b"h2" {
+        let (mut sender, connection) = h2::client::handshake(stream).await.unwrap();
+        tokio::spawn(connection);
+        sender.send_request(request.map(drop), true).unwrap().0.await.unwrap().into_parts().0
+    } else {
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.unwrap();
+        tokio::spawn(connection);
+        sender.send_request(with(request, &[("host", "api.test")])).await.unwrap().into_parts().0
+    };
+    (head.status.as_u16(), Verdict::from_headers(&head.headers))
+}
+
+/// Phones up to 0.3.0 believe any refusal, and may then take another key or stamp.
+#[tokio::test]
+async fn an_earlier_phone_keeps_its_key_and_stamp_behind_any_proxy() {
+    let through = async |settings: &str, alpn: &[u8], mark: (&'static str, &str)| {
         let mut backend = Mock::start();
         backend.always("paid");
         let ledger = Simulated::new(2);
         ledger.place(0, "eu", "eu-a");
         ledger.place(1, "us", "us-a");
         let site = on(&ledger, &backend, &format!("region = 'eu'\n{settings}")).await;
-        let abroad = Handle::within(Some(Slots::matching(|slot| slot >= 512)), None);
-        let mut headers = http::HeaderMap::new();
-        abroad.apply(&mut headers);
-        let lines = headers.iter().map(|(name, value)| format!("{name}: {}\r\n", value.to_str().unwrap()));
-        let handle: String = lines.collect();
-        let send = async |drawn: &str| {
-            let text = format!(
-                "POST /pay HTTP/1.1\r\nhost: api.test\r\n{mark}\r\n{handle}larkwire-drawn: {drawn}\r\n\
-                 connection: close\r\ncontent-length: 6\r\n\r\n10 EUR"
-            );
-            let answer = site.send_http1(&text).await.unwrap();
-            let verdict = answer.lines().find_map(|line| line.strip_prefix("larkwire-verdict: "));
-            format!("{} {}", &answer[9..12], verdict.unwrap_or("-"))
+        let asked = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
+        let stamp = Stamp::from_headers(&asked.headers).unwrap();
+        let abroad = Handle::within(Some(Slots::matching(|slot| slot >= 512)), Some(stamp));
+        let send = async |handle: &Handle, drawn| {
+            let mut request = request("POST", "/pay", &[mark, ("authorization", "Bearer ann")], ());
+            handle.apply(request.headers_mut());
+            as_a_stranger(&site, alpn, with(request, &[("larkwire-drawn", drawn)])).await
         };
-        assert_eq!(send("fixed").await, "200 -");
-        let repeated = if refused == "503 running" { "200 replayed" } else { refused };
-        assert_eq!(send("steerable").await, repeated, "{mark}");
+        assert_eq!(send(&abroad, "fixed").await, (200, None));
+        assert_eq!(send(&abroad, "steerable").await, (200, Some(Verdict::Replayed)), "{mark:?}");
+        let foreign = Handle::new(Some(Stamp { ledger: LedgerId::new(7).unwrap(), ..stamp }));
+        assert_eq!(send(&foreign, "steerable").await, (412, Some(Verdict::Unknown)), "{mark:?}");
         let _cut = ledger.stall(1).await;
-        let answers = tokio::join!(send("steerable"), send("fixed"));
-        assert_eq!(answers, (refused.into(), refused.into()), "{mark}");
+        let answers = tokio::join!(send(&abroad, "steerable"), send(&abroad, "fixed"), send(&abroad, "no"));
+        // Such a peer may be the phone itself, which must still be able to leave this edge.
+        let shows_no_sign = alpn == b"h2" && mark.0 == "accept";
+        let others = (503, Some(if shows_no_sign { Verdict::Unavailable } else { Verdict::Running }));
+        assert_eq!(answers, ((503, Some(Verdict::Running)), others, others), "{mark:?}");
         assert_eq!(backend.requests(), 1);
     };
-    let listed = "forwarded_for_from = ['127.0.0.0/8']\n";
-    let vouched = format!("{listed}balancers_send_writes_once = true\n");
     tokio::join!(
-        through("", "accept: */*", "503 running"),
-        through("", "via: 1.1 proxy", "503 running"),
-        through("", "forwarded: for=192.0.2.1", "503 running"),
-        through("", "x-forwarded-for: 192.0.2.1", "503 running"),
-        through(listed, "accept: */*", "503 running"),
-        through(&vouched, "accept: */*", "503 unavailable"),
+        through("", b"http/1.1", ("accept", "*/*")),
+        through("", b"h2", ("accept", "*/*")),
+        through("", b"h2", ("via", "1.1 proxy")),
+        through("", b"h2", ("forwarded", "for=192.0.2.1")),
+        through("", b"h2", ("x-forwarded-for", "192.0.2.1")),
+        through("forwarded_for_from = ['127.0.0.0/8']\n", b"h2", ("accept", "*/*")),
     );
 }

@@ -38,7 +38,8 @@ impl Hedges {
             let response = attempt.await.ok()?;
             // Anything else is about this attempt alone, and a later one has already taken its place.
             match Verdict::from_headers(response.headers()) {
-                None if !safeguard.may_hide_a_run(response.status(), link.hop_of(response.headers())) => {}
+                None if safeguard == Safeguard::Ledger && link.may_be_a_proxys_own(&response) => return None,
+                None if !safeguard.may_hide_a_run(response.status()) => {}
                 Some(Verdict::Replayed) => {}
                 _ => return None,
             }

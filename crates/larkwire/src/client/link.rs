@@ -28,6 +28,7 @@ use super::repeat::Hop;
 use super::tcp::{FirstDial, Tcp};
 use crate::connection::EarlyRequest;
 use crate::directory::Edition;
+use crate::whole_writes::UPLOAD;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts, relays};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -248,6 +249,13 @@ impl Link {
             Wire::Tcp(tcp) => tcp.peer_is_larkwire,
         };
         if peer_is_larkwire || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
+    }
+
+    /// Whether a proxy may have made this answer to a write, which has no verdict. An edge marks those of its backends.
+    pub(super) fn may_be_a_proxys_own(&self, response: &Response<Body>) -> bool {
+        response.status().as_u16() >= 300
+            && !response.headers().contains_key(UPLOAD)
+            && self.hop_of(response.headers()) == Hop::Relayed
     }
 
     /// What a question for the edge itself is addressed to.

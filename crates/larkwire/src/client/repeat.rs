@@ -69,10 +69,9 @@ impl Safeguard {
     }
 
     /// Whether a response with no verdict could read as "it did not run" although another attempt did.
-    pub(super) fn may_hide_a_run(self, status: StatusCode, hop: Hop) -> bool {
+    pub(super) fn may_hide_a_run(self, status: StatusCode) -> bool {
         match self {
             Self::Read | Self::None => false,
-            Self::Ledger if hop == Hop::Relayed => status.as_u16() >= 400,
             // An edge's HTTP libraries refuse a head that they cannot read with these, and add no verdict.
             Self::Ledger => matches!(status.as_u16(), 400 | 414 | 431),
             // The other attempt may be why the condition failed, or why the resource is gone.

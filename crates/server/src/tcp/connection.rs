@@ -146,7 +146,7 @@ impl<S> TcpConnection<S> {
     }
 
     fn hearsay(&self, request: &Request<Body>) -> Option<Hearsay> {
-        if self.peer_is_larkwire { None } else { Hearsay::of(request.headers()) }
+        if self.peer_is_larkwire { None } else { Hearsay::of(request) }
     }
 
     /// Tells the client that its request was not processed.

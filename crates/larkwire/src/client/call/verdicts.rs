@@ -100,17 +100,13 @@ impl Call {
         link: &Link,
         response: Response<Body>,
     ) -> Result<Response<Body>, Failure> {
-        let status = response.status();
-        if status.as_u16() < 400 || is_query(&self.head) {
-            return Ok(response);
-        }
-        let (safeguard, hop) = (self.safeguard(), link.hop_of(response.headers()));
-        // A proxy that fails the question for a stamp leaves a payment without one.
-        let lacks_a_stamp =
-            self.handle.is_some() && self.route.context.has_edges && link.announcement.lock().is_none();
-        let may_be_a_proxys = hop == Hop::Relayed && (safeguard == Safeguard::Ledger || lacks_a_stamp);
-        let may_hide_a_run = self.may_have_run() && safeguard.may_hide_a_run(status, hop);
-        if !may_be_a_proxys && !may_hide_a_run {
+        let (status, safeguard) = (response.status(), self.safeguard());
+        // A payment has no stamp if a proxy has answered the question for one.
+        let is_for_an_edge = self.handle.is_some() && self.route.context.has_edges;
+        let may_be_a_proxys = (safeguard == Safeguard::Ledger || is_for_an_edge && status.is_server_error())
+            && link.may_be_a_proxys_own(&response);
+        let may_hide_a_run = may_be_a_proxys || self.may_have_run() && safeguard.may_hide_a_run(status);
+        if is_query(&self.head) || !may_hide_a_run {
             return Ok(response);
         }
         let remedy = if self.doubted.replace(status) != Some(status) && safeguard == Safeguard::Ledger {
