@@ -67,8 +67,13 @@ impl Served {
         *follower = Some(AbortOnDropHandle::new(self.runtime.spawn(self.published().keep_up(file, own))));
     }
 
+    /// A connection that lacks the setting never asks, so it is there even while the names are being looked up.
     pub(crate) fn settings(&self) -> Vec<(u64, u64)> {
-        self.published.current.load().iter().map(|current| current.0.to_setting()).collect()
+        match self.published.current.load().as_deref() {
+            Some((directory, _)) => vec![directory.to_setting()],
+            None if self.follower.lock().is_some() => vec![Directory::new([]).to_setting()],
+            None => Vec::new(),
+        }
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {

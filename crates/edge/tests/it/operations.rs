@@ -1,7 +1,8 @@
+use larkwire::directory::Edition;
 use larkwire::payment::Verdict::Replayed;
 
 use crate::support::{
-    Mock, PAID, Site, config, connect, eventually, get, one_route, payment, write_certificate,
+    Mock, PAID, Site, config, connect, eventually, folder, get, one_route, payment, write_certificate,
 };
 
 #[tokio::test]
@@ -21,6 +22,17 @@ async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
     eventually("the new certificate", async || connect(site.edge.local_addr(), folder).await.is_ok()).await;
     under_way.1.ok("old").await;
     assert_eq!(under_way.0.await.unwrap().body, "old");
+}
+
+/// A phone asks only on a connection whose SETTINGS say so, and a take-over brings all phones in the first seconds.
+#[tokio::test]
+async fn the_first_connection_hears_of_a_directory_whose_names_are_still_being_looked_up() {
+    let folder = folder();
+    std::fs::write(folder.path().join("edges.txt"), "localhost:4433 oslo").unwrap();
+    let backend = Mock::start();
+    let settings = format!("directory = \"edges.txt\"\n{}", one_route(&[&backend.url], ""));
+    let site = Site::start_in(folder, &settings).await;
+    assert!(Edition::from_settings(|id| site.phone.peer_setting(id)).is_some());
 }
 
 #[tokio::test]
