@@ -9,10 +9,12 @@ got `part2` in place of `part1`, with a 200 (F861).
 
 **Fix.** A body that may not last is copied, or has one turn. A one-shot body gets the copy that one of unknown length has. A call admits one duplex body, whether Larkwire or OkHttp would send the second.
 
+The copy alone was not enough, as a second reading found: an interceptor's wrapper hides the one-shot body from it. So where the app's own body is one-shot, every later try must also have the first one's bytes.
+
 Two others were weighed. Refusing every second writing of a one-shot body would fail apps that set `isOneShot` only to stop OkHttp's retries.
 A guard in `GrpcChannel` was built and removed: it helps no other gRPC library, and plain OkHttp fails such a call by itself, with an `IllegalStateException`.
 
 **Cost.** A one-shot body holds up to 8 MiB more, and a longer one is not retried. A duplex body that could start again no longer follows a 401 or a 307.
 
 **Tests.** `StreamsTest.kt`: "a retry never sends the rest of a duplex body, through Larkwire or through OkHttp".
-`OkHttpUploadsTest.kt`: "a retry of a one-shot part of a longer source sends that part, and not the next". Both failed before.
+`OkHttpUploadsTest.kt`: "a retry of a one-shot part of a longer source sends that part, and not the next", and the test after it, of wrappers. All failed before.

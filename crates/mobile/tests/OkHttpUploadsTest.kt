@@ -40,6 +40,22 @@ private fun bodyOf(length: Long, write: BufferedSink.() -> Unit) = object : Requ
 
 private fun BufferedSink.megabytes(count: Int) = repeat(count) { write(ByteArray(1_000_000)) }
 
+/** The first part of a longer source. */
+private class FirstPart : RequestBody() {
+    private val source = okio.Buffer().writeUtf8("part1part2")
+
+    override fun contentType(): MediaType? = null
+
+    override fun contentLength() = 5L
+
+    /** It overrides that of OkHttp 4 and 5. */
+    fun isOneShot() = true
+
+    override fun writeTo(sink: BufferedSink) = sink.write(source, 5)
+}
+
+private fun againAt(path: String) = again { it.newBuilder().url(edge + path).build() }
+
 suspend fun uploadsThroughOkHttp() {
     for (action in listOf("early", "early-unsized", "early-long", "early-events", "early-lines")) {
         test("an upload is whole although its $action answer is closed") { name ->
@@ -83,18 +99,17 @@ suspend fun uploadsThroughOkHttp() {
         assertFailsWith<IOException> { retried(100) { post(bodyOf(-1, it::writeTo)) } }
     }
     if (!isOkHttp3) test("a retry of a one-shot part of a longer source sends that part, and not the next") { name ->
-        val source = okio.Buffer().writeUtf8("part1part2")
-        val part = object : RequestBody() {
-            override fun contentType(): MediaType? = null
-
-            override fun contentLength() = 5L
-
-            fun isOneShot() = true
-
-            override fun writeTo(sink: BufferedSink) = sink.write(source, 5)
+        assertEquals("200 paid part1" to 1, ours(settings = againAt("/open/pay/$name")).fetch(get("/pay/$name").post(FirstPart())) to count(name))
+    }
+    if (!isOkHttp3) test("a retry of a wrapper of such a part fails, unless it has the same bytes") { name ->
+        val wrapping = rewriting { it.newBuilder().post(bodyOf(5, it.body()!!::writeTo)).build() }
+        val retrying = againAt("/open/pay/$name")
+        for (http in listOf(ours { retrying(); addInterceptor(wrapping) }, ours { addInterceptor(wrapping); retrying() })) {
+            assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(get("/pay/$name").post(FirstPart())) })
         }
-        val elsewhere = ours(settings = again { it.newBuilder().url("$edge/open/pay/$name").build() })
-        assertEquals("200 paid part1" to 1, elsewhere.fetch(get("/pay/$name").post(part)) to count(name))
+        val copying = rewriting { request -> request.withContent { it } }
+        val http = ours { addInterceptor(copying); retrying(); addInterceptor(copying) }
+        assertEquals("200 paid part1" to 1, http.fetch(get("/pay/$name").post(FirstPart())) to count(name))
     }
     test("a retry that wraps a spent source anew fails, also where a network interceptor hides its length") { name ->
         val unsizing = rewriting { it.newBuilder().removeHeader("Content-Length").post(bodyOf(-1, it.body()!!::writeTo)).build() }

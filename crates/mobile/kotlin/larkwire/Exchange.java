@@ -179,10 +179,8 @@ final class Exchange {
                 leave(chain, appsBody, isFollowUp, null);
                 return attempt.replay == null ? sink : Okio.blackhole();
             });
-            // Such as a token request.
-            boolean isAside = marks.kind == LarkwireInterceptor.Kind.REPEATABLE && !request.url().equals(chain.call().request().url());
             boolean isCopied = Upload.isNeededFor(appsBody);
-            ByteString content = outbox.take(request.body(), isAside ? new Lengths() : writes.lengths, isCopied);
+            ByteString content = outbox.take(request.body(), writes.isAside(request) ? new Lengths() : writes.lengths, isCopied);
             if (content == null) {
                 write.hasEnded(outbox.sha256());
             } else {

@@ -44,6 +44,11 @@ final class Write {
         return method.equals(request.method()) && url.equals(request.url());
     }
 
+    /** Whether that is certain. An {@link Upload} holds the same one-shot body to its first bytes. */
+    boolean hasBytesOf(Write other) {
+        return digest != null && other.digest != null ? digest.equals(other.digest) : body == other.body && Upload.isOneShot(body);
+    }
+
     boolean repeats(Write other) {
         boolean hasItsBody = digest != null && other.digest != null ? digest.equals(other.digest) : body == other.body;
         return hasItsBody && method.equals(other.method) && url.equals(other.url);

@@ -58,6 +58,8 @@ final class Writes {
     private boolean hasSeenUsedHandle;
     /** A duplex body has had its turn. Nothing keeps what it wrote, so a second could send only the rest. */
     private boolean hasStreamed;
+    /** The first try of the app's own body, if that is one-shot. An interceptor's wrapper would read its source again. */
+    private Write oneShot;
 
     /** One request's leave to go, and where its end is reported. */
     final class Attempt {
@@ -254,12 +256,7 @@ final class Writes {
      */
     synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
         Marks marks = check(request);
-        if (Eligibility.isDuplex(request.body())) {
-            if (hasStreamed && isOurs) {
-                throw refusal(request, "an earlier try has taken the start of its duplex body. Open the stream again in a new call");
-            }
-            hasStreamed = true;
-        }
+        admitBody(request, write);
         if (!marks.isWrite) {
             return new Attempt(null, false, null, null, null);
         }
@@ -309,6 +306,27 @@ final class Writes {
         return new Attempt(write, true, keyFor(marks, isRepeat), handle, null);
     }
 
+    /** Refuses a body of which an earlier try may have left only the rest. */
+    private void admitBody(okhttp3.Request request, Write write) throws LarkwireException {
+        if (Eligibility.isDuplex(request.body())) {
+            if (hasStreamed && isOurs) {
+                throw refusal(request, "an earlier try has taken the start of its duplex body. Open the stream again in a new call");
+            }
+            hasStreamed = true;
+        } else if (request.body() != null && Upload.isOneShot(own.body()) && !isAside(request)) {
+            if (oneShot == null) {
+                oneShot = write;
+            } else if (isOurs && !write.hasBytesOf(oneShot)) {
+                throw refusal(request, "an interceptor has replaced its one-shot body, which an earlier try has read. Send it in a new call");
+            }
+        }
+    }
+
+    /** Whether it is beside the app's own request, as a token request is. */
+    boolean isAside(okhttp3.Request request) {
+        return new Marks(request).kind == Kind.REPEATABLE && !request.url().equals(own.url());
+    }
+
     /** An interceptor may draw another key on each pass, or drop it. */
     private String keyFor(Marks marks, boolean isRepeat) {
         if (handle != null) {
@@ -333,7 +351,7 @@ final class Writes {
 
     /** Whether the next write will be compared with an earlier one, for which its bytes are needed. */
     synchronized boolean compares() {
-        return place == Place.CHALLENGED || place == Place.TAKEN;
+        return place == Place.CHALLENGED || place == Place.TAKEN || oneShot != null;
     }
 
     synchronized int mayHaveRun() {
