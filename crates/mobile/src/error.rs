@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use http::StatusCode;
+use http::header::RETRY_AFTER;
 use larkwire::client::ProxyRefused;
 use larkwire::{ErrorKind, Outcome};
 
@@ -79,7 +80,10 @@ impl From<larkwire::Error> for RequestError {
             ErrorKind::Replaced => Cause::Replaced,
             _ => Cause::Server,
         };
-        let reason = error.cause().to_string();
+        let reason = match rate_limit_seconds(&error) {
+            Some(seconds) => format!("{} Try again in {seconds} s.", error.cause()),
+            None => error.cause().to_string(),
+        };
         match error.outcome() {
             Outcome::NotProcessed => Self::NotProcessed { kind, reason },
             Outcome::OutcomeUnknown => {
@@ -88,6 +92,15 @@ impl From<larkwire::Error> for RequestError {
             }
         }
     }
+}
+
+/// The app gets no response to read `retry-after` from.
+fn rate_limit_seconds(error: &larkwire::Error) -> Option<&str> {
+    if error.status() != Some(StatusCode::TOO_MANY_REQUESTS) {
+        return None;
+    }
+    let (headers, _) = error.refusal()?;
+    headers.get(RETRY_AFTER)?.to_str().ok()
 }
 
 impl Handle {

@@ -42,6 +42,7 @@ route = [
     {{ path = "/", pool = "test", require_key = true, refused_statuses = [401] }},
     {{ path = "/open", pool = "test" }},
     {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
+    {{ path = "/open/limited", pool = "test", rate_limit = {{ requests = 1, per = "1h", by = "address" }} }},
     {{ path = "/bytes", pool = "fast" }},
 ]
 """

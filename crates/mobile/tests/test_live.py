@@ -72,6 +72,12 @@ class Live(unittest.IsolatedAsyncioTestCase):
         response = await call.response()
         self.assertEqual((response.head.status, response.body[:6]), (400, b"no_key"))
 
+    async def test_a_rate_limit_that_outlasts_the_deadline_says_how_long_to_wait(self):
+        await self.client.send(self.post("limited/pay"))
+        with self.assertRaisesRegex(RequestError.NotProcessed, r"429 .* Try again in 3\d{3} s"):
+            await self.client.send(self.post("limited/pay"))
+        self.assertEqual(await self.ask("count"), b"1")
+
     async def test_a_source_that_fails_is_never_taken_for_a_whole_body(self):
         call = self.client.open(self.post("echo"))
 
