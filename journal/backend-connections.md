@@ -21,7 +21,7 @@ At first the request said `connection: close`, so that the backend held the port
 lets a backend end its body with the close (RFC 9112 section 6.3), and then a crash in mid-body would be stored as the
 payment's whole response. Now the edge closes with a reset. That holds no port either, and the kernel stops resending a
 request whose claim has been abandoned, which an operator may by then have settled as not run. HTTP/2 shares
-connections, since GOAWAY and REFUSED_STREAM say what was not processed. We read h2 0.4.21 to confirm that a stream fails
+connections, since GOAWAY says what was not processed. We [wrongly](bugs/bug-F880-refused-stream-had-run.md) believed REFUSED_STREAM too. We read h2 0.4.21 to confirm that a stream fails
 with the *peer's* GOAWAY only if it is past the last ID, and a test plays both cases in raw frames.
 
 We also assumed that every HTTP/2 backend allows 100 streams. Past a lower limit hyper queues a request unsent, so a

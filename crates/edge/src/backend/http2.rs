@@ -75,7 +75,7 @@ struct Pinged {
     streams: Weak<Shared>,
 }
 
-/// Proof that a stream was never opened, or that the backend refused it (RFC 9113 section 8.7).
+/// Proof that a stream was never opened, or that the backend's GOAWAY left it out (RFC 9113 section 8.7).
 pub(super) struct Refused(Option<Body>);
 
 /// A request body that fails at trailers over which a backend might end the connection.
@@ -412,8 +412,9 @@ impl Patient for Pinged {
     }
 }
 
+/// REFUSED_STREAM proves nothing, since HAProxy also says it of a request that it has passed on.
 fn judge(error: h2::Error) -> SendError<Refused> {
     // h2 fails a stream with the peer's GOAWAY only if it is past the last ID.
-    let refused = error.is_remote() && (error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM));
+    let refused = error.is_remote() && error.is_go_away();
     if refused { SendError::NotProcessed(Refused(None)) } else { SendError::Failed(error.into()) }
 }

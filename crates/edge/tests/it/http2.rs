@@ -156,14 +156,30 @@ async fn a_reset_in_mid_body_is_an_error_whatever_its_code() {
     }
 }
 
+/// HAProxy says REFUSED_STREAM for a request that it has passed on, if its own backend then breaks off.
 #[tokio::test]
-async fn a_payment_is_sent_again_only_if_its_stream_was_refused() {
+async fn no_write_is_sent_again_after_a_reset_whatever_its_code() {
+    for reason in [Reason::REFUSED_STREAM, Reason::INTERNAL_ERROR] {
+        for write in [payment(), request("POST", "/rides", &[], "7")] {
+            let (site, mut backend) = Backend::with_site("").await;
+            let answer = site.send(write);
+            backend.next().await.1.send_reset(reason);
+            tokio::select! {
+                answer = answer => assert_eq!(answer.unwrap().gist(), (502, Some(Unknown))),
+                _ = backend.streams.recv() => panic!("it was sent again after {reason:?}"),
+            }
+            assert!(backend.streams.is_empty());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_is_sent_again_if_its_stream_was_refused() {
     let (site, mut backend) = Backend::with_site("").await;
-    let answer = site.send(payment());
+    let answer = site.send(get("/"));
     backend.next().await.1.send_reset(Reason::REFUSED_STREAM);
-    backend.next().await.1.send_reset(Reason::INTERNAL_ERROR);
-    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
-    assert!(backend.streams.is_empty());
+    ok(backend.next().await);
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
 }
 
 #[tokio::test]

@@ -71,6 +71,33 @@ async fn a_graceful_goaway_never_makes_a_post_run_twice_or_pass_for_unprocessed(
     assert!(!unprocessed.iter().any(|path| distinct.contains(path)));
 }
 
+/// HAProxy says REFUSED_STREAM for a request that it has passed on, if its own server then breaks off.
+#[tokio::test]
+async fn a_refused_stream_has_only_a_read_sent_again() {
+    let site = Site::new();
+    let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[b"h2"]));
+    let client = site.over(Version::HTTP_2, listener.local_addr().unwrap()).build().unwrap();
+    let seen = Arc::<Mutex<HashSet<_>>>::default();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let (stream, seen) = (acceptor.accept(stream), seen.clone());
+            tokio::spawn(async move {
+                let mut connection = h2::server::handshake(stream.await.ok()?).await.ok()?;
+                while let Some(Ok((request, mut respond))) = connection.accept().await {
+                    match seen.lock().insert(request.method().clone()) {
+                        true => respond.send_reset(h2::Reason::REFUSED_STREAM),
+                        false => _ = respond.send_response(Response::new(()), true),
+                    }
+                }
+                Some(())
+            });
+        }
+    });
+    assert_eq!(client.send(post("/rides", "7")).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    let read = Request::get("https://api.test/").body(().into()).unwrap();
+    assert_eq!(fetch(&client, read).await.unwrap(), "");
+}
+
 /// A path that queues whatever `server` sends, and passes it on at 250 kB/s. It stalls once, for `stall`.
 async fn deep_queue(server: SocketAddr, stall: Duration) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

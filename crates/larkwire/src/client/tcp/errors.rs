@@ -28,11 +28,13 @@ pub(super) fn from_hyper(error: hyper::Error) -> Error {
 
 /// For the error of one stream's own response, and no other. h2 fails that with the peer's GOAWAY only if the
 /// stream is above the last one taken (RFC 9113 section 8.7), but its other calls give any GOAWAY.
+///
+/// REFUSED_STREAM proves nothing, since HAProxy also says it of a request that it has passed on.
 pub(super) fn from_response(error: h2::Error) -> Error {
-    match error.reason().filter(|_| error.is_remote()) {
-        Some(_) if error.is_go_away() => unsent(ErrorKind::ConnectionLost, error),
-        Some(h2::Reason::REFUSED_STREAM) => unsent(ErrorKind::Rejected, error),
-        _ => from_stream(error),
+    if error.is_remote() && error.is_go_away() {
+        unsent(ErrorKind::ConnectionLost, error)
+    } else {
+        from_stream(error)
     }
 }
 
