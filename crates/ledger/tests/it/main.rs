@@ -73,6 +73,7 @@ mod counts;
 mod elections;
 mod expiry;
 mod failover;
+mod fleets;
 mod gaps;
 mod gatherer;
 mod kept;

@@ -26,10 +26,10 @@ impl Committer {
 
     /// Commits `jobs`, if there are any, and gives the committer back unless its connection is lost.
     ///
-    /// A failed commit leaves its jobs unanswered, which closes only their own links. It may be one edge's
-    /// doing: a batch that was held up on the way fails once its sender has gone on without it.
-    pub(super) async fn carry(self, jobs: Vec<Job>) -> Result<Self, Error> {
-        if !jobs.is_empty() {
+    /// A job that is left unanswered loses its link. A batch that was held up on the way fails the whole transaction
+    /// once its sender has gone on without it, so the others are then tried again.
+    pub(super) async fn carry(self, mut jobs: Vec<Job>) -> Result<Self, Error> {
+        while !jobs.is_empty() {
             let batches = Vec::from_iter(jobs.iter().flat_map(|job| &job.batches));
             let commit = columns::commit(&self.connection, &self.apply, &batches);
             match self.connection.within_timeout(commit).await {
@@ -43,9 +43,27 @@ impl Committer {
                 }
                 Err(error) => tracing::warn!(edges = jobs.len(), "a commit failed: {error}"),
             }
+            let count = jobs.len();
+            self.drop_overtaken(&mut jobs).await?;
+            if jobs.len() == count {
+                jobs.clear();
+            }
         }
-        drop(jobs);
         self.connection.check().await?;
         Ok(self)
+    }
+
+    /// A commit that took effect although it failed has overtaken them all.
+    async fn drop_overtaken(&self, jobs: &mut Vec<Job>) -> Result<(), Error> {
+        let runs = jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.header.run.to_string());
+        let runs = Vec::from_iter(runs).join(",");
+        let sql = format!("SELECT id, sequence FROM larkwire.runs WHERE id IN ({runs})");
+        for row in self.connection.query(&sql).await? {
+            let run: i64 = row.get("id");
+            let sequence: i64 = row.get("sequence");
+            let is_overtaken = |batch: &Batch| batch.header.run == run && batch.header.sequence <= sequence;
+            jobs.retain(|job| !job.batches.iter().any(is_overtaken));
+        }
+        Ok(())
     }
 }
