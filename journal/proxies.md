@@ -37,5 +37,7 @@ Their clients have the fault, and only the edge's words can cover for it. The fi
 Those phones cannot name themselves over TCP, and `running` keeps a phone at its edge. So a phone with no proxy would have sat at an edge that takes no payments, as half of them do during the migration.
 The tester also showed a second charge that it missed: after `stale`, a phone gives the same key a new stamp.
 
-The edge now weakens `unavailable` and `stale` wholly where a proxy is certain: HTTP/1.1, which no phone speaks to an edge, or a forwarding header. From any other unnamed peer it weakens only
-what invites a new key or stamp. Those clients still believe `invalid`, and behind an HTTP/2 proxy that shows no sign they believe other refusals too. So the changelog has operators turn off retries of writes.
+The edge now weakens `unavailable` and `stale` wholly where a proxy is certain: HTTP/1.1, which no phone speaks to an edge, or a forwarding header. From any other unnamed peer it weakens
+only what could lead to a new key or stamp. The second version (c9105239) did so only for answers that named slots, and the tester's phone then heard other slots at its next edge, and paid twice.
+
+No edge can mend the rest. Those clients believe a proxy's own 502 and its refusal of a stream, which the edge never sees. They also believe `invalid`. So the changelog has operators pass TLS through while such phones remain.

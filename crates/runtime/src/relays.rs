@@ -5,7 +5,7 @@
 
 use http::{HeaderMap, HeaderName, Request, Version};
 
-use crate::payment::{Drawn, SECRET, STAMP, Slots, VERDICT, Verdict};
+use crate::payment::{Drawn, SECRET, STAMP, VERDICT, Verdict};
 
 /// The ALPN name of HTTP/2 between Larkwire's own client and server. QUIC has transport parameters for the purpose.
 pub const DIRECT_H2: &[u8] = b"larkwire-h2";
@@ -20,7 +20,9 @@ pub const ONCE: HeaderName = HeaderName::from_static("larkwire-once");
 pub enum Hearsay {
     /// It has come through a proxy.
     Certain,
-    /// It may have, and its phone would change its key or stamp if it were asked to.
+    /// It may have, and after a refusal its phone could draw another key.
+    Steerable,
+    /// It may have. Its phone keeps its key, and must be free to leave this edge if it has no proxy.
     Possible,
 }
 
@@ -34,18 +36,17 @@ impl Hearsay {
         // No phone speaks HTTP/1.1 to an edge.
         let shows_a_proxy = request.version() < Version::HTTP_2
             || ["via", "forwarded", "x-forwarded-for"].iter().any(|name| headers.contains_key(*name));
-        if shows_a_proxy {
-            return Some(Self::Certain);
-        }
-        (Drawn::from_headers(headers) == Some(Drawn::Steerable)).then_some(Self::Possible)
+        Some(match Drawn::from_headers(headers) {
+            _ if shows_a_proxy => Self::Certain,
+            Some(Drawn::Steerable) => Self::Steerable,
+            _ => Self::Possible,
+        })
     }
 
     /// Has a refusal say that another attempt may have run, so that its phone keeps its key and stamp.
     pub fn qualify(self, answer: &mut HeaderMap) {
-        // Any other refusal must still send a phone that has no proxy to another edge.
-        let invites_a_new_key = Slots::from_headers(answer).is_some_and(|slots| !slots.is_empty());
         let verdict = match Verdict::from_headers(answer) {
-            Some(Verdict::Unavailable) if self == Self::Certain || invites_a_new_key => Verdict::Running,
+            Some(Verdict::Unavailable) if self != Self::Possible => Verdict::Running,
             Some(Verdict::Stale) => Verdict::Unknown,
             _ => return,
         };

@@ -84,6 +84,11 @@ impl Payments {
         response.extend(self.slots().map(|slots| (payment::SLOTS, slots.into())));
     }
 
+    /// Whether its clients may have heard of slots, and so may draw another key.
+    pub(crate) fn steers_keys(&self) -> bool {
+        self.ledger.open_slots().is_some()
+    }
+
     fn slots(&self) -> Option<Slots> {
         self.ledger.preferred_slots().map(Slots::matching)
     }

@@ -118,13 +118,18 @@ impl Proxy {
             visit.relay = Relay::Vouched;
             None
         } else {
-            parts.extensions.remove::<Hearsay>()
+            parts.extensions.remove().map(|hearsay| match hearsay {
+                Hearsay::Steerable if !worker.payments.steers_keys() => Hearsay::Possible,
+                hearsay => hearsay,
+            })
         };
         drop(live);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
-            if let Ok(Job::Pay(keyed, ..)) = &mut job {
+            if let Ok(Job::Pay(keyed, ..)) = &mut job
+                && hearsay != Hearsay::Possible
+            {
                 keyed.keep_key();
             }
         }

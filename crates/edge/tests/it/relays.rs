@@ -223,7 +223,9 @@ async fn an_earlier_phone_keeps_its_key_and_stamp_behind_any_proxy() {
         assert_eq!(send(&abroad, "fixed").await, (200, None));
         assert_eq!(send(&abroad, "steerable").await, (200, Some(Verdict::Replayed)), "{mark:?}");
         let foreign = Handle::new(Some(Stamp { ledger: LedgerId::new(7).unwrap(), ..stamp }));
-        assert_eq!(send(&foreign, "steerable").await, (412, Some(Verdict::Unknown)), "{mark:?}");
+        for drawn in ["steerable", "no"] {
+            assert_eq!(send(&foreign, drawn).await, (412, Some(Verdict::Unknown)), "{mark:?}");
+        }
         let _cut = ledger.stall(1).await;
         let answers = tokio::join!(send(&abroad, "steerable"), send(&abroad, "fixed"), send(&abroad, "no"));
         // Such a peer may be the phone itself, which must still be able to leave this edge.
@@ -240,4 +242,23 @@ async fn an_earlier_phone_keeps_its_key_and_stamp_behind_any_proxy() {
         through("", b"h2", ("x-forwarded-for", "192.0.2.1")),
         through("forwarded_for_from = ['127.0.0.0/8']\n", b"h2", ("accept", "*/*")),
     );
+}
+
+/// After a refusal it tries another edge, whose slots may have it draw again.
+#[tokio::test]
+async fn an_earlier_phone_keeps_its_key_after_a_refusal_that_names_no_slots() {
+    for (shards, verdict) in [(2, Verdict::Running), (1, Verdict::Unavailable)] {
+        let mut backend = Mock::start();
+        backend.always("paid");
+        let ledger = Simulated::new(shards);
+        let site = on(&ledger, &backend, &format!("[[route]]\npath = '/pay'\n{ONE_WRITE}\n")).await;
+        let asked = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
+        let handle = Handle::new(Stamp::from_headers(&asked.headers));
+        for expected in [(200, None), (429, Some(verdict))] {
+            let mut request = request("POST", "/pay", &[("authorization", "Bearer ann")], ());
+            handle.apply(request.headers_mut());
+            let request = with(request, &[("larkwire-drawn", "steerable")]);
+            assert_eq!(as_a_stranger(&site, b"h2", request).await, expected);
+        }
+    }
 }
