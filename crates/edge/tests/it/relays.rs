@@ -251,7 +251,8 @@ async fn an_earlier_phone_keeps_its_key_after_a_refusal_that_names_no_slots() {
         let mut backend = Mock::start();
         backend.always("paid");
         let ledger = Simulated::new(shards);
-        let site = on(&ledger, &backend, &format!("[[route]]\npath = '/pay'\n{ONE_WRITE}\n")).await;
+        let route = "[[route]]\npath = '/pay'\nrate_limit = { requests = 1, per = '10h', by = 'address' }\n";
+        let site = on(&ledger, &backend, route).await;
         let asked = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
         let handle = Handle::new(Stamp::from_headers(&asked.headers));
         for expected in [(200, None), (429, Some(verdict))] {
