@@ -273,12 +273,15 @@ class Faults:
             await self.strike(self.system.edges[index], "restart")
             await asyncio.sleep(pause)
 
-    async def upgrade(self) -> None:
-        """By the changelog's steps."""
+    async def upgrade(self, at_once: bool) -> None:
+        """By the changelog's steps. Unless the earlier edges stop `at_once`, phones of 0.1.0 may give up on them."""
         with self.system.fault("migration"):
             await self.roll([0], pause=0)
             await self.system.operate("migrate")
-            await self.roll(range(1, EDGES), pause=0)
+            if at_once:
+                await asyncio.gather(*(self.roll([index], pause=0) for index in range(1, EDGES)))
+            else:
+                await self.roll(range(1, EDGES), pause=0)
 
     async def grow(self) -> None:
         system = self.system

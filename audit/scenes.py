@@ -198,13 +198,13 @@ def dying_networks(faults: Faults, workload: Workload) -> Awaitable[object]:
     return asyncio.gather(losses, on_edges("take-over", "restart")(faults, workload))
 
 
-def upgrade(crashes: bool) -> Script:
+def upgrade(crashes: bool, at_once: bool) -> Script:
     async def script(faults: Faults, workload: Workload) -> None:
         await asyncio.sleep(15)
         if crashes:  # So that the old ledger holds payments in doubt.
             await faults.kill_all_edges()
             await asyncio.sleep(5)
-        await faults.upgrade()
+        await faults.upgrade(at_once)
         workload.modern = True
         if faults.system.setup.shards:
             await faults.grow()
@@ -239,8 +239,8 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         ),
         "shard-storm": Scene(Setup(cellular("verizon-lte", "walking"), 3, relayed=1), storm),
         "gatherers": Scene(Setup(CITY, 1, gatherers=True), gatherers, GENTLE, ("ledger-only",)),
-        "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False), GENTLE, ("calm",)),
-        "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True)),
+        "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False, at_once=True), GENTLE, ("calm",)),
+        "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True, at_once=False)),
         "resets": Scene(Setup(CITY, relayed=EDGES), resets, Habits(eager=True)),
         "unmarked": Scene(Setup(CITY), edges, Habits(unmarked=True)),
         "endpoints": Scene(Setup(CITY), slow_backend, Habits(mishaps=False, slow_endpoints=True), ("calm", "healthy")),
