@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::Backends;
@@ -34,6 +35,8 @@ use crate::succession::{self, Call, Door, Elder, Inheritance, Kin};
 
 const NO_HAND_OVER: &str =
     "Only an edge with the same `listen` address hands over, and one of 0.3.0 or earlier needs a restart";
+/// A dying process closes its sockets one at a time. Its heir waits this long for the ports.
+const DYING_LIMIT: Duration = Duration::from_secs(10);
 
 /// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
 ///
@@ -82,6 +85,16 @@ pub enum StartError {
     Routes(#[from] ConfigError),
 }
 
+impl StartError {
+    fn has_elder_gone(&self) -> bool {
+        matches!(self, Self::TakeOver(_, error) if error.kind() == io::ErrorKind::UnexpectedEof)
+    }
+
+    fn is_port_taken(&self) -> bool {
+        matches!(self, Self::Serve(error) | Self::Admin(_, error) if error.kind() == io::ErrorKind::AddrInUse)
+    }
+}
+
 impl Edge {
     /// Opens the ledger, binds the addresses and starts serving.
     pub async fn start(config: Config) -> Result<Self, StartError> {
@@ -97,7 +110,7 @@ impl Edge {
     ///
     /// That one finishes its connections and is then [called](Self::next_call) to leave. If this fails or is dropped, it goes on.
     pub async fn take_over(config: Config, prepare: fn()) -> Result<Self, StartError> {
-        Self::launch(config, prepare, Start::TakingOver).await.map_err(|error| {
+        Self::launch_as_heir(config, prepare).await.map_err(|error| {
             let explain = |error: io::Error| match error.kind() {
                 io::ErrorKind::AddrInUse => io::Error::new(error.kind(), format!("{error}. {NO_HAND_OVER}")),
                 _ => error,
@@ -114,6 +127,25 @@ impl Edge {
         succession::ask_for_reload(config.listen, launch)
             .await
             .map_err(|error| StartError::Reload(config.listen, error))
+    }
+
+    /// Starts over if the elder goes before it has yielded. Nothing of its offer is kept, since the cache may lack removals.
+    async fn launch_as_heir(config: Config, prepare: fn()) -> Result<Self, StartError> {
+        let launch = || Self::launch(config.clone(), prepare, Start::TakingOver);
+        match launch().await {
+            Err(error) if error.has_elder_gone() => {}
+            outcome => return outcome,
+        }
+        tracing::warn!("the running edge has gone before it handed over, so this one starts over");
+        let limit = Instant::now() + DYING_LIMIT;
+        loop {
+            match launch().await {
+                Err(error) if (error.has_elder_gone() || error.is_port_taken()) && Instant::now() < limit => {
+                }
+                outcome => return outcome,
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
     }
 
     async fn launch(config: Config, prepare: fn(), start: Start) -> Result<Self, StartError> {

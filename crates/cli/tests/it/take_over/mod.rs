@@ -183,6 +183,53 @@ async fn whichever_edge_is_killed_another_goes_on() {
     assert_serves(&site).await;
 }
 
+/// Waits until someone has dialled the edge's door, whose name the kernel then lists twice.
+async fn until_dialled(site: &Site) {
+    let name = format!("@larkwire-edge/{}\n", site.address);
+    let count = || String::from_utf8_lossy(&fs::read("/proc/net/unix").unwrap()).matches(&name).count();
+    until("a call at the door", || count() > 1).await;
+}
+
+#[tokio::test]
+async fn an_heir_goes_on_if_the_old_edge_dies_before_its_offer() {
+    let (site, mut first) = Site::new("").await;
+    first.signal(Signal::SIGSTOP).unwrap();
+    let (second, ()) = tokio::join!(site.take_over("second", ""), async {
+        until_dialled(&site).await;
+        first.kill().await.unwrap();
+    });
+    let _second = second.unwrap();
+    fetch(&site.connect().await, payment("/fares")).await;
+}
+
+#[tokio::test]
+async fn an_heir_goes_on_if_the_old_edge_dies_before_it_yields() {
+    let (site, mut first) = Site::new("").await;
+    // With an empty pool, the heir holds the ports and does not say that it is ready.
+    let mut command = site.command("second", "");
+    let [config, backends] = ["second.toml", "backends.txt"].map(|name| site.stage.file(name));
+    let settings = fs::read_to_string(&config).unwrap();
+    let list = settings.lines().find(|line| line.starts_with("backends")).unwrap();
+    fs::write(&config, settings.replace(list, "backends_file = 'backends.txt'")).unwrap();
+    fs::write(&backends, "").unwrap();
+    let (second, ()) = tokio::join!(site.stage.serve("second", command.arg("--take-over")), async {
+        until_dialled(&site).await;
+        assert_serves(&site).await;
+        first.kill().await.unwrap();
+        fs::write(&backends, list.split('\'').nth(1).unwrap()).unwrap();
+    });
+    let _second = second.unwrap();
+    // Having started over, it has the empty pool until its next look at the file.
+    let connection = site.connect().await;
+    let staffed = async {
+        while connection.send(request(Method::GET, "/")).await.unwrap().status() == 503 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), staffed).await.unwrap();
+    fetch(&connection, payment("/fares")).await;
+}
+
 #[tokio::test]
 async fn an_old_edge_that_hangs_is_left_behind() {
     let (site, mut first) = Site::new("").await;
