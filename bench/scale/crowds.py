@@ -9,6 +9,7 @@ from rig import PROXIES, SOCKETS_A_THREAD, Phones, Rig
 from table import lost, row, wait, waits
 
 CITY = ["--link", "city"]
+HANDSHAKE_COUNTS = ["handshakes", "handshake_retries", "refused_connections"]
 
 
 def crowd(rig: Rig, args: Namespace) -> None:
@@ -55,13 +56,21 @@ def storm(rig: Rig, args: Namespace) -> None:
         first = {"method": "GET", "path": "/bytes/600", "headers": [], "request_bytes": 0, "response_bytes": 600}
         for phone in range(count):
             print(json.dumps({"phone": phone, "at_ms": phone * 4000 // count, "class": "ride", **first}), file=file)
-    with rig.site("edge", args.workers or 8, rig.cpus, pinned=False) as site:
-        residents = site.fleet(*CITY, "--phones", 1000, "--seconds", 15, "--warm-up-seconds", 2)
-        residents.wait_until(2 + 10)
-        newcomers = site.fleet(*CITY, "--workload", arrivals, "--cold").report()
-        p99s = [wait(window["interactive_p99_ms"]) for window in residents.report()["windows"]]
-    row("newcomers p50/99", "failed", "residents p99 before/during")
-    row(waits(newcomers, "interactive"), lost(newcomers), "/".join(p99s[1:3]))
+    # A handshake costs a phone several times what it costs the edge.
+    threads = args.threads or len(rig.cpus)
+    residents_p99s = "residents p99 before/during", "their tiles", "failed"
+    row("edge", "newcomers p50/99", "failed", *residents_p99s, "handshakes/Retry/ignored", "drops", "CPU s")
+    for kind in [kind for kind in args.proxies or [] if kind in rig.edges] or ["edge"]:
+        with rig.site(kind, args.workers or 8, rig.cpus, pinned=False) as site:
+            phones = site.fleet(*CITY, "--phones", 1000, "--seconds", 15, "--warm-up-seconds", 2)
+            phones.wait_until(2 + 10)
+            newcomers = site.fleet(*CITY, "--workload", arrivals, "--cold", "--threads", threads).report()
+            residents = phones.report()
+            counts = "/".join(f"{site.proxy.metric(f'larkwire_{name}_total'):.0f}" for name in HANDSHAKE_COUNTS)
+            costs = counts, site.proxy.dropped_packets(), f"{site.proxy.sample().cpu_s:.1f}"
+        p99s = "/".join(wait(window["interactive_p99_ms"]) for window in residents["windows"][1:3])
+        harm = p99s, waits(residents, "tile"), lost(residents)
+        row(kind, waits(newcomers, "interactive"), lost(newcomers), *harm, *costs, *newcomers["notes"])
 
 
 def cold(rig: Rig, args: Namespace) -> None:
