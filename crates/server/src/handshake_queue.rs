@@ -13,6 +13,9 @@ use larkwire_h3::quic::Incoming;
 const UNPROVEN: usize = 1024;
 /// How many may wait at all. Past that they are dropped, and their clients send them again.
 const QUEUE: usize = 4096;
+/// Larkwire's client replaces a dial that has had no answer for a second. If so long a queue were taken in order, every
+/// handshake would be for a dial that is gone, and the queue would never shrink (journal/handshake-storms.md).
+const LATE: Duration = Duration::from_millis(500);
 /// By then a client has sent its attempt again, or given up.
 const STALE: Duration = Duration::from_secs(3);
 
@@ -54,10 +57,16 @@ impl HandshakeQueue {
         None
     }
 
-    /// The attempt that has waited longest.
+    /// The attempt that has waited longest, or the newest while the queue is [`LATE`].
     pub(super) fn next(&mut self, now: Instant) -> Option<Decision> {
-        let (since, incoming) = self.queue.pop_front()?;
-        Some(if now - since < STALE { Decision::Accept(incoming) } else { Decision::Ignore(incoming) })
+        let longest_wait = self.queue.front().map(|(since, _)| now - *since)?;
+        if longest_wait >= STALE {
+            self.queue.pop_front().map(|(_, incoming)| Decision::Ignore(incoming))
+        } else if longest_wait >= LATE {
+            self.queue.pop_back().map(|(_, incoming)| Decision::Accept(incoming))
+        } else {
+            self.queue.pop_front().map(|(_, incoming)| Decision::Accept(incoming))
+        }
     }
 
     /// Whether one more handshake may be kept through a tunnel, while so many are `handshaking`. Forged ones thus hold

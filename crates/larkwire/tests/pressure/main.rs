@@ -10,6 +10,7 @@ mod pauses;
 mod phones;
 mod raw;
 mod settings;
+mod storms;
 #[expect(dead_code, reason = "it is shared with another suite")]
 #[path = "../it/support.rs"]
 mod support;
