@@ -1,5 +1,7 @@
 # What is left of an edge's CPU
 
+[handshake-storms.md](handshake-storms.md) has the cause of the slow storms.
+
 **Problem.** On whole trips an edge took about nginx's CPU, with or without a cache, and nobody knew why the cache saved nothing.
 
 **Method.** As in [the last search](cost-of-whole-trips.md): variants ran at once on `city`, one worker each, and swapped cores. Every answer was checked. Like variants differ by 1 to 3%.
