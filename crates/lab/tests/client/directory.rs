@@ -116,9 +116,9 @@ impl Fleet {
         p95(&format!("{what}: {in_time} of {} in 5 s", phones.len()), times)
     }
 
-    /// The median of what a first launch sends and gets until it is in its city, beyond the handshake that it
-    /// needs anyway. It prints the parts of the first 15 s too.
-    async fn cost(&self) -> usize {
+    /// What each first launch sends and gets until it is in its city, beyond the handshake that it needs anyway,
+    /// least first. It prints the parts of the first 15 s too.
+    async fn costs(&self) -> Vec<usize> {
         let phones = self.first_launches(400);
         let costs = join_all(phones.iter().enumerate().map(async |(city, phone)| {
             let bytes = count_bytes(phone);
@@ -141,9 +141,8 @@ impl Fleet {
         p95("other handshakes", costs.iter().map(|cost| cost.other_handshakes).collect());
         p95("the rest of those", costs.iter().map(|cost| cost.other_links).collect());
         p95("all but the first handshake", costs.iter().map(Bytes::beyond_first_handshake).collect());
-        p95("the same, until it is in its city", on_arrival.clone());
         on_arrival.sort();
-        on_arrival[on_arrival.len() / 2]
+        on_arrival
     }
 
     fn first_launches(&self, count: usize) -> Vec<Phone> {
@@ -230,32 +229,21 @@ async fn a_phone_finds_its_city_among_forty_and_starts_there_until_it_flies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn finding_its_city_costs_the_median_phone_under_16_kb() {
-    assert!(Fleet::new(400, 40, LinkSpec::city()).cost().await < 16_000);
+async fn finding_its_city_costs_under_16_kb_at_the_median_and_23_at_p95() {
+    let costs = Fleet::new(400, 40, LinkSpec::city()).costs().await;
+    assert!(costs[costs.len() / 2] < 16_000);
+    assert!(p95("the same, until it is in its city", costs) < 23_000);
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "it only gives figures"]
-async fn first_launches_on_other_links_and_fleets() {
-    let jittery = LinkSpec { jitter: Duration::from_millis(40), ..LinkSpec::city() };
-    for (name, link, edges, cities, tiles) in [
-        ("clean", LinkSpec::clean(), 400, 40, 0),
-        ("city", LinkSpec::city(), 400, 40, 0),
-        ("city", LinkSpec::city(), 400, 40, 40),
-        ("fading", LinkSpec::fading(), 400, 40, 0),
-        ("rural", LinkSpec::rural(), 400, 40, 0),
-        ("40 ms of jitter", jittery, 400, 40, 0),
-        ("city", LinkSpec::city(), 4000, 40, 0),
-        ("city", LinkSpec::city(), 4000, 400, 0),
-    ] {
-        let fleet = Fleet::new(edges, cities, link);
-        let phones = fleet.first_launches(400);
+async fn a_first_launch_finds_its_city_amid_fades_or_tiles() {
+    for (what, link, tiles) in [("fades", LinkSpec::fading(), 0), ("tiles", LinkSpec::city(), 40)] {
+        let fleet = Fleet::new(400, 40, link);
+        let phones = fleet.first_launches(200);
         for phone in phones.iter().cycle().take(tiles * phones.len()) {
             drop(phone.fetch(Request::get("https://api.test/big").body(Body::empty()).unwrap()));
         }
-        fleet.arrivals(&format!("{name}, {edges} edges, {cities} cities, {tiles} tiles"), &phones, 0).await;
-        println!("saved state: {} bytes", serde_json::to_string(&phones[0].client.save()).unwrap().len());
-        fleet.cost().await;
+        assert!(fleet.arrivals(what, &phones, 0).await.as_secs() < 5, "{what}");
     }
 }
 
@@ -311,10 +299,9 @@ async fn a_phone_that_loses_its_zone_its_city_or_its_region_is_soon_served_from_
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "it only gives figures"]
-async fn losses_on_a_lossy_link() {
-    for (what, is_lost, _, _) in LOSSES {
-        lose(what, LinkSpec::city(), 900, is_lost, 200).await;
+async fn on_a_lossy_link_such_a_phone_is_served_within_twice_that_time() {
+    for (what, is_lost, most_ms, _) in LOSSES {
+        assert!(lose(what, LinkSpec::city(), 90, is_lost, 200).await < Duration::from_millis(2 * most_ms));
     }
 }
 

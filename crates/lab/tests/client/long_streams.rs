@@ -136,12 +136,12 @@ async fn waits(link: &LinkSpec, phones: u32, case: Case) -> Vec<Duration> {
     join_all(rides).await.into_iter().flat_map(Result::unwrap).collect()
 }
 
-async fn compare(link: &LinkSpec, case: Case) {
-    let phones = (case.gap_ms as u32 * 2 / 5).min(100);
-    let requests =
-        p99(&format!("{case:?} as requests"), waits(link, phones, Case { streams: 0, ..case }).await);
-    let messages = p99("as messages", waits(link, phones, case).await);
-    println!("ratio {:.2}", messages.div_duration_f64(requests));
+async fn p95(case: Case) -> Duration {
+    let mut waits = waits(&LinkSpec::city(), 20, case).await;
+    waits.sort();
+    let p95 = waits[waits.len() * 95 / 100];
+    p99(&format!("{case:?}, p95 {p95:.2?}"), waits);
+    p95
 }
 
 /// With no repair, about 15 in 100 would.
@@ -155,31 +155,12 @@ async fn few_messages_of_a_long_stream_wait_for_a_second_round_trip() {
     }
 }
 
+/// The p99 of so few would leap by a round trip now and then, since almost 1% of either need a second one.
 #[tokio::test(start_paused = true)]
-#[ignore = "it only prints figures"]
-async fn p99_beside_requests() {
-    compare(&LinkSpec::city(), Case::USUAL).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "it only prints figures"]
-async fn p99_at_other_rates_sizes_and_links() {
-    for case in [
-        Case { priority: Some("u=1"), ..Case::USUAL },
-        Case { history: 0, ..Case::USUAL },
-        Case { history: 3_000_000, ..Case::USUAL },
-        Case { gap_ms: 1000, ..Case::USUAL },
-        Case { gap_ms: 100, ..Case::USUAL },
-        Case { gap_ms: 20, ..Case::USUAL },
-        Case { bytes: 1000, ..Case::USUAL },
-        Case { bytes: 1000, gap_ms: 50, ..Case::USUAL },
-        Case { bytes: 4000, ..Case::USUAL },
-        Case { bytes: 12_000, gap_ms: 1000, ..Case::USUAL },
-        Case { streams: 12, history: 20_000, ..Case::USUAL },
-    ] {
-        compare(&LinkSpec::city(), case).await;
-    }
-    for link in [LinkSpec::fading(), LinkSpec::rural()] {
-        compare(&link, Case::USUAL).await;
+async fn messages_are_about_as_quick_as_requests() {
+    for case in
+        [Case { history: 0, priority: Some("u=1"), ..Case::USUAL }, Case { bytes: 1000, ..Case::USUAL }]
+    {
+        assert!(p95(case).await <= p95(Case { streams: 0, ..case }).await * 5 / 4, "{case:?}");
     }
 }
