@@ -210,6 +210,22 @@ def restart(stage: Stage) -> str:
     return f"{failures}; second writes: {spread(second)}"
 
 
+def short_rests(stage: Stage) -> str:
+    """The only edge is killed and started, while each of 1,000 phones writes at random, every 5 s on average."""
+    draw = random.Random(1).randrange
+    stage.load(line(phone, draw(40_000), "PUT", "ride") for phone in range(1000) for _ in range(8))
+    address, (backend, _) = free_address(), stage.backend()
+    edge = stage.edge(address, backend)
+    fleet = stage.fleet([address])
+    stage.sleep_until(20)
+    edge.kill()
+    edge.wait()
+    stage.edge(address, backend)
+    failures, waits = stage.results(fleet)
+    earlier = [wait.ended - wait.due for wait in waits if wait.due < stage.epoch + 19]
+    return f"{failures}; earlier writes: {spread(earlier)}"
+
+
 def drain(stage: Stage) -> str:
     """An edge is drained under load, 2 s after a pause of 4 s that its phones have left it for."""
     stage.load(
@@ -236,6 +252,7 @@ SCENES: dict[str, Callable[[Stage], str]] = {
     "all-sick": lambda stage: sick(stage, 2),
     "pause": pause,
     "restart": restart,
+    "short-rests": short_rests,
     "drain": drain,
 }
 
