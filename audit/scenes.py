@@ -198,7 +198,7 @@ def dying_networks(faults: Faults, workload: Workload) -> Awaitable[object]:
     return asyncio.gather(losses, on_edges("take-over", "restart")(faults, workload))
 
 
-def upgrade(crashes: bool, at_once: bool) -> Script:
+def upgrade(crashes: bool, at_once: bool = False) -> Script:
     async def script(faults: Faults, workload: Workload) -> None:
         await asyncio.sleep(15)
         if crashes:  # So that the old ledger holds payments in doubt.
@@ -239,8 +239,8 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         ),
         "shard-storm": Scene(Setup(cellular("verizon-lte", "walking"), 3, relayed=1), storm),
         "gatherers": Scene(Setup(CITY, 1, gatherers=True), gatherers, GENTLE, ("ledger-only",)),
-        "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False, at_once=True), GENTLE, ("calm",)),
-        "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True, at_once=False)),
+        "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False), GENTLE, ("calm",)),
+        "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True)),
         "resets": Scene(Setup(CITY, relayed=EDGES), resets, Habits(eager=True)),
         "unmarked": Scene(Setup(CITY), edges, Habits(unmarked=True)),
         "endpoints": Scene(Setup(CITY), slow_backend, Habits(mishaps=False, slow_endpoints=True), ("calm", "healthy")),
@@ -286,6 +286,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         ),
         "two-networks": Scene(Setup(CITY, two_networks=True), dying_networks, riding, ("patient", "calm")),
         "live": Scene(Setup(CITY, relayed=1, two_networks=True), storm, Habits(live=True), ("patient",)),
+        "upgrade-at-once": Scene(Setup(STEADY, released=True), upgrade(False, at_once=True), GENTLE, ("calm",)),
     }
 
 
