@@ -41,3 +41,20 @@ The edge now weakens `unavailable` and `stale` wholly where a proxy is certain: 
 only what could lead to a new key or stamp. The second version (c9105239) did so only for answers that named slots, and the tester's phone then heard other slots at its next edge, and paid twice.
 
 No edge can mend the rest. Those clients believe a proxy's own 502 and its refusal of a stream, which the edge never sees. They also believe `invalid`. So the changelog has operators pass TLS through while such phones remain.
+
+The third version (83a6111a) asked whether this edge knew its slots. One that had started with its shards out of reach did not, though its neighbours did, so a phone paid twice again. It now asks whether several shards are listed.
+An edge that waits for the migration is still exempt, so that phones can leave it.
+
+## Results
+
+A payment runs at one edge, whose link to the proxy is then cut, and the proxy repeats it at another, which may be healthy, dead, rate-limited, overloaded, in another region, short of its ledger or set up differently. Controls have no cut. The proxies are nginx 1.22 and HAProxy 2.6, with and without `x-forwarded-for`.
+Keys are drawn, stored in a handle, or the app's own. The ledger has two PostgreSQL shards, and the backend counts the runs. This is one run of each case on the final code.
+
+| Phones | Cases | Right | Paid twice | Ran, but called not processed or invalid | The proxy's 5xx as the result |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 138 | 138 | 0 | 0 | 0 |
+| 0.4.0, which also know another region's proxy | 54 | 54 | 0 | 0 | 0 |
+| 0.1.0 to 0.3.0 | 414 | 279 | 0 | 99 | 36 |
+| The same, with another region's proxy | 162 | 153 | **6** | 3 | 0 |
+
+Those six drew a new key after [HAProxy's refusal of a stream](bugs/bug-F880-refused-stream-had-run.md). New phones did too, until that was fixed.

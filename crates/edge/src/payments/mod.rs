@@ -84,9 +84,11 @@ impl Payments {
         response.extend(self.slots().map(|slots| (payment::SLOTS, slots.into())));
     }
 
-    /// Whether its clients may have heard of slots, and so may draw another key.
+    /// Whether its clients may have heard of slots, and so may draw another key. They can from other edges, even if this one
+    /// has reached no shard. Until a migration they must be free to leave it.
     pub(crate) fn steers_keys(&self) -> bool {
-        self.ledger.open_slots().is_some()
+        let awaits_migration = || self.ledger.identity().is_none() && self.ledger.is_migrated() == Some(true);
+        self.ledger.shards_available().len() > 1 && !awaits_migration()
     }
 
     fn slots(&self) -> Option<Slots> {

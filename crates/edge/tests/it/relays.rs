@@ -14,7 +14,7 @@ use larkwire::{Body, Client, Connection, Outcome};
 use larkwire_ledger::simulation::Simulated;
 use tokio::net::TcpListener;
 
-use crate::shards::on;
+use crate::shards::{on, without_init};
 use crate::support::{Mock, PREAMBLE, Site, acceptor, client_tls, folder, one_route, request, with};
 
 /// One write, and after it a wait that no deadline has room for.
@@ -262,4 +262,16 @@ async fn an_earlier_phone_keeps_its_key_after_a_refusal_that_names_no_slots() {
             assert_eq!(as_a_stranger(&site, b"h2", request).await, expected);
         }
     }
+}
+
+#[tokio::test]
+async fn it_also_keeps_its_key_at_an_edge_that_has_yet_to_reach_its_shards() {
+    let backend = Mock::start();
+    let ledger = Simulated::new(2);
+    let _cut = tokio::join!(ledger.stall(0), ledger.stall(1));
+    let site = without_init(&ledger, &backend, "").await;
+    let mut request = request("POST", "/pay", &[("authorization", "Bearer ann")], ());
+    Handle::new(Some(Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 })).apply(request.headers_mut());
+    let request = with(request, &[("larkwire-drawn", "steerable")]);
+    assert_eq!(as_a_stranger(&site, b"h2", request).await, (503, Some(Verdict::Running)));
 }

@@ -11,6 +11,10 @@ use crate::support::{
 
 pub(crate) async fn on(ledger: &Simulated, backend: &Mock, settings: &str) -> Site {
     larkwire_ledger::init(&ledger.location(), &[]).await.unwrap();
+    without_init(ledger, backend, settings).await
+}
+
+pub(crate) async fn without_init(ledger: &Simulated, backend: &Mock, settings: &str) -> Site {
     let folder = folder();
     let file = folder.path().join("edge.toml");
     std::fs::write(&file, PREAMBLE.to_owned() + settings + &one_route(&[&backend.url], "")).unwrap();
