@@ -19,7 +19,7 @@ Rules of time were reported apart from those of correctness, since a busy machin
 
 The first cure passed the scene that had found the fault. Only a new scene, aimed at the cure's own assumption, showed that it was not enough.
 
-## The final runs
+## The final runs of b10d8a2
 
 Both are of b10d8a2, on 32 virtual cores (AMD EPYC) that ran nothing else. The seeds were chosen beforehand, and each ran once, in 4 minutes.
 
@@ -53,12 +53,52 @@ Neither rule was changed, and those runs stand as the result.
 One of those six plays, `tunnels` with seed 72, was cut short and broke `survival` and `one_ending`: the shell that had started the audit exited during a tunnel, and the paused links were sent SIGHUP.
 A paused `sleep` dies there in the same way. Played again in the foreground, that scene broke no rule.
 
+## For 0.4.0
+
+Another model, which also wrote none of the product, compared the promises with the manual again. No scene had a cache, a rate limit, a canary, a changing directory, two networks, latest values or an event stream.
+Take-overs were only in the drill, where neither edge dies. Eleven scenes, four rules and ten seeded violations were added. Regions stay with [the drill](drill.md).
+
+### Runs before the freeze
+
+| Code | What, and its seed | Where | Result |
+| --- | --- | --- | --- |
+| 49d4bf4 | Campaign parts 7 and 8, on PostgreSQL, for the first time | 8 cores each, of which they used 3.3 | Passed in 936 s: 90 faults, 167,343 payments |
+| 49d4bf4 | Part 1, on SQLite | 4 cores, of which it used 1 | Passed in 578 s: 85 faults, 53,114 payments |
+| 49d4bf4 | Ten new scenes, 501 | overloaded cores | Eight passed. `rate-limits` **failed**, and `returns` was cut off. Both were faults of the new scenes |
+| 49d4bf4 | `returns`, `steady`, `upgrade-sqlite`, 502 | overloaded cores | Passed |
+| 49d4bf4 | `returns`, `rate-limits`, `upgrade-sqlite`, 503 | overloaded cores | **Failed**: F543 |
+| 49d4bf4 | 14 older scenes, 504 | 8 cores | **Failed**: F801, once |
+| 49d4bf4 | Seven new scenes, 505 | overloaded cores | **Failed**: F800 |
+| 49d4bf4 | `upgrade-sqlite`, 601 to 612 | overloaded cores | **5 of 12 failed**: F543 |
+| 49d4bf4 | What became `upgrade-at-once`, 601 to 612 | beside those | All 12 passed |
+| 5875a463, a development build | 16 scenes, with all those over TCP, 506 | 4 cores | Passed |
+
+### What they found
+
+**F800: an old edge that died while it talked to its heir took the heir with it.** The heir exited with "the other edge has gone", so nothing served the address. The tests had killed an edge only after the hand-over.
+The heir now starts over, and so binds the ports itself or takes them from an older edge that is still there. Going on with the sockets that it holds would be quicker, but its copy of the cache may lack removals,
+and a line that ends does not prove that the elder is dead. Two tests in `take_over` failed with that message before. An heir that cannot match a dead elder's shards or pools within 15 s still exits.
+
+**F801: a refusal can end as unknown with no fault.** In `endpoints`, a payment with an expired token went to two edges, and backends refused it at both, 26 ms apart. The client took the second attempt's 401 while the first was open.
+It rightly could not rule out a run, but it need not have stopped there. The error has the status and the handle, and resuming worked. 0.3.0 does the same. A cure must take back "may have run", which nothing does today, so it is listed. The rule is unchanged.
+
+**F543 cannot be cured in this release's code.** In the record of seed 503, the new edge paid from 3.5 s on, and a phone of 0.1.0 was refused until 15 s, while one old edge drained and the other was shut out. So the phone and its refuser were both 0.1.0.
+Stopping all shut-out edges at once sends such phones to new ones, and the upgrade now says to. **That changes the procedure and not the system.**
+`upgrade-sqlite` was first changed to follow it. A second reading, by a model, found that less strict, so the scene is back as it was, and still fails in about two plays of five. `upgrade-at-once` plays the new step.
+
+**The late request of 932586a8** was 1.0 s late while its phones waited 0.72 s for a CPU. The client puts off a limit that it has missed by as much again, which explains it, and the manual allows 2 s for that. Nothing was changed.
+
+### Wrong guesses
+
+- *All phones behind a link share an address.* `larkwire link` gives each connection its own, so `rate_limits` counted 100 writes where it allowed 72. Its scene now has no link, and the rule is as it was. Early data needs one address too, so `returns` has none either.
+- *Rests of 30 times the usual only thin the load.* A scene ends after its longest rest, which was then 300 s.
+
 ## What it leaves out
 
 - It runs on one machine, so there is one clock and no power cut. Loss and delay are made in user space.
 - Faults fall at random. Few land in a narrow window, such as that between a claim and its forwarding.
 - It sees requests and not packets, so it cannot judge which streams a lost packet delays. That is one of the five requirements.
-- It has no TLS backends, third-party clients, bindings, event streams or zones.
+- It has no TLS backends, third-party clients, bindings or regions.
 - Where edges or backends are struck, it does not ask whether each doubt was needed.
 
 [promises.md](../audit/promises.md) has the whole list.
