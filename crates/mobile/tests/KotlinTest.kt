@@ -27,7 +27,9 @@ const val URL = "https://api.test"
 val PIN: String = System.getenv("PIN")
 val WRONG_PIN = "sha256/${"A".repeat(43)}="
 val config = Config(edges = listOf(System.getenv("EDGE")), rootPem = System.getenv("ROOT_PEM"))
-val client = Client(config)
+
+/** Tests know its answers by their protocol, and on a busy machine TCP can rightly win the first dial. */
+val client = Client(config.copy(tcpFallback = false))
 val okHttp: OkHttpClient = OkHttpClient.Builder().trust(trustIn(config.rootPem!!)).addInterceptor(LarkwireInterceptor(client)).build()
 private var failures = 0
 

@@ -236,6 +236,8 @@ class Binding(unittest.IsolatedAsyncioTestCase):
             await new_client(bypass_proxy=True).connect()
 
     async def test_a_response_has_its_metrics(self):
+        # On a busy machine TCP can rightly win the first dial.
+        self.client = new_client(tcp_fallback=False)
         first = (await self.client.send(self.payment("open/pay"))).metrics
         self.assertEqual((first.edge, first.http_version, first.attempts), (os.environ["EDGE"], 3, 1))
         self.assertEqual((first.request_body_bytes, first.response_body_bytes), (5, 10))

@@ -61,7 +61,8 @@ private class Order(val url: String) {
 
 /** One run of the app. Its token has expired, and it learns that from a 401, or from its clock if [knowsExpiry]. */
 private class App(edge: String, knowsExpiry: Boolean = false, private val tokenPath: String = "/open/token/valid") {
-    val larkwire = Client(Config(edges = listOf(edge), rootPem = root))
+    // On a busy machine TCP can rightly win the first dial.
+    val larkwire = Client(Config(edges = listOf(edge), rootPem = root, tcpFallback = false))
     val log = CopyOnWriteArrayList<String>()
 
     @Volatile

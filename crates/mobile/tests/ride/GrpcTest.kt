@@ -100,7 +100,8 @@ private class Seen : EventListener() {
 
 suspend fun grpcCalls() {
     val edge = System.getenv("EDGES").substringBefore(',')
-    val larkwire = Client(configFor(listOf(edge)))
+    // On a busy machine TCP can rightly win the first dial.
+    val larkwire = Client(configFor(listOf(edge)).copy(tcpFallback = false))
     val seen = Seen()
     val http = trustingBuilder().eventListener(seen).also { LarkwireInterceptor.install(it, larkwire, edge) }.build()
     val channel = GrpcChannel(http, "https://$edge")
