@@ -80,3 +80,28 @@ Rush hour at 40,000 requests a second from the first second, on one worker and 1
 | That for 0.5 s, after sitting out 0.5 s of a peak, not 2 | 4.7, 4.8, 1.9, 3.7 | 2.0, 2.1, 0.6, 1.2 | 31, 33, 15, 24 |
 
 None comes near the aim of 1 s, since a phone hears of the overload only with an answer, and by then the socket is full.
+An earlier ration also refuses peaks that would have passed. In `cold --workers 1 --phones 1875`, the last design failed 69, 73 and 74% of the requests, and today's 0, 75 and 0%.
+The warning alone failed none there, with a small p99 of 2.9, 2.1 and 1.8 s against 1.7, 1.5 and 2.1. None was kept.
+
+## A launch with its tiles
+
+In `cold --workers 1`, phones connect within about a second and each sends 17 requests. On eight cores of a busy machine:
+
+| Phones | Design | Failed, % | Small p99, s |
+| --- | --- | --- | --- |
+| 1,875 | In order, nine runs | 0 | 0.8 to 1.7 |
+| | The newest first, nine runs, of which three had no partner | 0, but 73 and 75 in two | 0.8 to 2.1 |
+| 2,500 | In order | 81, 77, 79 | 1.6, 1.2, 1.5 |
+| | The newest first | 82, 81, 74 | 2.9, 2.0, 1.7 |
+| 3,500 | In order | 82, 82, 82 | 2.5, 3.5, 2.8 |
+| | The newest first | 82, 82, 82 | 3.8, 3.4, 2.5 |
+| 2,500, later | 0.3.0 | 0, 0, 0 | 2.0, 3.3, 2.9 |
+| | The newest first | 0, 79, 82 | 1.3, 2.9, 2.7 |
+| | That, and every peak is sat out for 5 s | 0, 0, 24 | 1.3, 3.0, 3.1 |
+| 3,300 | The newest first | 82, 81, 82 | 2.2, 3.3, 3.8 |
+| | That, and [a peak that follows a storm](studies/storm-patience.patch) is sat out for 5 s | 81, 79, 82 | 3.4, 2.4, 3.7 |
+
+So taking the newest first lengthens the tail of a burst that would just have cleared in order. We pay that to end the collapse.
+
+The failures are tiles that a ration refused, and **0.3.0 served a burst that today's edge does not**. More patience moves that limit by less than the machine's own drift: in four more runs with 2,500 phones, neither design failed any.
+At 40,000 requests a second its first 5 s had a p99 of 1.8, 1.1 and 6.1 s, against 2.5, 1.5 and 4.0. It was not kept. A ration that keeps the tiles which already wait was not tried.
