@@ -89,3 +89,4 @@ In the calm time the edges took 7.0 cores and 2.7 GiB, the phones 5.5 cores, and
 The small p99 was 4.1 to 5.8 s while a region was cut off or a zone lost, against 459 ms. It counts payments, and those with an app's own key waited 16 to 21 s for their shard. Drawn keys had a p99 of 5.2 s in the lost zone, with one shard in each region.
 
 The excuse for a write on a dead connection was narrowed after a second reading: only an unknown outcome, and only within 11 s of the loss. The write that had broken the rule came 7.5 s after it.
+One small drill on four quiet cores then passed, with 12,029 requests, and all 35 seeded faults were found.

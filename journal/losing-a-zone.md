@@ -1,6 +1,6 @@
 # Losing a zone
 
-The figures are in [performance.md](../docs/performance.md#losing-a-zone), and each run is in [figures-of-0.2.0](figures-of-0.2.0.md#losing-a-zone). No answer went wrong and payments never stopped.
+Its rig and figures are superseded by [the runs of 400 edges](ten-thousand-payments.md). Each of its own runs is in [figures-of-0.2.0](figures-of-0.2.0.md#losing-a-zone). No answer went wrong and payments never stopped.
 
 ## Payments that were sent to a lost edge
 
