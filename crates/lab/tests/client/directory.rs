@@ -309,7 +309,8 @@ async fn on_a_lossy_link_such_a_phone_is_served_within_twice_that_time() {
 async fn lose(what: &str, link: LinkSpec, phones: usize, is_lost: IsLost, farthest_ms: u64) -> Duration {
     let mut fleet = Fleet::new(400, 40, link);
     let mut phones = fleet.residents(5, phones).await;
-    phones.retain(|phone| is_lost(phone.edge()));
+    // On a lossy link a phone can give up its idle connection while it waits for the others, and then has no edge to lose.
+    phones.retain(|phone| phone.client.connection().is_some() && is_lost(phone.edge()));
     (0..400).filter(|edge| is_lost(*edge)).for_each(|edge| fleet.world.kill(edge));
     let killed = Instant::now();
     let waits = join_all(phones.iter().map(async |phone| {
