@@ -13,6 +13,7 @@ use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use larkwire::Body;
 use larkwire::payment::{QUERY, STAMP, Stamp, VERDICT, Verdict};
+use larkwire::relays::DIRECT_H2;
 use larkwire::server::Rejected;
 use larkwire::tls::ServerTls;
 use parking_lot::Mutex;
@@ -45,7 +46,7 @@ impl TcpEdge {
         tls: &ServerTls,
         handler: impl Handler,
     ) {
-        let (edge, acceptor) = (self.clone(), TlsAcceptor::from(tls.config(&[b"h2"])));
+        let (edge, acceptor) = (self.clone(), TlsAcceptor::from(tls.config(&[DIRECT_H2, b"h2"])));
         tokio::spawn(async move {
             while let Some(Some(stream)) = edge.draining.run_until_cancelled(accepted.recv()).await {
                 let (stream, handler, this) = (acceptor.accept(stream), handler.clone(), edge.clone());
