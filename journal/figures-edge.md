@@ -1,6 +1,6 @@
 # Every run behind one edge's figures
 
-[performance.md](../docs/performance.md#one-edge) has the medians and the worst runs. Here *Larkwire* is commit b10d8a2, and *0.1.0* is 00a40c0. They ran in turn, 0.1.0 first,
+Superseded by [the figures of 0.4.0](edge-figures-of-0.4.0.md). Here *Larkwire* is commit b10d8a2, and *0.1.0* is 00a40c0. They ran in turn, 0.1.0 first,
 three times each and with no warm-up run, on an otherwise idle virtual machine with 32 cores (AMD EPYC, family 25). Its host had other tenants. No run is left out, and no answer was wrong.
 
     bench/scale/run.sh cpu --requests all small

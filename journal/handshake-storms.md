@@ -31,6 +31,7 @@ An RSA key of 4,096 bits shows it with little load on the phones. 2,000 arrive i
 | | Failed calls | p99, s | The edge's CPU, s |
 | --- | --- | --- | --- |
 | 0.3.0 | 51, 36, 36 | failed | 14, 14, 14 |
+| cbce79b, one run on eight cores | 1,461 | failed | 79 |
 | 49d4bf41 | 654, 1,512, 1,448 | failed | 79, 79, 79 |
 | **The newest first, while the oldest has waited 500 ms** | 0, 0, 0 | 8.3, 8.9, 8.2 | 10.0, 10.6, 10.0 |
 | Drop hellos after 400 ms, one run | 0 | 13.9 | 11.5 |
@@ -63,6 +64,9 @@ The storm itself, on eight cores of a busy machine, with [switches](studies/stor
 | The newest first after 100 ms, and drop after 700 | 3.9 | 2.2 |
 | Hellos get half of each turn, not 1 ms | 4.2 | 3.6 |
 | 0.3.0 | 3.4 | 1.3 |
+| cbce79b, later | 2.2, 1.9 | 1.3, 1.1 |
+
+On [a slower machine](edge-figures-of-0.4.0.md) the kept design took 4.9, 6.6 and 6.5 s, and 0.3.0 in turn with it 5.4, 9.6 and 7.6.
 
 **Wrong guess.** We thought that 1 ms a turn starved the hellos. Turns take 5 to 6 ms in a storm, so that is a fifth of the core. With more, the wait only moves to the socket, which then drops the residents' packets too.
 
