@@ -84,6 +84,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [edge-memory](edge-memory.md) | What does a phone keep resident, and which code makes parity? |
 | [idle-connections](idle-connections.md) | What does an idle phone hold? |
 | [overload](overload.md) | What does an edge do past its capacity? |
+| [handshake-storms](handshake-storms.md) | What does a worker do when thousands of phones connect at once? |
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 
 ## The proxy
@@ -116,6 +117,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [scopes](scopes.md) | What had the rules for whose key it is to keep, in 0.3.0? |
 | [one-scope-a-host](one-scope-a-host.md) | Who says whose key it is? |
 | [stated-refusals](stated-refusals.md) | Which statuses free a key? |
+| [proxies](proxies.md) | What does a refusal prove behind a proxy that repeats writes? |
 | [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
 
 ## The ledger
@@ -152,6 +154,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [campaign-stranger-who-moves](campaign-stranger-who-moves.md) | Why did the fault campaign fail once, with nothing run twice? |
 | [drill](drill.md) | How is a fleet of 400 edges checked on one machine? |
 | [losing-a-zone](losing-a-zone.md) | What do 180,000 phones see when a third of the edges and a ledger node fail together? |
+| [ten-thousand-payments](ten-thousand-payments.md) | Do 400 edges keep 10,000 payments a second while a zone goes? |
 | [power-cuts-of-format-2](power-cuts-of-format-2.md) | Does a real power cut lose a confirmed payment? |
 | [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
 | [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
@@ -175,4 +178,6 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
 | [manual](manual.md) | What left the manual, and why is it no shorter? |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | Which runs are behind today's waits? |
+| [edge-figures-of-0.4.0](edge-figures-of-0.4.0.md) | The same, for one edge's CPU, memory and capacity |
 | [release-0.3.0](release-0.3.0.md) | Which checks did 0.3.0 pass and fail? |
