@@ -58,6 +58,31 @@ A paused `sleep` dies there in the same way. Played again in the foreground, tha
 Another model, which also wrote none of the product, compared the promises with the manual again. No scene had a cache, a rate limit, a canary, a changing directory, two networks, latest values or an event stream.
 Take-overs were only in the drill, where neither edge dies. Eleven scenes, four rules and ten seeded violations were added. Regions stay with [the drill](drill.md).
 
+### The final check
+
+It ran once, on a release build of 70fe4879, on 32 virtual cores (AMD EPYC) that ran nothing else. **The campaign passed, and the audit failed one rule of time.**
+
+`scripts/faults.sh full 1 PART...` played the four PostgreSQL parts first, on 8 cores each. The five on SQLite followed, on 3 each.
+
+| Part | Ledger | Seconds | Faults | Requests | Payments | In doubt | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | SQLite | 585 | 85 | 564,620 | 53,539 | 78 | 0 |
+| 2 | SQLite | 459 | 85 | 431,767 | 41,711 | 136 | 0 |
+| 3 | SQLite | 530 | 85 | 540,959 | 48,209 | 129 | 0 |
+| 4 | SQLite | 440 | 85 | 403,689 | 39,711 | 132 | 0 |
+| 5 to 8 | PostgreSQL | 971 | 180 | 3,601,845 | 345,221 | 179 | 0 |
+| 9 | SQLite | 183 | 9 | 32,926 | 3,255 | 0 | 0 |
+| All | | | 529 | 5,575,806 | 531,646 | 654 | **0** |
+
+`audit/run.sh --seed 700 --jobs 8` ran on the other 17 cores, beside the SQLite parts, in 973 s. Its 55 scenes had 1,037 faults, 647,061 requests and 92,252 payments.
+Every rule of correctness held, and all 50 seeded violations were caught. Four of the five rules of time held.
+
+**`deadlines` broke for 2 requests of 641,138.** Both were reads in `crowd`, begun 0.1 s apart, as the first of three killed edges came back for 300 phones. They ended 1.0 and 1.1 s late, while the phones' process waited 0.82 and 1.06 s for a CPU.
+The rule allows 1 s, and the manual 2 s for an app that is short of CPU. To fit the time, each scene had half of the audit's default share of cores, and five scenes on PostgreSQL overlapped `crowd`.
+That is the likely cause, and it is not proved: the audit was not run again, and the rule is unchanged. `crowd` had passed with seed 504.
+
+F543 and F801 did not show in this run, and both are still open.
+
 ### Runs before the freeze
 
 | Code | What, and its seed | Where | Result |
