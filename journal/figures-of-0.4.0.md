@@ -6,6 +6,7 @@ a 32-core AMD EPYC virtual machine that ran nothing else. The seeds were new, an
 | Set | Commit | What |
 | --- | --- | --- |
 | First, seeds 401 to 422 | 8544bd59, before the last fixes | Whole trips with every peer, rush hour, two networks, a download |
+| Second, seeds 431 to 433 | c21b5891, with those fixes | Whole trips again, for the manual. Faults, fast transfers and the phone. nginx was left out, and Caddy and plain quiche ran only where they had had the best wait |
 | In virtual time | 49d4bf41 | Headers, the directory, long streams |
 
 ## What to doubt
@@ -31,8 +32,10 @@ a 32-core AMD EPYC virtual machine that ran nothing else. The seeds were new, an
 | | 8544bd59 | 436, 366, 437, 292, 278, 296 |
 | The idle machine, seeds 417 to 422 | 0.3.0 | 208, 203, 202, 198, 199, 196 |
 | | 8544bd59 | 203, 222, 206, 198, 203, 202 |
+| The second set, seeds 431 to 433 | 0.3.0 | 193, 189, 201 |
+| | c21b5891 | 197, 203, 198 |
 
-The leaps hit every build, even the one without the rule, so they come from the machine. About 0.7% of these requests need a second round trip, and one short stall takes that past 1%. On the idle machine the medians are 203 and 201.
+The leaps hit every build, even the one without the rule, so they come from the machine. About 0.7% of these requests need a second round trip, and one short stall takes that past 1%. On the idle machine the medians are 203 and 201, and then 198 and 193: about 2% slower.
 
 A model of the rule on rush hour's arrivals holds 0.16% of small requests. Slower forgetting would hold 0.08%, and a shortest rest of 5 s 0.03%. We changed nothing: the gain is a few milliseconds, and each variant loses more writes in a crash.
 
@@ -49,6 +52,36 @@ In `bench/faults.py short-rests`, 1,000 phones write at random, every 5 s on ave
 | Eight gaps (0.4.0) | 515 | 0.49 |
 
 So for such an app the rule saves only two fifths of the writes, and still costs its p99 a round trip.
+
+## Faults, transfers and the phone
+
+These are of the second set. The two programs ran in turn, each with all its scenes side by side. `bench/failover.py` had 300 phones in rush hour.
+
+| Three runs | 0.4.0 | 0.3.0 |
+| --- | --- | --- |
+| A tunnel of 12 s: failed of 5,300 | 0, 0, 0 | 878, 885, 879 |
+| Open writes after it, p99 / worst in s | 0.53 / 0.77, 0.55 / 0.88, 0.57 / 0.58 | none came |
+| A tunnel of 40 s: failed of 13,700 | 0, 0, 0 | 9,294, 9,298, 9,298 |
+| Open writes after it | 0.69 / **1.07**, 0.68 / 0.71, 0.76 / 0.76 | none came |
+| A sick edge: requests begun there from 2 s on | 0, **3**, 0 | 259, 142, 226 |
+| All edges sick: requests that saw a move | 3, 2, 3 | 0, 2, 3 |
+| Failed there, of 7,200 | 385, 386, 379 | 359, 368, 359 |
+| A pause: open writes, p99 / worst in s | 0.90 / **1.53**, 0.95 / 1.23, 0.88 / 1.27 | 9.8 / 17.5, 14.1 / 19.9, 14.0 / 19.0 |
+| A restart after 12 s: failed | 0, 0, 0 | 3,000 each |
+| Short rests: failed | 503, 499, 510 | 861, 839, 853 |
+| p99 of the writes before that crash, in s | 0.46 each | 0.32 each |
+| A drain, in s | 0.2, 0.4, 0.6 | 30 each |
+| A killed edge: p99 of the next 5 s / of those begun there | 0.54 / 0.60, 0.54 / 0.59, 0.55 / 0.59 | 0.55 / 0.61, 0.53 / 0.55, 0.59 / 0.63 |
+| Failed, and the repeatable among them | 302, 295, 266; none | 302, 302, 271; one in the first |
+| A frozen edge | **no result**, 0.55 / 0.60, 0.54 / 0.61 | 0.57 / 0.60, 0.54 / 0.57, 0.54 / 0.62 |
+| Failed, and the repeatable among them | no result, 289, 287; none | 304, 304, 276; one in the first |
+| 300 MB down at 300 Mbit/s and 100 ms, in Mbit/s | 225, 230, 228 | 222, 225, 228 |
+| The same up | 214, 212, 221 | 225, 222, 223 |
+| A phone's µs for a request | 472, 408, 408 | 438, 404, 400 |
+
+- One run with a frozen edge was cut off about 45 s after the fault, by our limit of 80 s on the script. With that seed, 0.3.0 gave up one repeatable request after 10 s. We guess that it is a payment that the frozen edge held, and that 0.4.0 waited for its deadline of 75 s. Nothing was kept to show it, and we did not run it again.
+- A rehearsal of 49d4bf41 on a busy machine gave the pause a p99 of 3.8 s and a worst of **18.4 s**, which we did not trace.
+- Uploads on the fast link are 4% slower than in 0.3.0, in every run. We did not look for the cause. Each transfer was one request of `larkwire fleet`, through `larkwire link --link clean --rtt-ms 100 --up-kbit 300000 --down-kbit 300000`.
 
 ## In virtual time
 
@@ -101,6 +134,83 @@ These left the manual. Its text at 49d4bf41 has their last figures, and so do [f
 ## Every run
 
 Each cell has the three seeds in order. Waits are in ms, and `x` is a percentile that falls among requests with no answer.
+
+### Whole trips, second set
+
+| Case | Stack | Small p99 | Tile p99 | MB | Cancelled, ‰ | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| airport | larkwire | 400 469 390 | 5390 5382 5362 | 415 453 468 | 64 63 78 | 0 0 0 |
+| airport | 0.3.0 | 3043 2591 2890 | 5501 5521 5448 | 408 447 463 | 63 64 76 | 0 0 0 |
+| airport | quinn | 4082 3781 4215 | 5927 6070 6910 | 441 483 503 | 108 105 127 | 0 0 0 |
+| airport | quiche-wide-down | 5140 5251 5214 | 5050 5251 5333 | 422 461 480 | 84 86 99 | 0 0 0 |
+| airport | quiche-wide | 5231 5206 5505 | 5362 5255 5394 | 423 463 481 | 81 85 98 | 0 0 0 |
+| airport | hedged-paced | 1537 1756 2024 | 8245 9396 13951 | 407 446 462 | 110 114 126 | 0 0 4 |
+| airport | hedged-wide-down | 1823 1770 1458 | 5288 5673 5300 | 436 476 495 | 85 86 99 | 0 0 0 |
+| airport | hedged-unpaced | 1684 1743 1650 | 5206 5448 5571 | 437 478 496 | 83 86 101 | 0 0 0 |
+| city | larkwire | 354 435 350 | 2779 2925 2738 | 437 478 499 | 31 33 41 | 0 0 0 |
+| city | 0.3.0 | 1335 1218 935 | 2879 3054 2875 | 430 471 491 | 31 32 41 | 0 0 0 |
+| city | quinn | 2787 4180 3817 | 4202 5698 5673 | 535 590 609 | 62 65 82 | 0 0 0 |
+| city | quiche-wide-down | 2982 3525 3045 | 3428 3785 3506 | 432 474 495 | 51 48 64 | 0 0 0 |
+| city | quiche-wide | 3281 3678 3285 | 3424 3846 3899 | 434 476 496 | 51 47 65 | 0 0 0 |
+| city | hedged-paced | 3131 1868 1343 | 6148 5632 6238 | 431 472 490 | 65 68 76 | 0 0 0 |
+| city | hedged-wide-down | 1576 1845 x | 3535 4006 5362 | 446 488 504 | 51 51 72 | 0 0 18 |
+| city | hedged-unpaced | 1541 1867 1466 | 4731 3731 3566 | 448 490 511 | 49 49 64 | 0 0 0 |
+| city, priority | larkwire | 359 423 353 | 2777 2937 2775 | 434 475 496 | 32 32 43 | 0 0 0 |
+| city, priority | 0.3.0 | 625 651 617 | 2941 3052 2925 | 433 474 494 | 31 31 40 | 0 0 0 |
+| city, priority | quinn | 2082 2331 2363 | 3961 4522 6590 | 540 588 617 | 60 67 76 | 0 0 0 |
+| city, priority | quiche | 1850 2408 1809 | 6152 6492 5435 | 421 458 476 | 61 69 77 | 0 5 0 |
+| city, priority | quiche-wide-down | 2030 2554 2619 | 3484 3678 4139 | 433 474 495 | 51 49 65 | 0 0 0 |
+| city, priority | quiche-wide | 1975 2012 2836 | 4041 3426 4280 | 434 477 497 | 50 49 65 | 0 0 0 |
+| city, priority | hedged-paced | 2195 1904 1623 | 5444 5886 8405 | 435 474 488 | 61 63 83 | 0 0 0 |
+| city, priority | hedged-wide-down | 1888 1891 1862 | 3852 3615 4114 | 447 488 510 | 50 50 63 | 0 0 0 |
+| city, priority | hedged-unpaced | 1931 1652 1594 | 5165 3619 4033 | 448 489 512 | 51 49 64 | 0 0 0 |
+| city, tunnels | larkwire | 15843 13681 16212 | 11510 7832 11641 | 414 457 469 | 81 73 97 | 0 0 0 |
+| city, tunnels | 0.3.0 | x x x | x 7832 x | 402 448 455 | 77 71 81 | 166 65 308 |
+| city, tunnels | quinn | 20333 19038 20333 | 12935 11231 15114 | 507 562 576 | 138 115 157 | 0 0 4 |
+| city, tunnels | quiche-wide-down | x x x | 18678 11321 23790 | 391 444 434 | 140 107 168 | 22 18 16 |
+| city, tunnels | quiche-wide | 42107 28475 x | 18170 11280 21053 | 396 445 443 | 134 107 159 | 5 13 25 |
+| city, tunnels | caddy | x x x | 25100 29802 x | 215 239 246 | 592 584 571 | 18 68 136 |
+| city, tunnels | hedged-paced | x 46039 65700 | 18170 11321 23790 | 389 439 427 | 157 130 190 | 34 13 12 |
+| city, tunnels | hedged-wide-down | x 30196 x | 18170 11321 19251 | 407 455 447 | 132 113 175 | 14 13 17 |
+| city, tunnels | hedged-unpaced | x x x | 18678 12157 23790 | 404 456 454 | 152 113 163 | 30 19 35 |
+| indoors-weak | larkwire | 3496 3582 3533 | 6640 6762 6443 | 415 454 476 | 75 83 84 | 0 0 0 |
+| indoors-weak | 0.3.0 | 3906 3686 3670 | 6820 6918 6377 | 408 448 469 | 74 80 85 | 0 0 0 |
+| indoors-weak | quinn | 6070 7795 7750 | 8995 11321 9372 | 435 476 506 | 123 132 135 | 0 0 0 |
+| indoors-weak | quiche-wide-down | 7074 15327 6762 | 7258 7578 6869 | 415 451 476 | 98 114 113 | 0 10 0 |
+| indoors-weak | quiche-wide | 7336 6930 7512 | 7770 7086 7619 | 416 454 477 | 97 108 115 | 0 0 3 |
+| indoors-weak | hedged-paced | 4370 10355 6160 | 11133 13672 11534 | 383 417 447 | 161 173 155 | 0 6 0 |
+| indoors-weak | hedged-wide-down | 7930 4964 4731 | 8929 7754 7496 | 423 469 489 | 111 108 112 | 0 0 0 |
+| indoors-weak | hedged-unpaced | 4192 4227 4727 | 7483 7700 7619 | 431 469 491 | 94 108 113 | 0 0 0 |
+| train-a | larkwire | 27673 26247 27656 | 18940 19956 16654 | 338 399 405 | 232 182 211 | 0 0 0 |
+| train-a | 0.3.0 | x x x | x x x | 329 385 397 | 215 169 196 | 231 253 184 |
+| train-a | quinn | 42107 x 44728 | 23069 23118 20218 | 390 433 455 | 295 263 268 | 11 39 3 |
+| train-a | quiche-wide-down | 55280 34832 38175 | 23953 19972 18432 | 353 412 417 | 264 214 227 | 3 0 2 |
+| train-a | quiche-wide | 59474 40534 38699 | 23953 19972 17269 | 351 408 418 | 269 216 225 | 4 7 0 |
+| train-a | hedged-paced | 28328 27001 28787 | 23953 19972 19988 | 300 348 362 | 343 311 305 | 0 0 4 |
+| train-a | hedged-wide-down | x 32801 29491 | 19530 19972 18498 | 368 420 430 | 262 221 229 | 15 0 0 |
+| train-a | hedged-unpaced | 29786 30540 30294 | 19530 20824 17564 | 367 422 429 | 266 219 228 | 0 0 0 |
+| train-b | larkwire | 6636 6623 8544 | 17154 17351 16876 | 367 386 391 | 204 231 242 | 0 0 0 |
+| train-b | 0.3.0 | 7717 8864 10838 | 17154 14819 16294 | 358 384 383 | 205 220 238 | 0 0 0 |
+| train-b | quinn | x 23986 x | 28017 18104 17498 | 422 465 456 | 302 338 357 | 20 3 18 |
+| train-b | quiche-wide-down | 19431 x 20677 | 19710 18104 16794 | 372 393 406 | 249 288 287 | 0 25 0 |
+| train-b | quiche-wide | 26083 22692 22233 | 19710 17727 16876 | 372 397 400 | 252 273 294 | 1 2 3 |
+| train-b | hedged-paced | 11813 29884 17580 | 21692 23183 22004 | 262 276 296 | 420 451 438 | 0 0 0 |
+| train-b | hedged-wide-down | 12894 18711 15671 | 19710 17990 17072 | 379 409 406 | 255 287 308 | 0 0 3 |
+| train-b | hedged-unpaced | 14066 15401 21250 | 19710 17973 17285 | 379 411 409 | 263 282 304 | 0 0 9 |
+
+### Starts, second set
+
+| Case | Stack | Launch p50 | p99 | Return p50 | p99 | Restart p50 | p99 | A return's tiles p50 | p99 | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| city | larkwire | 311 311 314 | 512 504 509 | 153 153 156 | 364 328 351 | 310 311 314 | 522 517 502 | 636 636 646 | 989 980 1010 | 0 0 0 |
+| city | 0.3.0 | 445 444 451 | 735 1016 1362 | 302 304 303 | 755 746 677 | 444 446 448 | 906 914 1099 | 764 767 765 | 1290 1282 1307 | 0 0 0 |
+| city | quinn | 429 427 435 | 4485 2677 2570 | 180 197 181 | 5145 2542 2058 | 180 191 185 | 2439 3631 2090 | 974 966 986 | 5001 5001 5001 | 0 0 0 |
+| city | quiche-wide-down | 342 347 340 | 4952 3451 4155 | 190 192 188 | 3600 2092 3086 | 189 188 190 | 2699 2429 2490 | 892 878 878 | 5001 3406 3756 | 1 0 9 |
+| city | quiche-wide | 532 341 341 | 3924 3910 3363 | 200 201 187 | 3992 5583 3363 | 192 191 188 | 2327 4198 3293 | 864 866 865 | 4551 5001 4272 | 0 0 0 |
+| city | caddy | 509 487 553! | 3596 3676 3690 | 179 188 221 | 3152 2675 2922 | 188 188 227 | 2802 3432 2527 | 3451 3342 3537 | 5001 5001 5001 | 0 0 0 |
+| city | hedged-paced | 310 314 314 | 2744 3295 4137 | 166 168 168 | 3043 5681 2777 | 166 168 167 | 2734 2740 2073 | 1464 1497 1487 | 5001 5001 5001 | 4 3 3 |
+| city | hedged-wide-down | 308 308 310 | 3975 4153 4653 | 166 167 169 | 2742 2787 2187 | 165 169 171 | 3033 3396 2057 | 902 882 886 | 3525 3703 3863 | 0 10 5 |
+| city | hedged-unpaced | 308 308 309 | 3867 4026 3688 | 166 167 168 | 2101 1988 1943 | 168 166 168 | 2406 2236 2906 | 854 853 868 | 3432 3138 2918 | 24 0 7 |
 
 ### Whole trips, first set
 
