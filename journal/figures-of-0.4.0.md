@@ -12,7 +12,7 @@ a 32-core AMD EPYC virtual machine that ran nothing else. The seeds were new, an
 ## What to doubt
 
 - The fleet of 0.3.0 (976cd9b) cannot replay whole trips, and nor can the baseline's (393f68a). There, "0.3.0" is ff35760, the first commit that can, and the baseline is absent. Elsewhere both are the real programs.
-- The peers run on our drivers, and were [tuned on rush hour](peers.md) alone. Some of quiche's starts [stall for a reason that we did not find](whole-trips.md#the-peers-at-their-best), and starts are a tenth of the small requests. So its p99s may be too high. quinn's are about the same.
+- The peers run on our drivers, and were [tuned on rush hour](peers.md) alone. Some of quiche's starts [stall for a reason that we did not find](whole-trips.md#the-peers-at-their-best), and starts are about an eighth of the small requests. So its p99s may be too high. quinn's are about the same.
 - nginx and Caddy serve a stock client, and cannot fill these links. They leave 52 to 84% of a trip's requests to be cancelled.
 - A cancelled tile counts as its wait until the pan, which caps the tiles' p99 on slow links. Read it beside the share that was cancelled.
 - The host sometimes took CPU away. A `!` marks a run in which 1% of packets left the link over 5 ms late. Such runs count like the others, but for the void set below.
