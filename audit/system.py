@@ -252,7 +252,7 @@ class System:
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
-        more += "cache = true\n" * setup.cache
+        more += "cache = true\n" * setup.cache + "hedge = true\n" * (not setup.released)
         if self.rate_limit:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):

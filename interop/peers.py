@@ -109,7 +109,8 @@ class Stage:
         if self.server == "nginx":
             config.write_text(NGINX.format(user="user root;" * (os.geteuid() == 0), folder=rig.folder, **values))
             return ["nginx", "-e", "stderr", "-c", config]
-        config = rig.edge_config(self.address(port), f"http://{backend}", f"key_log = true\n{values['settings']}")
+        settings = f"key_log = true\n{values['settings']}"
+        config = rig.edge_config(self.address(port), f"http://{backend}", settings, hedge=self.server != "released")
         return ["env", f"SSLKEYLOGFILE={self.key_log}", PROGRAMS[self.server], "edge", f"--config={config}"]
 
     def fetch(self, *flags: str) -> None:

@@ -32,7 +32,7 @@ openssl req -x509 -subj /CN=edge.test -addext subjectAltName=DNS:edge.test -adde
     -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
 LLVM_PROFILE_FILE=$work/lab/%p.profraw
 serve backend
-LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --workers 1 --cache /map \
+LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --workers 1 --hedge --cache /map \
     --cert "$work/cert.pem" --key "$work/key.pem" --ledger "$work/ledger"
 # One app of three has its tiles cached. The held-out apps stay unseen.
 for load in "--kind trips --apps tuning --seconds 25 --link city" "--seconds 8 --link city" "--seconds 3 --standard"; do

@@ -94,7 +94,7 @@ class Centre:
             f"listen = '127.0.0.1:0'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\n"
             f"workers = {self.site.workers}\n[pool.stable]\nbackends = {stable}\n{resolvers}\n"
             f"[pool.next]\nbackends = ['http+srv://_http._tcp.test', 'h2c+srv://_h2c._tcp.test']\n{resolvers}\n"
-            f"[[route]]\npool = 'stable'\n[[route.canary]]\npool = 'next'\npercent = {percent}\n"
+            f"[[route]]\npool = 'stable'\nhedge = true\n[[route.canary]]\npool = 'next'\npercent = {percent}\n"
         )
 
     def replace(self, old: Server) -> None:

@@ -217,7 +217,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=4, help="the edge's")
     parser.add_argument("--reads-body-first", action="store_true", help="set the route's backend_reads_body_first")
     args = parser.parse_args()
-    rules = "require_key = false" + "\nbackend_reads_body_first = true" * args.reads_body_first
+    rules = "require_key = false\nhedge = true" + "\nbackend_reads_body_first = true" * args.reads_body_first
     if socket.if_nameindex() == [(1, "lo")]:
         shell("ip link set lo up")
     for case in args.cases:

@@ -146,9 +146,7 @@ class Rig:
         program = self.edges.get(kind.removesuffix(CACHING))
         if not program or not kind.endswith(CACHING):
             return True
-        return (
-            "--cache " in subprocess.run([program, "edge", "--help"], check=True, capture_output=True, text=True).stdout
-        )
+        return "--cache" in edge_flags(program)
 
     @contextlib.contextmanager
     def site(self, kind: str, workers: int, cpus: Cpus, pinned: bool = True) -> Iterator["Site"]:
@@ -192,6 +190,7 @@ class Site:
             flags = ["--workers", workers, "--backend", f"http://{self.backend.address}"]
             flags += ["--cache", TILE_PREFIX, "--cache-budget", f"{rig.cache_mib}MiB"] if has_cache else []
             program = rig.edges.get(kind, rig.larkwire)
+            flags += {"--hedge"} & edge_flags(program)
             return self.serve(cpus, program, "edge", *pems, *flags, "--ledger", rig.new_file("db"))
 
         if kind in rig.edges:
@@ -266,6 +265,12 @@ class Site:
             process.kill if command[0] in (self.rig.lab, *self.rig.edges.values()) else process.terminate
         )
         return process
+
+
+def edge_flags(program: str) -> set[str]:
+    """Those that a build knows."""
+    usage = subprocess.run([program, "edge", "--help"], check=True, capture_output=True, text=True).stdout
+    return set(re.findall(r"--[\w-]+", usage))
 
 
 def udp_sockets(address: str) -> list[list[str]]:

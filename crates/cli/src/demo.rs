@@ -287,7 +287,7 @@ async fn start_servers(args: &Args, run: &Run, history: &Path, cast: &mut Cast) 
     anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr).trim());
     for number in 1..=EDGES {
         let mut command = stage.edge(ANY_PORT, backend, ledger);
-        command.args(["--refused-statuses", "none"]);
+        command.args(["--refused-statuses", "none", "--hedge"]);
         let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
         let address = edge.address().to_string();
         cast.edges.push(edge);

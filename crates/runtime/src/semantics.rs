@@ -15,6 +15,15 @@ pub fn profile(method: &Method, headers: &HeaderMap) -> Profile {
     Profile::new(method.as_str().as_bytes(), headers.contains_key(KEY), priority)
 }
 
+/// Whether a backend may run a request as the method that the field with this `name` gives, whatever its own is.
+pub fn overrides_method(name: &[u8]) -> bool {
+    let mut last = name.rsplit(|byte| b"-_".contains(byte));
+    matches!(
+        (last.next(), last.next()),
+        (Some(b"override"), Some(b"method")) | (Some(b"method"), Some(b"http"))
+    )
+}
+
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).
 #[inline]
 pub fn is_bodiless(answers_head: bool, status: StatusCode) -> bool {

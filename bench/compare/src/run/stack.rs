@@ -171,7 +171,8 @@ impl Stack {
             Kind::Caddy => command.args(["serve-caddy", "--backend", &backend, "--program"]).arg(program),
             Kind::Larkwire | Kind::Baseline | Kind::StockClient => command
                 .args(["edge", "--workers", "2", "--backend", &format!("http://{backend}"), "--ledger"])
-                .arg(stage.file("ledger.sqlite")),
+                .arg(stage.file("ledger.sqlite"))
+                .args(self.hedge_flag()?),
         };
         command
             .args(["--listen", "127.0.0.1:0", "--cert"])
@@ -179,6 +180,12 @@ impl Stack {
             .arg("--key")
             .arg(stage.key());
         Ok(command)
+    }
+
+    /// A build that lacks the flag hedges unasked.
+    fn hedge_flag(&self) -> anyhow::Result<Option<&'static str>> {
+        let help = std::process::Command::new(&self.program).args(["edge", "--help"]).output()?;
+        Ok(String::from_utf8_lossy(&help.stdout).contains("--hedge").then_some("--hedge"))
     }
 
     fn flags_for(&self, end: &str) -> impl Iterator<Item = String> {

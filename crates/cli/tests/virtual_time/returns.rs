@@ -45,7 +45,7 @@ async fn away(world: &World) -> Client {
 
 #[tokio::test]
 async fn a_read_takes_one_round_trip_and_its_backend_is_told_that_it_is_early() {
-    let world = World::start(seconds(0), "", "").await;
+    let world = World::start(seconds(0), "", "hedge = true").await;
     let phone = away(&world).await;
     for mark in ["1", "none"] {
         let response = takes(ROUND_TRIP, phone.send(request("GET", "/mark", ""))).await;
@@ -55,7 +55,7 @@ async fn a_read_takes_one_round_trip_and_its_backend_is_told_that_it_is_early() 
 
 #[tokio::test]
 async fn a_route_that_hedges_nothing_holds_the_read_until_the_handshake_ends() {
-    let world = World::start(seconds(0), "", "hedge = false").await;
+    let world = World::start(seconds(0), "", "").await;
     let phone = away(&world).await;
     let response = takes(2 * ROUND_TRIP, phone.send(request("GET", "/mark", ""))).await;
     assert_eq!(text(response.unwrap()).await, "none");
@@ -63,7 +63,7 @@ async fn a_route_that_hedges_nothing_holds_the_read_until_the_handshake_ends() {
 
 #[tokio::test]
 async fn the_edge_asks_again_after_a_425_unless_the_mark_was_an_earlier_hops() {
-    let world = World::start(seconds(0), "", "").await;
+    let world = World::start(seconds(0), "", "hedge = true").await;
     let phone = away(&world).await;
     let response = takes(2 * ROUND_TRIP, phone.send(request("GET", "/wary", ""))).await.unwrap();
     assert_eq!((gist(&response), world.executions()), ((200, None), 2));
@@ -77,7 +77,8 @@ async fn the_edge_asks_again_after_a_425_unless_the_mark_was_an_earlier_hops() {
 
 #[tokio::test]
 async fn a_read_that_is_repeated_after_a_425_counts_once() {
-    let world = World::start(seconds(0), "", "rate_limit = { requests = 1, per = '1000h' }").await;
+    let world =
+        World::start(seconds(0), "", "hedge = true\nrate_limit = { requests = 1, per = '1000h' }").await;
     let phone = away(&world).await;
     let response = phone.send(request("GET", "/wary", "")).await.unwrap();
     assert_eq!((gist(&response), world.executions()), ((200, None), 2));
@@ -85,7 +86,7 @@ async fn a_read_that_is_repeated_after_a_425_counts_once() {
 
 #[tokio::test]
 async fn a_write_and_a_payment_wait_for_the_handshake_and_run_once() {
-    let world = World::start(seconds(0), "", "").await;
+    let world = World::start(seconds(0), "", "hedge = true").await;
     let mut payment = request("POST", "/work", "12.50");
     payment.extensions_mut().insert(Keyed);
     for write in [request("PUT", "/work", ""), payment] {

@@ -1,5 +1,7 @@
 //! Whether a request may be sent again after it may have reached a backend.
 
+use larkwire::semantics;
+
 use crate::head::Head;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,15 +15,20 @@ pub(crate) enum Delivery {
     Keyed,
 }
 
-/// Shows that a request is a read with no key. Being idempotent is not enough: the copy of a PUT or DELETE may be
-/// refused because the first was applied, and the first may still be applied after a later write.
+/// Shows that a request is a read with no key and no other method in a header. Being idempotent is not enough: the copy
+/// of a PUT or DELETE may be refused because the first was applied, and the first may still be applied after a later write.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Harmless(());
 
 impl Delivery {
     /// For a request that is no payment.
     pub(crate) fn of(head: &Head) -> Self {
-        if head.profile.is_harmless() { Self::Repeatable(Harmless(())) } else { Self::AtMostOnce }
+        let is_overridden = head.fields().any(|(name, _)| semantics::overrides_method(name));
+        if head.profile.is_harmless() && !is_overridden {
+            Self::Repeatable(Harmless(()))
+        } else {
+            Self::AtMostOnce
+        }
     }
 
     pub(super) fn harmless(self) -> Option<Harmless> {

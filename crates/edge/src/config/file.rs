@@ -162,6 +162,8 @@ pub(crate) struct RouteSettings {
     /// Serves shareable responses from memory, which spares the backends every hit. It is off because a hit skips a
     /// backend's own check of the caller. Turn it on for tiles and the like. See `journal/cache.md`.
     pub(crate) cache: bool,
+    /// Sends a late read to a second backend, and runs early data at once, which saves a returning phone a round trip. It
+    /// is off because either can run a read twice. Turn it on where reads have no effects. See `journal/true-outcomes.md`.
     pub(crate) hedge: bool,
     pub(crate) rate_limit: Option<RateSettings>,
     pub(crate) require_key: bool,
@@ -237,7 +239,7 @@ impl Default for RouteSettings {
             max_body: None,
             streaming: false,
             cache: false,
-            hedge: true,
+            hedge: false,
             rate_limit: None,
             require_key: false,
             refused_statuses: None,

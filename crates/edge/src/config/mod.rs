@@ -71,6 +71,8 @@ pub struct Flags {
     pub admin: Option<SocketAddr>,
     /// The statuses that the backend gives only before it acts, if the operator has said. They free a payment's key.
     pub refused_statuses: Option<Vec<u16>>,
+    /// Whether reads have no effects, so that one may go to a second backend or run as early data.
+    pub hedge: bool,
     /// The path prefixes under which shareable responses are cached.
     pub cache: Vec<String>,
     /// The cache's memory, such as `2GiB`. The default is an eighth of the machine's.
@@ -141,6 +143,7 @@ impl Config {
             ..PoolSettings::default()
         };
         let mut route = RouteSettings::default();
+        route.hedge = flags.hedge;
         if let Some(codes) = flags.refused_statuses {
             let statuses: Result<_, _> = codes.into_iter().map(RefusedStatus::try_from).collect();
             let statuses = statuses.map_err(|cause| ConfigError(format!("--refused-statuses: {cause}")))?;

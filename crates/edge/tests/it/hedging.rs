@@ -4,6 +4,7 @@ use futures_util::future::join_all;
 
 use crate::support::{KEY, Mock, Site, eventually, get, one_route, payment, request, soon, with};
 
+const HEDGE: &str = "hedge = true";
 const UNAVAILABLE: &str = "HTTP/1.1 503 \r\ncontent-length: 0\r\n\r\n";
 
 /// The first request goes to the first backend.
@@ -15,7 +16,7 @@ async fn two_backends(rules: &str) -> (Site, Mock, Mock) {
 
 #[tokio::test]
 async fn a_late_safe_request_is_answered_by_another_backend_and_cancelled_at_the_first() {
-    let (site, mut late, mut quick) = two_backends("").await;
+    let (site, mut late, mut quick) = two_backends(HEDGE).await;
     quick.always("quick");
     let (answer, held) = (site.send(get("/")), late.next().await);
     assert_eq!(soon("an answer", answer).await.unwrap().body, "quick");
@@ -24,7 +25,7 @@ async fn a_late_safe_request_is_answered_by_another_backend_and_cancelled_at_the
 
 #[tokio::test]
 async fn a_first_attempt_can_still_win_and_a_failed_hedge_harms_nothing() {
-    let (site, mut first, mut second) = two_backends("").await;
+    let (site, mut first, mut second) = two_backends(HEDGE).await;
     let (answer, held) = (site.send(get("/")), first.next().await);
     let mut hedge = second.next().await;
     hedge.write(UNAVAILABLE).await;
@@ -36,11 +37,13 @@ async fn a_first_attempt_can_still_win_and_a_failed_hedge_harms_nothing() {
 #[tokio::test]
 async fn nothing_keyed_or_unsafe_reaches_a_second_backend_even_when_the_first_is_out() {
     let cases = [
-        (payment(), ""),
-        (request("POST", "/", &[], "x"), ""),
-        (request("PUT", "/", &[], "x"), ""),
-        (with(get("/"), &[("idempotency-key", KEY)]), ""),
+        (payment(), HEDGE),
+        (request("POST", "/", &[], "x"), HEDGE),
+        (request("PUT", "/", &[], "x"), HEDGE),
+        (with(get("/"), &[("idempotency-key", KEY)]), HEDGE),
+        (with(get("/"), &[("x-http-method-override", "DELETE")]), HEDGE),
         (get("/"), "hedge = false"),
+        (get("/"), ""),
     ];
     let case = async |(request, rules)| {
         let (site, mut frozen, spare) = two_backends(rules).await;
@@ -56,7 +59,7 @@ async fn nothing_keyed_or_unsafe_reaches_a_second_backend_even_when_the_first_is
 
 #[tokio::test]
 async fn requests_at_a_frozen_backend_all_move_whatever_the_budget() {
-    let (site, mut frozen, mut well) = two_backends("").await;
+    let (site, mut frozen, mut well) = two_backends(HEDGE).await;
     frozen.set_healthy(false);
     let answers: Vec<_> = (0..60).map(|_| site.send(get("/"))).collect();
     let _held = frozen.next().await;
@@ -67,7 +70,7 @@ async fn requests_at_a_frozen_backend_all_move_whatever_the_budget() {
 
 #[tokio::test]
 async fn a_backend_that_answers_503_is_ejected_and_returns_when_it_works() {
-    let (site, mut failing, mut well) = two_backends("").await;
+    let (site, mut failing, mut well) = two_backends(HEDGE).await;
     well.always("well");
     let (script, mut next) = (std::sync::Mutex::new(UNAVAILABLE), failing.take_exchanges());
     let post = || site.ask(request("POST", "/", &[], ()));

@@ -47,7 +47,7 @@ async fn a_broken_read_goes_to_another_backend_even_if_that_is_busier() {
 #[tokio::test]
 async fn a_hedge_replaces_no_answer_with_a_worse_one() {
     let case = async |(first_status, hedge_status, kept): (u16, u16, u16)| {
-        let (site, mut first, mut second) = two_backends("").await;
+        let (site, mut first, mut second) = two_backends("hedge = true").await;
         let response = |status| format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n");
         let (answer, mut held) = (site.send(get("/")), first.next().await);
         second.next().await.respond(response(hedge_status)).await;

@@ -160,7 +160,7 @@ impl Rig {
             pool.load.backends = {backends:?}
             pool.probes.backends = ["http://{gatehouse}"]
             route = [
-                {{ path = "/", pool = "load" }},
+                {{ path = "/", pool = "load", hedge = true }},
                 {{ path = "{prefix}", pool = "probes", refused_statuses = [401], body_timeout = "2s" }},
             ]
             "#
