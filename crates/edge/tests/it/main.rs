@@ -19,6 +19,7 @@ mod held_bodies;
 mod http1;
 mod http2;
 mod late_readers;
+mod names;
 mod never_indexed;
 mod one_phone;
 mod operations;

@@ -3,23 +3,21 @@
 //! Each question keeps its own last good answer, so trouble with one takes no address away.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hickory_resolver::config::{NameServerConfig, ResolveHosts, ResolverConfig, ResolverOpts};
-use hickory_resolver::net::runtime::TokioRuntimeProvider;
-use hickory_resolver::proto::op::Query;
-use hickory_resolver::proto::rr::{Name, RData, Record, RecordType};
-use hickory_resolver::{Hosts, TokioResolver, system_conf};
+use hickory_resolver::proto::rr::{Name, RData, RecordType};
 use http::uri::Authority;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::servers::Servers;
+use super::system;
 use crate::backend::endpoint::{Endpoint, Listing};
 use crate::config::{Address, BackendUrl, Place};
 
@@ -28,7 +26,6 @@ const SHORTEST_TTL: Duration = Duration::from_secs(1);
 const LONGEST_TTL: Duration = Duration::from_secs(30);
 /// A server that is starting may deny a name, so that counts only when it has been said this often in a row.
 const DENIALS: u8 = 3;
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Once one family of addresses has come, the other is waited for this long. Some servers drop questions for AAAA.
 const OTHER_FAMILY: Duration = Duration::from_millis(500);
 const TARGETS_AT_ONCE: usize = 16;
@@ -38,16 +35,23 @@ type Answers = HashMap<(Name, RecordType), Answer>;
 
 #[derive(Clone)]
 struct Answer {
-    /// With its search domain. Later questions name it, or a failure here would pass for the next domain's denial.
-    full_name: Name,
     records: Vec<RData>,
+    /// Of an answer that the system gave.
+    canonical_name: Option<String>,
     denials: u8,
+}
+
+impl Answer {
+    fn new(mut records: Vec<RData>, canonical_name: Option<String>) -> Option<Self> {
+        // Servers shuffle them.
+        records.sort_by_cached_key(RData::to_string);
+        records.dedup();
+        (!records.is_empty()).then_some(Self { records, canonical_name, denials: 0 })
+    }
 }
 
 /// One look at all of a URL's records.
 struct Round<'a> {
-    resolver: TokioResolver,
-    hosts: Hosts,
     earlier: &'a Answers,
     found: Mutex<Found>,
 }
@@ -60,7 +64,7 @@ struct Found {
     has_gap: bool,
 }
 
-/// With no `resolvers`, those of the system are asked. While it `is_urgent`, no TTL is waited for.
+/// With no `resolvers`, the system is asked. While it `is_urgent`, no TTL is waited for.
 pub(super) async fn follow(
     url: BackendUrl,
     resolvers: Vec<SocketAddr>,
@@ -104,11 +108,8 @@ async fn look_up(
     resolvers: Vec<SocketAddr>,
     earlier: &Answers,
 ) -> Result<(Vec<Listing>, Found), String> {
-    let made =
-        tokio::task::spawn_blocking(move || (resolver(&resolvers), Hosts::from_system().unwrap_or_default()));
-    let (resolver, hosts) = made.await.map_err(|error| error.to_string())?;
     let found = Found { answers: Answers::new(), ttl: LONGEST_TTL, trouble: None, has_gap: false };
-    let round = Round { resolver: resolver?, hosts, earlier, found: found.into() };
+    let round = Round { earlier, found: found.into() };
     let authority = authority(url).map_err(|error| error.to_string())?;
     let endpoint = |ip, port| Endpoint {
         scheme: url.scheme,
@@ -118,32 +119,20 @@ async fn look_up(
     let listings = match &url.place {
         Place::At(address) => vec![Endpoint::at(url.scheme, address.clone()).into()],
         Place::Host(name, port) => {
-            round.addresses(name).await.into_iter().map(|ip| endpoint(ip, *port).into()).collect()
+            let records = if resolvers.is_empty() {
+                round.system_addresses(name).await
+            } else {
+                round.addresses(&servers(resolvers).await?, name).await
+            };
+            records.iter().filter_map(RData::ip_addr).map(|ip| endpoint(ip, *port).into()).collect()
         }
-        Place::Service(name) => round.service(name, endpoint).await,
+        Place::Service(name) => round.service(&servers(resolvers).await?, name, endpoint).await,
     };
     Ok((listings, round.found.into_inner()))
 }
 
-/// It is made for each round, so that it caches nothing and a change of `resolv.conf` is followed.
-fn resolver(addresses: &[SocketAddr]) -> Result<TokioResolver, String> {
-    let server = |address: &SocketAddr| {
-        let mut server = NameServerConfig::udp_and_tcp(address.ip());
-        server.connections.iter_mut().for_each(|connection| connection.port = address.port());
-        server
-    };
-    let of = |addresses: &[SocketAddr]| {
-        (ResolverConfig::from_name_servers(addresses.iter().map(server).collect()), ResolverOpts::default())
-    };
-    let (config, mut options) = match addresses {
-        // resolv.conf(5) means this server when it names none.
-        [] => system_conf::read_system_conf().unwrap_or_else(|_| of(&[(Ipv4Addr::LOCALHOST, 53).into()])),
-        _ => of(addresses),
-    };
-    options.timeout = options.timeout.min(QUESTION_TIMEOUT);
-    options.use_hosts_file = ResolveHosts::Never;
-    let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
-    builder.with_options(options).build().map_err(|error| error.to_string())
+async fn servers(stated: Vec<SocketAddr>) -> Result<Servers, String> {
+    tokio::task::spawn_blocking(|| Servers::new(stated)).await.map_err(|error| error.to_string())?
 }
 
 /// A service's certificate is for its own domain, since DNS could name any target (RFC 9525 section 6.1.1).
@@ -160,8 +149,13 @@ fn authority(url: &BackendUrl) -> Result<Authority, http::uri::InvalidUri> {
 }
 
 impl Round<'_> {
-    async fn service(&self, name: &Name, endpoint: impl Fn(IpAddr, u16) -> Endpoint) -> Vec<Listing> {
-        let reply = self.ask(name, RecordType::SRV).await;
+    async fn service(
+        &self,
+        servers: &Servers,
+        name: &Name,
+        endpoint: impl Fn(IpAddr, u16) -> Endpoint,
+    ) -> Vec<Listing> {
+        let reply = self.ask(servers, name, RecordType::SRV).await;
         let records = self.believe(name, [(RecordType::SRV, reply)]);
         let turns = Semaphore::new(TARGETS_AT_ONCE);
         let mut targets = Vec::new();
@@ -173,13 +167,13 @@ impl Round<'_> {
                 let turns = &turns;
                 targets.push(async move {
                     let _turn = turns.acquire().await;
-                    (self.addresses(&record.target).await, record)
+                    (self.addresses(servers, &record.target).await, record)
                 });
             }
         }
         let mut listings = Vec::new();
         for (addresses, record) in join_all(targets).await {
-            listings.extend(addresses.into_iter().map(|ip| Listing {
+            listings.extend(addresses.iter().filter_map(RData::ip_addr).map(|ip| Listing {
                 endpoint: endpoint(ip, record.port),
                 priority: record.priority,
                 weight: record.weight.max(1).into(),
@@ -188,23 +182,32 @@ impl Round<'_> {
         listings
     }
 
+    /// The system tells no TTL, so it is asked as often as the shortest would have it.
+    async fn system_addresses(&self, name: &Name) -> Vec<RData> {
+        let last = self.earlier.get(&(name.clone(), RecordType::ANY));
+        let reply = system::look_up(&name.to_ascii(), last.and_then(|it| it.canonical_name.as_deref())).await;
+        let answer = |host: system::Host| {
+            Answer::new(host.addresses.into_iter().map(RData::from).collect(), host.canonical_name)
+        };
+        self.found.lock().ttl = SHORTEST_TTL;
+        self.believe(name, [(RecordType::ANY, reply.map(|host| host.and_then(answer)))])
+    }
+
     /// A name in the hosts file has only the addresses there.
-    async fn addresses(&self, name: &Name) -> Vec<IpAddr> {
-        let listed =
-            FAMILIES.map(|family| self.hosts.lookup_static_host(&Query::query(name.clone(), family)));
-        let mut records: Vec<_> =
-            listed.iter().flatten().flat_map(|it| it.answers()).map(|it| it.data.clone()).collect();
-        if records.is_empty() {
-            let has_come = Semaphore::new(0);
-            let [four, six] = FAMILIES.map(|family| self.ask_family(name, family, &has_come));
-            let (four, six) = tokio::join!(four, six);
-            records = self.believe(name, [(RecordType::A, four), (RecordType::AAAA, six)]);
+    async fn addresses(&self, servers: &Servers, name: &Name) -> Vec<RData> {
+        let listed = FAMILIES.map(|family| servers.listed(name, family)).concat();
+        if !listed.is_empty() {
+            return listed;
         }
-        records.iter().filter_map(RData::ip_addr).collect()
+        let has_come = Semaphore::new(0);
+        let [four, six] = FAMILIES.map(|family| self.ask_family(servers, name, family, &has_come));
+        let (four, six) = tokio::join!(four, six);
+        self.believe(name, [(RecordType::A, four), (RecordType::AAAA, six)])
     }
 
     async fn ask_family(
         &self,
+        servers: &Servers,
         name: &Name,
         family: RecordType,
         has_come: &Semaphore,
@@ -215,7 +218,7 @@ impl Round<'_> {
         };
         tokio::select! {
             biased;
-            reply = self.ask(name, family) => {
+            reply = self.ask(servers, name, family) => {
                 has_come.add_permits(matches!(reply, Ok(Some(_))).into());
                 reply
             }
@@ -224,27 +227,13 @@ impl Round<'_> {
     }
 
     /// `None` if the server says that there are no such records.
-    async fn ask(&self, name: &Name, kind: RecordType) -> Result<Option<Answer>, String> {
-        let known =
-            [kind].into_iter().chain(FAMILIES).find_map(|kind| self.earlier.get(&(name.clone(), kind)));
-        let lookup = match self.resolver.lookup(known.map_or(name, |it| &it.full_name).clone(), kind).await {
-            Ok(lookup) => lookup,
-            Err(error) if error.is_no_records_found() => return Ok(None),
-            Err(error) => return Err(format!("{kind} records of {name}: {error}")),
-        };
-        let ttls = lookup.answers().iter().map(|record| Duration::from_secs(record.ttl.into()));
+    async fn ask(&self, servers: &Servers, name: &Name, kind: RecordType) -> Result<Option<Answer>, String> {
+        let records = servers.ask(name, kind).await?;
+        let ttls = records.iter().map(|record| Duration::from_secs(record.ttl.into()));
         let mut found = self.found.lock();
         found.ttl = ttls.fold(found.ttl, Duration::min);
-        let is_asked_for = |record: &&Record| record.record_type() == kind;
-        let mut records: Vec<_> =
-            lookup.answers().iter().filter(is_asked_for).map(|it| it.data.clone()).collect();
-        // Servers shuffle them.
-        records.sort_by_cached_key(RData::to_string);
-        Ok((!records.is_empty()).then(|| Answer {
-            full_name: lookup.query().name().clone(),
-            records,
-            denials: 0,
-        }))
+        let asked_for = records.into_iter().filter(|record| record.record_type() == kind);
+        Ok(Answer::new(asked_for.map(|record| record.data).collect(), None))
     }
 
     /// The records that a name is taken to have, after these replies about it.

@@ -4,6 +4,8 @@
 
 mod dns;
 mod file;
+mod servers;
+mod system;
 
 use std::collections::HashMap;
 use std::sync::Arc;

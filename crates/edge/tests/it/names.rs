@@ -1,0 +1,237 @@
+//! Backends' names on a machine with its own resolv.conf, hosts file and host name.
+
+use std::net::IpAddr;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fs};
+
+use hickory_resolver::proto::op::{Message, ResponseCode};
+use hickory_resolver::proto::rr::rdata::{CNAME, SRV};
+use hickory_resolver::proto::rr::{RData, Record, RecordType};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, UdpSocket};
+use tokio::time::{Instant, sleep};
+
+use crate::support::{Site, folder, one_route};
+
+const FIRST: &str = "127.0.1.1";
+const SPARE: &str = "127.0.1.2";
+const BOTH: &str = "nameserver 127.0.1.1\nnameserver 127.0.1.2\n";
+const STATED: &str = "pool.resolvers = ['127.0.1.1:53', '127.0.1.2:53']";
+
+/// Runs the calling test again on `edge.corp.test`, which has only loopback. Says whether this is that run.
+fn on_machine(resolv_conf: &str, hosts: &[u8]) -> bool {
+    if env::var_os("ON_MACHINE").is_some() {
+        return true;
+    }
+    let folder = folder();
+    fs::write(folder.path().join("resolv.conf"), resolv_conf).unwrap();
+    fs::write(folder.path().join("hosts"), hosts).unwrap();
+    let steps = "mount --bind resolv.conf /etc/resolv.conf && mount --bind hosts /etc/hosts \
+        && ip link set lo up && hostname edge.corp.test && exec \"$@\"";
+    let status = Command::new("unshare")
+        .args(["--mount", "--uts", "--net", "sh", "-c", steps, "sh"])
+        .arg(env::current_exe().unwrap())
+        .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
+        .env("ON_MACHINE", "")
+        .current_dir(folder.path())
+        .status();
+    assert!(status.unwrap().success());
+    false
+}
+
+/// A DNS server. Each line of its zone is a name and an address, an alias, `srv:TARGET`, `SERVFAIL` or `REFUSED`.
+#[derive(Clone)]
+struct Dns(Arc<Mutex<String>>);
+
+impl Dns {
+    async fn start(ip: &str, delay_ms: u64, zone: &str) -> Self {
+        let dns = Self(Arc::new(Mutex::new(zone.into())));
+        let udp = Arc::new(UdpSocket::bind((ip, 53)).await.unwrap());
+        tokio::spawn(dns.clone().serve_udp(udp, Duration::from_millis(delay_ms)));
+        tokio::spawn(dns.clone().serve_tcp(TcpListener::bind((ip, 53)).await.unwrap()));
+        dns
+    }
+
+    fn set(&self, zone: &str) {
+        *self.0.lock() = zone.into();
+    }
+
+    /// It cuts an answer at 512 bytes, wherever that is.
+    async fn serve_udp(self, socket: Arc<UdpSocket>, delay: Duration) {
+        let mut packet = [0; 1500];
+        while let Ok((length, client)) = socket.recv_from(&mut packet).await {
+            let mut reply = self.reply(&packet[..length]);
+            if reply.len() > 512 {
+                reply.truncate(512);
+                reply[2] |= 2;
+            }
+            let socket = socket.clone();
+            tokio::spawn(async move {
+                sleep(delay).await;
+                socket.send_to(&reply, client).await
+            });
+        }
+    }
+
+    async fn serve_tcp(self, listener: TcpListener) {
+        while let Ok((mut tcp, _)) = listener.accept().await {
+            let dns = self.clone();
+            tokio::spawn(async move {
+                while let Ok(length) = tcp.read_u16().await {
+                    let mut question = vec![0; length.into()];
+                    tcp.read_exact(&mut question).await.unwrap();
+                    let reply = dns.reply(&question);
+                    tcp.write_all(&[&(reply.len() as u16).to_be_bytes(), &reply[..]].concat()).await.ok();
+                }
+            });
+        }
+    }
+
+    fn reply(&self, packet: &[u8]) -> Vec<u8> {
+        let mut reply = Message::from_vec(packet).unwrap().into_response();
+        let question = reply.queries[0].clone();
+        reply.metadata.recursion_available = true;
+        reply.metadata.response_code = ResponseCode::NXDomain;
+        let owner = format!("{} ", question.name().to_ascii().trim_end_matches('.'));
+        for value in self.0.lock().lines().filter_map(|line| line.strip_prefix(&owner)) {
+            reply.metadata.response_code = match value {
+                "SERVFAIL" => ResponseCode::ServFail,
+                "REFUSED" => ResponseCode::Refused,
+                _ => ResponseCode::NoError,
+            };
+            let data = match (value.parse::<IpAddr>(), value.strip_prefix("srv:")) {
+                _ if reply.metadata.response_code != ResponseCode::NoError => break,
+                (Ok(ip), _) => ip.into(),
+                (_, Some(target)) => RData::SRV(SRV::new(0, 0, 80, format!("{target}.").parse().unwrap())),
+                _ => RData::CNAME(CNAME(format!("{value}.").parse().unwrap())),
+            };
+            if [question.query_type(), RecordType::CNAME].contains(&data.record_type()) {
+                reply.answers.push(Record::from_rdata(question.name().clone(), 1, data));
+            }
+        }
+        reply.to_vec().unwrap()
+    }
+}
+
+async fn members(site: &Site) -> Vec<String> {
+    let metrics = site.admin("/metrics").await;
+    let lines = metrics.lines().filter_map(|line| line.strip_prefix("larkwire_backend_up{backend=\"http://"));
+    let mut members: Vec<String> = lines.map(|line| line.split(":80\"").next().unwrap().into()).collect();
+    members.sort();
+    members
+}
+
+async fn until_members_are(site: &Site, expected: &[impl AsRef<str>]) {
+    let limit = Instant::now() + Duration::from_secs(25);
+    loop {
+        let members = members(site).await;
+        if members.iter().map(String::as_str).eq(expected.iter().map(AsRef::as_ref)) {
+            return;
+        }
+        assert!(Instant::now() < limit, "the pool has {members:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn assert_finds(url: &str, rules: &str, expected: &str) -> Site {
+    let site = Site::start(&one_route(&[url], rules)).await;
+    until_members_are(&site, &[expected]).await;
+    site
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_short_name_goes_by_the_search_list_and_not_the_machines_domain() {
+    if on_machine("nameserver 127.0.1.1\nsearch prod.corp.test\n", b"") {
+        Dns::start(FIRST, 0, "api.prod.corp.test 127.0.0.11\napi.corp.test 127.0.0.12").await;
+        assert_finds("http://api", "", "127.0.0.11").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn both_families_of_addresses_are_of_one_name() {
+    if on_machine("nameserver 127.0.1.1\nsearch corp.test\n", b"") {
+        Dns::start(FIRST, 0, "api.test 127.0.0.11\napi.test.corp.test ::1").await;
+        assert_finds("http://api.test", "", "127.0.0.11").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_failing_zone_neither_moves_a_pool_to_a_search_domain_nor_keeps_it_there() {
+    if on_machine("nameserver 127.0.1.1\nsearch corp.test\n", b"") {
+        let failing = "api.test SERVFAIL\napi.test.corp.test 127.0.0.12";
+        let dns = Dns::start(FIRST, 0, failing).await;
+        let site = Site::start(&one_route(&["http://api.test"], "")).await;
+        sleep(Duration::from_secs(1)).await;
+        dns.set(&failing.replace("SERVFAIL", "127.0.0.11"));
+        until_members_are(&site, &["127.0.0.11"]).await;
+        dns.set(failing);
+        site.metric("larkwire_pool_lookups_failing{pool=\"main\"} 1").await;
+        assert_eq!(members(&site).await, ["127.0.0.11"]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn an_alias_is_followed_when_it_moves() {
+    if on_machine(BOTH, b"") {
+        let zone = "api.test blue.test\nblue.test 127.0.0.11\ngreen.test 127.0.0.12";
+        let dns = Dns::start(FIRST, 0, zone).await;
+        let site = assert_finds("http://api.test", STATED, "127.0.0.11").await;
+        dns.set(&zone.replacen("blue", "green", 1));
+        until_members_are(&site, &["127.0.0.12"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_spare_server_is_asked_only_when_the_first_has_no_answer() {
+    if on_machine(BOTH, b"") {
+        Dns::start(FIRST, 80, "api.test 127.0.0.11\n_api._tcp.test srv:api.test\nother.test REFUSED").await;
+        Dns::start(SPARE, 0, "other.test 127.0.0.12").await;
+        for rules in ["", STATED] {
+            assert_finds("http://api.test", rules, "127.0.0.11").await;
+            assert_finds("http+srv://_api._tcp.test", rules, "127.0.0.11").await;
+            assert_finds("http://other.test", rules, "127.0.0.12").await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn the_hosts_file_comes_first_whatever_its_comments_are_written_in() {
+    if on_machine(BOTH, b"127.0.0.11 api.test\n# caf\xe9\n") {
+        Dns::start(FIRST, 0, "api.test 127.0.0.12\napi.test ::1").await;
+        for rules in ["", STATED] {
+            assert_finds("http://api.test", rules, "127.0.0.11").await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn odd_lines_in_resolv_conf_take_no_server_away() {
+    if on_machine("search .corp.test a\\032b.test\noptions timeout:0 new\nnameserver 127.0.1.1\n", b"") {
+        Dns::start(FIRST, 0, "api.test 127.0.0.11\n_api._tcp.test srv:api.test").await;
+        assert_finds("http://api.test", "", "127.0.0.11").await;
+        assert_finds("http+srv://_api._tcp.test", "", "127.0.0.11").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn an_answer_that_is_cut_in_mid_record_is_asked_for_over_tcp() {
+    if on_machine(BOTH, b"") {
+        let addresses: Vec<_> = (10..50).map(|last| format!("127.0.3.{last}")).collect();
+        let zone: Vec<_> = addresses.iter().map(|address| format!("api.test {address}")).collect();
+        Dns::start(FIRST, 0, &zone.join("\n")).await;
+        for rules in ["", STATED] {
+            until_members_are(&Site::start(&one_route(&["http://api.test"], rules)).await, &addresses).await;
+        }
+    }
+}
