@@ -197,6 +197,13 @@ impl Head {
         self.fields().filter(move |field| field.0 == name).map(|field| field.1)
     }
 
+    /// The methods that some frameworks would run in place of its own.
+    pub(crate) fn method_overrides(&self) -> impl Iterator<Item = &[u8]> {
+        const NAMES: [&str; 3] = ["x-http-method", "x-http-method-override", "x-method-override"];
+        let overrides = |name| NAMES.iter().any(|other| headers::may_be_read_as(name, other));
+        self.fields().filter(move |field| overrides(field.0)).map(|field| field.1)
+    }
+
     /// The memory that it keeps, beyond its own size.
     pub(crate) fn held_bytes(&self) -> usize {
         self.held_bytes

@@ -128,6 +128,12 @@ pub(crate) fn list(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item 
     lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
 }
 
+/// CGI and its heirs take `x_user` for `x-user`.
+pub(crate) fn may_be_read_as(name: &[u8], other: &str) -> bool {
+    let is_alike = |(a, b): (&u8, u8)| *a == b || !a.is_ascii_alphanumeric() && !b.is_ascii_alphanumeric();
+    name.len() == other.len() && name.iter().zip(other.bytes()).all(is_alike)
+}
+
 /// RFC 9110 section 7.6.1.
 fn is_hop_by_hop(name: &[u8]) -> bool {
     matches!(
@@ -164,10 +170,43 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
     // CGI and its heirs spell a hyphen as an underscore. PHP does so with a dot too, and lighttpd with any sign.
     let hyphenate = |&byte: &u8| if byte.is_ascii_alphanumeric() { byte } else { b'-' };
     if name.iter().fold(false, |any, byte| any | (hyphenate(byte) != *byte)) {
-        listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
+        is_cgi_variable(name) || listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
     } else {
         listed(name)
     }
+}
+
+/// RFC 3875 section 4.1, and the usual additions. A server may let such a field set the variable: gunicorn cuts the value
+/// of `script_name` off the path.
+fn is_cgi_variable(name: &[u8]) -> bool {
+    matches!(
+        name,
+        b"auth_type"
+            | b"content_length"
+            | b"content_type"
+            | b"document_root"
+            | b"document_uri"
+            | b"gateway_interface"
+            | b"path_info"
+            | b"path_translated"
+            | b"query_string"
+            | b"raw_uri"
+            | b"remote_addr"
+            | b"remote_host"
+            | b"remote_ident"
+            | b"remote_port"
+            | b"remote_user"
+            | b"request_method"
+            | b"request_scheme"
+            | b"request_uri"
+            | b"script_filename"
+            | b"script_name"
+            | b"server_addr"
+            | b"server_name"
+            | b"server_port"
+            | b"server_protocol"
+            | b"server_software"
+    )
 }
 
 fn is_the_edges_to_answer(name: &[u8]) -> bool {

@@ -15,6 +15,7 @@
 //! `cache`, and any other straight to a `backend`. Whatever the edge answers by itself is listed in `refusal`.
 
 mod admin;
+mod admission;
 mod backend;
 mod buffer;
 mod cache;

@@ -68,9 +68,13 @@ impl RateLimits {
 }
 
 impl RateLimit {
+    pub(crate) fn counts_reads(&self) -> bool {
+        !self.settings.writes_only
+    }
+
     /// Counts a request, unless it is one too many.
     pub(crate) fn admit(&self, head: &Head, users: Option<&Users>, arrival: Arrival) -> Result<(), Refusal> {
-        if arrival == Arrival::Counted || self.settings.writes_only && head.method.is_safe() {
+        if arrival == Arrival::Counted {
             return Ok(());
         }
         let by = self.settings.by;

@@ -42,6 +42,7 @@ refusals! {
     BAD_CODING: Invalid, 501, "bad_coding", "The only transfer-encoding is chunked. Name any other coding in content-encoding.";
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp`, `key` or `status`, sent with OPTIONS.";
+    STRAY_HANDLE: Invalid, 400, "stray_handle", "This payment has not passed through Larkwire's client, so it has no key. Send it with a URLSession that has `install`.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";

@@ -7,21 +7,25 @@
 //!
 //! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from within it, as in
 //! `/index.php/pay`. Such paths are common in their own right, so those readings only ever add restrictions.
+//!
+//! And many backends ignore the host. So a request on a route for many hosts must also be admitted by the routes
+//! that it would have had in the same pool under any of them.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use http::uri::Authority;
 use http::{HeaderName, Method};
 
+use crate::admission::Gate;
 use crate::backend::{Delivery, Pool, Relayed, Upload, Usage};
 use crate::canary::{Choice, Split};
 use crate::config::{Config, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
-use crate::rate_limit::{RateLimit, RateLimits};
+use crate::rate_limit::RateLimits;
 use crate::refusal::Refusal;
 use crate::spool::{Share, Spool};
 use crate::users::Users;
@@ -38,8 +42,9 @@ pub(crate) struct Route {
     /// The same route with each canary's pool. Only those in [`Routes`] have any.
     canaries: Vec<Arc<Route>>,
     split: Split,
-    /// Its own, and those of other routes that its path could be read as.
-    pub(crate) rate_limits: Vec<Arc<RateLimit>>,
+    /// Its own, and those of the other routes that a request may mean.
+    pub(crate) gates: Vec<Gate>,
+    /// Who names the user of a payment.
     pub(crate) users: Option<Arc<Users>>,
     pub(crate) meter: Arc<RouteMeter>,
     spool: Arc<Spool>,
@@ -56,6 +61,12 @@ impl Routes {
         let routes = config.routes.iter().map(|route| {
             let rules = &route.settings;
             let meter = Arc::new(metrics.route(&rules.name()));
+            let gate = Gate {
+                requires_key: rules.require_key,
+                rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),
+                users: route.users.clone(),
+                guards_reads: rules.cache,
+            };
             let with_pool = |name: &str, canaries| {
                 Arc::new(Route {
                     rules: rules.clone(),
@@ -63,7 +74,7 @@ impl Routes {
                     usage: pools[name].usage(rules.name()),
                     canaries,
                     split: Split::default(),
-                    rate_limits: rules.rate_limit.iter().map(|it| rate_limits.of(rules.name(), it)).collect(),
+                    gates: vec![gate.clone()],
                     users: route.users.clone(),
                     meter: meter.clone(),
                     spool: spool.clone(),
@@ -101,33 +112,37 @@ impl Routes {
             }
         }
 
-        let mut chosen = route.or_canary(field).clone();
-        let mut seen = Vec::new();
-        for reading in readings.into_iter().flatten().chain([path]).filter(|it| it.contains(['.', '%'])) {
+        let mut lookalikes = Vec::new();
+        let mut of_other_hosts = Vec::new();
+        for reading in readings.into_iter().flatten().chain([path]) {
             let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
             let in_folder = without_script(&loose);
-            let meant = after_scripts(&loose).chain(in_folder.as_deref());
-            for other in meant.filter_map(|path| self.longest(host, path, b"/.")) {
-                if Arc::ptr_eq(other, route) || seen.contains(&Arc::as_ptr(other)) {
-                    continue;
+            for meant in after_scripts(&loose).chain(in_folder.as_deref()) {
+                // With a format dropped, and as it stands.
+                for ends in [&b"/."[..], b"/"] {
+                    lookalikes.extend(self.longest(host, meant, ends).filter(|it| !Arc::ptr_eq(it, route)));
+                    of_other_hosts.extend(self.of_narrower_hosts(route, meant, ends));
                 }
-                seen.push(Arc::as_ptr(other));
-                let shares_pool =
-                    other.pools().any(|theirs| route.pools().any(|own| Arc::ptr_eq(own, theirs)));
-                // Whatever follows a script fits a route that this one was carved from.
-                let is_carved_out = starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
-                if other.protects_more_than(route) {
-                    if shares_pool && !chosen.protects_more_than(other) {
-                        chosen = Arc::new(chosen.restricted_by(other));
-                    } else if !method.is_safe() && (shares_pool || !is_carved_out) {
-                        return Err(Refusal::BAD_PATH);
-                    }
-                } else if !is_carved_out {
-                    chosen = Arc::new(chosen.restricted_by(other));
-                }
+                drop_repeats(&mut lookalikes);
+                drop_repeats(&mut of_other_hosts);
             }
         }
-        Ok(chosen)
+
+        let mut chosen = route.or_canary(field).clone();
+        let mut guards = of_other_hosts;
+        guards.retain(|guard| !lookalikes.iter().any(|it| Arc::ptr_eq(it, guard)));
+        for other in lookalikes {
+            // Whatever follows a script fits a route that this one was carved from.
+            let is_carved_out = starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
+            match (other.shares_pool_with(route), is_carved_out, other.protects_more_than(route)) {
+                (false, true, _) => {}
+                (false, false, true) if !method.is_safe() => return Err(Refusal::BAD_PATH),
+                (true, true, false) => guards.push(other),
+                _ => chosen = Arc::new(chosen.restricted_by(other)),
+            }
+        }
+        guards.retain(|guard| !guard.gates.iter().all(Gate::is_open));
+        Ok(if guards.is_empty() { chosen } else { Arc::new(chosen.guarded_by(&guards)) })
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
@@ -137,6 +152,24 @@ impl Routes {
     fn find_loosely(&self, host: &str, path: &str) -> Result<&Arc<Route>, Refusal> {
         let loose = loosest_reading(path).ok_or(Refusal::BAD_PATH)?;
         self.longest(host, &loose, b"/").ok_or(Refusal::NO_ROUTE)
+    }
+
+    /// The routes in its pool that take `path` away from `route` for some of its hosts.
+    fn of_narrower_hosts(&self, route: &Route, path: &[u8], ends: &[u8]) -> Vec<&Arc<Route>> {
+        let mut hosts = BTreeSet::new();
+        let mut found = Vec::new();
+        for other in self.0.iter().take_while(|other| other.rules.host_rank() > route.rules.host_rank()) {
+            if let Some(host) = &other.rules.host
+                && route.rules.takes_host(host)
+                && starts_with(path, other, ends, <[u8]>::eq_ignore_ascii_case)
+                // A host's longest prefix comes first.
+                && hosts.insert(host.as_str())
+                && other.shares_pool_with(route)
+            {
+                found.push(other);
+            }
+        }
+        found
     }
 
     fn longest(&self, host: &str, path: &[u8], ends: &[u8]) -> Option<&Arc<Route>> {
@@ -183,12 +216,34 @@ impl Route {
         self.canaries.iter().map(|canary| &canary.pool).chain([&self.pool])
     }
 
+    fn shares_pool_with(&self, other: &Self) -> bool {
+        self.pools().any(|own| other.pools().any(|theirs| Arc::ptr_eq(own, theirs)))
+    }
+
+    /// The same route, for a request that `others` must admit too.
+    fn guarded_by(&self, others: &[&Arc<Self>]) -> Self {
+        Self {
+            rules: self.rules.clone(),
+            pool: self.pool.clone(),
+            usage: self.usage.clone(),
+            canaries: Vec::new(),
+            split: Split::default(),
+            gates: self.gates.iter().chain(others.iter().flat_map(|other| &other.gates)).cloned().collect(),
+            users: self.users.clone(),
+            meter: self.meter.clone(),
+            spool: self.spool.clone(),
+        }
+    }
+
     /// For a path that may reach the handler of either route: what one demands, and only what both allow.
-    fn restricted_by(&self, other: &Self) -> Self {
-        let (mut rules, others) = (self.rules.clone(), &other.rules);
-        let names_user = if self.users.is_some() { self } else { other };
-        rules.user.clone_from(&names_user.rules.user);
-        rules.require_key |= others.require_key;
+    fn restricted_by(&self, other: &Arc<Self>) -> Self {
+        let mut both = self.guarded_by(&[other]);
+        let rules = &mut both.rules;
+        let others = &other.rules;
+        if self.users.is_none() {
+            both.users.clone_from(&other.users);
+            rules.user.clone_from(&others.user);
+        }
         rules.cache &= others.cache;
         rules.hedge &= others.hedge;
         rules.streaming &= others.streaming;
@@ -214,17 +269,7 @@ impl Route {
             .extend(others.credential_cookies.iter().flatten().cloned());
         rules.credential_headers.take_if(|names| names.is_empty());
         rules.credential_cookies.take_if(|names| names.is_empty());
-        Self {
-            rules,
-            pool: self.pool.clone(),
-            usage: self.usage.clone(),
-            canaries: Vec::new(),
-            split: Split::default(),
-            rate_limits: [&self.rate_limits[..], &other.rate_limits].concat(),
-            users: names_user.users.clone(),
-            meter: self.meter.clone(),
-            spool: self.spool.clone(),
-        }
+        both
     }
 
     /// Whether it demands something of a payment that `other` does not.
@@ -235,6 +280,11 @@ impl Route {
                 .as_ref()
                 .is_some_and(|own| other.users.as_ref().is_none_or(|it| !Arc::ptr_eq(own, it)))
     }
+}
+
+fn drop_repeats(routes: &mut Vec<&Arc<Route>>) {
+    let mut seen = BTreeSet::new();
+    routes.retain(|route| seen.insert(Arc::as_ptr(route)));
 }
 
 /// Whether `path` is the route's prefix, or goes on from it with one of `ends`.

@@ -23,6 +23,8 @@ use crate::head::Head;
 const DEFAULT_CLAIM: &str = "sub";
 /// Several for each phone of a full edge.
 const ADMITTED_TOKENS: usize = 100_000;
+/// How long before its `nbf` a token is taken. One that is new would otherwise fail if its issuer's clock is ahead.
+const EARLY_SECONDS: u64 = 60;
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -101,6 +103,7 @@ impl Users {
 
         let mut validation = Validation::default();
         validation.validate_nbf = true;
+        validation.leeway = EARLY_SECONDS;
         validation.validate_aud = settings.audience.is_some();
         if let Some(audience) = &settings.audience {
             validation.set_audience(&[audience]);
@@ -115,11 +118,6 @@ impl Users {
 
     pub(crate) fn claim(&self) -> &str {
         &self.claim
-    }
-
-    /// Whether a read has a valid token.
-    pub(crate) fn admits(&self, head: &Head) -> bool {
-        self.identify(head).is_some()
     }
 
     /// A hash of the user of a valid token. A signature costs more than a whole hit, so each is checked once.
@@ -164,12 +162,14 @@ impl Users {
             })?;
         has_valid_types(&claims).then_some(())?;
         let issuer = claims.get("iss").and_then(|issuer| serde_json::from_str(issuer.get()).ok());
+        let expiry = claims.get("exp")?.get().parse::<f64>().ok()? as u64;
+        // The library would give `exp` the leeway that only `nbf` is meant to have.
+        if jsonwebtoken::get_current_timestamp() >= expiry {
+            return None;
+        }
         Some(User {
             id: user_id(claims.get(&self.claim)?)?,
-            expiry: claims
-                .get("exp")
-                .and_then(|time| time.get().parse().ok())
-                .map_or(0, |time: f64| time as u64),
+            expiry,
             issuer: issuer.unwrap_or_else(|| signer.text.clone()),
         })
     }

@@ -5,6 +5,7 @@ use http::uri::Authority;
 
 use crate::config::host_name;
 use crate::head::Head;
+use crate::headers::may_be_read_as;
 
 /// No host, target or field holds it, so keys of different parts never read alike.
 const END: u8 = b'\n';
@@ -102,10 +103,4 @@ impl Key {
         (scope.prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..]))
             && scope.host.as_ref().is_none_or(is_host)
     }
-}
-
-/// CGI and its heirs take `x_user` for `x-user`.
-pub(super) fn may_be_read_as(name: &[u8], other: &str) -> bool {
-    let is_alike = |(a, b): (&u8, u8)| *a == b || !a.is_ascii_alphanumeric() && !b.is_ascii_alphanumeric();
-    name.len() == other.len() && name.iter().zip(other.bytes()).all(is_alike)
 }

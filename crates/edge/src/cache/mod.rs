@@ -43,7 +43,7 @@ use self::store::{Found, Store, Ticket, Turn};
 use self::wish::Wish;
 use crate::head::Head;
 use crate::metrics::Snapshot;
-use crate::refusal::{Answer, Refusal};
+use crate::refusal::Answer;
 use crate::routes::Route;
 
 /// How long a request waits for others' fetches before it makes its own. What it waits for may be another caller's long poll.
@@ -59,7 +59,7 @@ pub(crate) struct Cache {
 
 /// What the cache makes of a request at first sight.
 pub(crate) enum Lookup {
-    Answered(Answer),
+    Answered(Response<Body>),
     /// Go on with [`Cache::fetch`].
     Missed(Miss),
 }
@@ -106,15 +106,10 @@ impl Cache {
 
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {
         debug_assert!(Self::covers(head, route));
-        if let Some(users) = &route.users
-            && !users.admits(head)
-        {
-            return Lookup::Answered(Err(Refusal::BAD_TOKEN));
-        }
         let wish = if body.is_end_stream() { Wish::of(head) } else { None };
         let Some(wish) = wish else { return Lookup::Missed(Miss(None)) };
         match self.search(Asked { head, route, wish }, Outcome::Hit) {
-            Ok(response) => Lookup::Answered(Ok(response)),
+            Ok(response) => Lookup::Answered(response),
             Err(_) if head.method == Method::HEAD => Lookup::Missed(Miss(None)),
             Err(_) => Lookup::Missed(Miss(Some(wish))),
         }

@@ -5,11 +5,7 @@ use std::time::Duration;
 use http::Method;
 
 use super::directives::directives;
-use super::key::may_be_read_as;
 use crate::head::{Flow, Head};
-
-/// Some frameworks answer as for the method that one of these names.
-const OVERRIDES: [&str; 3] = ["x-http-method", "x-http-method-override", "x-method-override"];
 
 #[derive(Clone, Copy)]
 pub(super) struct Wish {
@@ -37,6 +33,9 @@ impl Wish {
         if !head.profile.is_harmless() || head.upgrade.is_some() || head.flow == Flow::Stream {
             return None;
         }
+        if head.method_overrides().next().is_some() {
+            return None;
+        }
         let mut wish = Self { max_age: Duration::MAX, min_fresh: None, extent: Extent::Whole };
         for (name, value) in head.fields() {
             match name {
@@ -45,7 +44,6 @@ impl Wish {
                 b"if-none-match" | b"if-modified-since" => wish.extent = wish.extent.max(Extent::IfChanged),
                 b"range" => wish.extent = Extent::Range,
                 b"cache-control" => wish = wish.directed(value)?,
-                _ if OVERRIDES.iter().any(|other| may_be_read_as(name, other)) => return None,
                 _ => {}
             }
         }

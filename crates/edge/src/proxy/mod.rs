@@ -151,7 +151,7 @@ impl Proxy {
             }
             Ok(Job::Forward(head, route)) if Cache::covers(&head, &route) => {
                 match worker.cache.look_up(&head, &body, &route) {
-                    Lookup::Answered(answer) => Box::pin(ready(worker.finish(visit, answer))),
+                    Lookup::Answered(response) => Box::pin(ready(worker.finish(visit, Ok(response)))),
                     Lookup::Missed(miss) => Box::pin(async move {
                         let forward = async || read(&head, body, &route).await;
                         worker.finish(visit, worker.cache.fetch(miss, &head, &route, forward).await)

@@ -16,6 +16,7 @@ use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
 
 use super::{body, forwarded};
+use crate::admission;
 use crate::config::Networks;
 use crate::head::{Flow, Head};
 use crate::headers;
@@ -25,6 +26,8 @@ use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
 const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
+/// Where a `URLRequest` keeps its payment, until Larkwire's client makes a key of it.
+const HANDLE: HeaderName = HeaderName::from_static("larkwire-handle");
 
 /// What a valid request asks for.
 pub(super) enum Job {
@@ -94,7 +97,11 @@ pub(super) fn job(
     }
     let route = route?;
     if query == Some(Query::Key) {
-        return if route.rules.require_key { Err(Refusal::NO_KEY) } else { Ok(Job::KeyIsOptional) };
+        return if admission::requires_key(&route.gates) {
+            Err(Refusal::NO_KEY)
+        } else {
+            Ok(Job::KeyIsOptional)
+        };
     }
     if headers::has_other_coding(&parts.headers) {
         return Err(Refusal::BAD_CODING);
@@ -106,8 +113,12 @@ pub(super) fn job(
     if !is_query && !route.pool.has_room_for(&parts.uri) {
         return Err(Refusal::LONG_TARGET);
     }
+    if parts.headers.contains_key(HANDLE) {
+        return Err(Refusal::STRAY_HANDLE);
+    }
+    let honours_key = !admission::is_surely_safe(parts.method.as_str().as_bytes());
     // A key counts on every route, because clients retry on the strength of it.
-    let keyed = is_query || (honours_key(&parts.method) && parts.headers.contains_key(KEY));
+    let keyed = is_query || (honours_key && parts.headers.contains_key(KEY));
     // Its client takes it for a payment, and would send it again.
     if !keyed
         && !parts.method.is_safe()
@@ -115,15 +126,10 @@ pub(super) fn job(
     {
         return Err(Refusal::BAD_HANDLE);
     }
-    if !keyed && route.rules.require_key && needs_key(&parts.method) {
-        return Err(Refusal::NO_KEY);
-    }
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
     let head = Head::forward(parts, peer, flow);
-    for limit in &route.rate_limits {
-        limit.admit(&head, route.users.as_deref(), arrival)?;
-    }
+    admission::admit(&route.gates, &head, keyed, arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
         invite_body(parts);
@@ -180,16 +186,6 @@ fn is_host_and_port(authority: &Authority) -> bool {
             Some([b':', port @ ..]) => port.iter().all(u8::is_ascii_digit),
             _ => false,
         }
-}
-
-/// [`Method::is_safe`] would leave out QUERY too, and whatever else the library learns of.
-fn honours_key(method: &Method) -> bool {
-    !matches!(*method, Method::GET | Method::HEAD | Method::OPTIONS | Method::TRACE)
-}
-
-/// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.
-fn needs_key(method: &Method) -> bool {
-    ["POST", "PATCH"].iter().any(|name| name.eq_ignore_ascii_case(method.as_str()))
 }
 
 fn query(head: &Parts) -> Option<Query> {

@@ -1,5 +1,6 @@
 //! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
 
+mod admission;
 mod backends;
 mod cache;
 mod cache_fetches;

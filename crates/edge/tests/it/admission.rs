@@ -1,0 +1,196 @@
+//! Every route that a request may mean must admit it.
+
+use jsonwebtoken::get_current_timestamp;
+use larkwire::payment::Verdict::Invalid;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rcgen::{KeyPair, PKCS_ED25519};
+use serde_json::json;
+
+use crate::support::{Mock, Site, folder, get, one_route, request};
+use crate::users::{claims, public_key, token};
+
+const SIGNED_IN: &str = "cache = true\nuser = { jwks = 'jwks.json' }";
+const STAFF: &str = "cache = true\nuser = { jwks = 'jwks.json', audience = 'staff' }";
+const KEYED: &str = "require_key = true\nrefused_statuses = []";
+const TWICE: &str = "rate_limit = { requests = 2, per = '1h' }";
+
+/// An edge whose first route is `/`, and the issuer of its tokens.
+async fn site(routes: &str) -> (Site, KeyPair) {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let folder = folder();
+    let keys = json!({"keys": [public_key(&issuer)]});
+    std::fs::write(folder.path().join("jwks.json"), keys.to_string()).unwrap();
+    let mut backend = Mock::start();
+    backend.always("");
+    (Site::start_in(folder, &one_route(&[&backend.url], routes)).await, issuer)
+}
+
+fn route(host: &str, path: &str, rules: &str) -> String {
+    let host = if host.is_empty() { String::new() } else { format!("host = '{host}'") };
+    format!("\n[[route]]\n{host}\npath = '{path}'\n{rules}\n")
+}
+
+async fn status(site: &Site, method: &str, target: &str, fields: &[(&str, &str)]) -> u16 {
+    site.ask(request(method, target, fields, ())).await.status
+}
+
+#[tokio::test]
+async fn a_path_that_looks_like_an_uncached_routes_still_needs_its_token() {
+    let routes =
+        [route("", "/reports", SIGNED_IN), route("", "/maps", SIGNED_IN), route("", "/maps/traffic", "")];
+    let (site, issuer) = site(&routes.concat()).await;
+    let ann = token(&issuer, &claims("ann"));
+    for path in ["/reports.json", "/index.php/reports/7", "/maps/traffic.json", "/a.php/maps/traffic.json"] {
+        assert_eq!(status(&site, "GET", path, &[]).await, 401, "{path}");
+        assert_eq!(status(&site, "GET", path, &[("authorization", &ann)]).await, 200, "{path}");
+    }
+    assert_eq!(status(&site, "GET", "/maps/traffic/1.png", &[]).await, 200);
+}
+
+#[tokio::test]
+async fn a_path_that_may_mean_two_routes_needs_the_token_and_the_allowance_of_both() {
+    let (site, issuer) =
+        site(&(SIGNED_IN.to_owned() + &route("", "/staff", &format!("{STAFF}\n{TWICE}")))).await;
+    let mut staff = claims("bob");
+    staff["aud"] = "staff".into();
+    for (claims, expected) in [(claims("ann"), 401), (staff.clone(), 200), (staff, 429)] {
+        let token = token(&issuer, &claims);
+        assert_eq!(status(&site, "GET", "/staff.json", &[("authorization", &token)]).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn whatever_may_run_as_a_read_needs_a_token_but_a_preflight_does_not() {
+    let (site, _) = site(SIGNED_IN).await;
+    for method in ["get", "Head", "QUERY"] {
+        assert_eq!(status(&site, method, "/t", &[]).await, 401, "{method}");
+    }
+    assert_eq!(status(&site, "POST", "/t", &[("x-http-method-override", "GET")]).await, 401);
+    assert_eq!(status(&site, "OPTIONS", "/t", &[("access-control-request-method", "GET")]).await, 200);
+    assert_eq!(status(&site, "OPTIONS", "/t", &[("larkwire-query", "stamp")]).await, 204);
+    assert_eq!(status(&site, "POST", "/t", &[]).await, 200);
+}
+
+#[tokio::test]
+async fn whatever_may_run_as_a_write_counts_as_one() {
+    let (site, _) = site("rate_limit = { requests = 1, per = '1h', writes_only = true }").await;
+    for (method, expected) in [("POST", 200), ("GET", 200), ("QUERY", 429)] {
+        assert_eq!(status(&site, method, "/login", &[]).await, expected, "{method}");
+    }
+    assert_eq!(status(&site, "GET", "/login", &[("x-http-method", "POST")]).await, 429);
+}
+
+#[tokio::test]
+async fn another_host_sheds_no_rule_of_the_pool_unless_it_has_a_route_of_its_own() {
+    let routes = [
+        route("api.a.test", "/pay", KEYED),
+        route("api.a.test", "/pay/quote", ""),
+        route("*.maps.a.test", "/tiles", SIGNED_IN),
+        route("api.a.test", "/login", TWICE),
+        route("*.a.test", "/", ""),
+        route("img.test", "/img", ""),
+        route("www.a.test", "/", ""),
+    ];
+    let (site, _) = site(&routes.concat()).await;
+    for (host, login) in [("other.test", 200), ("x.a.test", 200), ("img.test", 429)] {
+        for (method, path, expected) in [
+            ("POST", "/pay", 400),
+            ("POST", "/%70AY.json", 400),
+            ("POST", "/pay/quote", 200),
+            ("GET", "/tiles/1", 401),
+            ("POST", "/login", login),
+        ] {
+            assert_eq!(
+                status(&site, method, &format!("https://{host}{path}"), &[]).await,
+                expected,
+                "{host}{path}"
+            );
+            assert_eq!(status(&site, method, &format!("https://www.a.test{path}"), &[]).await, 200, "{path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_spelling_of_a_request_is_admitted_more_easily_than_its_plain_form() {
+    const PATHS: [&str; 4] = ["/a", "/a/b", "/a/b/c", "/b"];
+    let mut refused = 0;
+    for seed in 0..12 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut routes = String::new();
+        for (host, path) in ["", "*.test", "api.test"].iter().flat_map(|host| PATHS.map(|path| (host, path)))
+        {
+            if random.random_bool(0.4) {
+                routes += &route(
+                    host,
+                    path,
+                    ["", "cache = true", SIGNED_IN, STAFF, KEYED].choose(&mut random).unwrap(),
+                );
+            }
+        }
+        let (site, issuer) = site(&routes).await;
+        let ann = token(&issuer, &claims("ann"));
+        for _ in 0..150 {
+            let mut pick = |choices: &[&str]| (*choices.choose(&mut random).unwrap()).to_owned();
+            let method = pick(&["GET", "HEAD", "POST", "PATCH"]);
+            let path = pick(&PATHS) + &pick(&["", "/7"]);
+            let fields = [("authorization", &*pick(&["none", &ann]))];
+            if status(&site, &method, &path, &fields).await == 200 {
+                continue;
+            }
+            refused += 1;
+            let target = [
+                "https://",
+                &pick(&["api.test", "API.test.:443", "other.test", "elsewhere"]),
+                &pick(&["", "", "/index.php", "/b/app.cgi", "/", "//x"]),
+                &pick(&[
+                    &path,
+                    &path,
+                    &path.to_uppercase(),
+                    &path.replace('b', "%62"),
+                    &path.replace("a/", "a;x/"),
+                ]),
+                &pick(&["", ".json", "%2Exml", "/", ";x", "?x"]),
+            ]
+            .concat();
+            let spelt = pick(&[&method, &method.to_lowercase()]);
+            let answer = site.ask(request(&spelt, &target, &fields, ())).await;
+            assert_eq!(answer.verdict, Some(Invalid), "{spelt} {target} under {routes}");
+        }
+    }
+    assert!(refused > 200, "{refused}");
+}
+
+#[tokio::test]
+async fn no_field_sets_a_variable_of_cgi() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let fields =
+        ["script_name", "path_info", "remote_user", "api_key", "remote-user"].map(|name| (name, "/x"));
+    let _answer = site.open(request("GET", "/x/pay", &fields, ()));
+    let mut lines = backend.next().await.lines();
+    lines.retain(|line| line.ends_with(": /x"));
+    assert_eq!(lines, ["api_key: /x", "remote-user: /x"]);
+}
+
+#[tokio::test]
+async fn a_payment_that_has_missed_its_client_is_refused() {
+    let (site, _) = site("").await;
+    let answer = site.ask(request("POST", "/pay", &[("larkwire-handle", "AQID")], "10 EUR")).await;
+    assert_eq!(answer.gist(), (400, Some(Invalid)));
+    let text = "POST /pay HTTP/1.1\r\nhost: api.test\r\nLarkwire-Handle: AQID\r\nconnection: close\r\n\r\n";
+    assert!(site.send_http1(text).await.unwrap().contains("stray_handle"));
+    assert_eq!(site.ask(get("/pay")).await.status, 200);
+}
+
+#[tokio::test]
+async fn a_token_may_come_a_little_early_but_never_late() {
+    let (site, issuer) = site(SIGNED_IN).await;
+    let now = get_current_timestamp();
+    for (claim, time, expected) in [("exp", now - 1, 401), ("nbf", now + 30, 200), ("nbf", now + 600, 401)] {
+        let mut claims = claims("ann");
+        claims[claim] = time.into();
+        let token = token(&issuer, &claims);
+        assert_eq!(status(&site, "GET", "/t", &[("authorization", &token)]).await, expected, "{claim}");
+    }
+}
