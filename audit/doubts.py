@@ -22,13 +22,15 @@ async def reconcile(system: System) -> list[Json]:
         listing.write_text("".join(json.dumps(doubt) + "\n" for doubt in doubts))
         await asyncio.sleep(2)  # For requests that are still on their way to a backend.
         ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
-        # The ledger may have expired or lost the other keys.
-        rows = [{"key": doubt["key"], "host": doubt["host"]} for doubt in doubts if doubt["key"] in ran]
+        rows = [{"key": doubt["key"], "host": doubt["host"], "ran": doubt["key"] in ran} for doubt in doubts]
+        # A living edge may yet send its payment.
+        may_be_sent = {doubt["key"] for doubt in silent if doubt["pid"] in living}
+        rows = [row for row in rows if row["ran"] or row["key"] not in may_be_sent]
         records.write_text(as_psql(rows) if system.setup.psql else json.dumps(rows) + "\n")
-        await system.operate("reconcile", records, "--rest-did-not-run", listing, *dead, *["--count=0"] * (not rows))
+        await system.operate("reconcile", records, "--list", listing, *dead)
     return doubts
 
 
 def as_psql(rows: list[Json]) -> str:
-    table = "".join(f" {row['key']:36} | {row['host']}\n" for row in rows)
-    return f" {'key':^36} | host \n{'-' * 38}+------\n{table}({len(rows)} row{'s' * (len(rows) != 1)})\n\n"
+    table = "".join(f" {row['key']:36} | {row['host']} | {'t' if row['ran'] else 'f'}\n" for row in rows)
+    return f" {'key':^36} | host | ran \n{'-' * 38}+------+-----\n{table}({len(rows)} row{'s' * (len(rows) != 1)})\n\n"

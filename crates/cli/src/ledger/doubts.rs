@@ -118,7 +118,12 @@ impl Selector {
             // The ledger holds nothing under a name that is no key.
             for key in users.iter().filter_map(|user| Key::new(&host_name(host), user.as_deref(), &text).ok())
             {
-                chosen.extend(operator.get(&key).await?);
+                let mut records = operator.records_of(&key).await?;
+                // A doubt from before the migration bars other scopes too, but says whose it is.
+                records.retain(
+                    |entry| !matches!(entry, Entry::Unsettled(old) if old.is_old && old.key != key.bare()),
+                );
+                chosen.extend(records);
             }
         }
         let (key, ledger) = (self.name(), operator.name());

@@ -9,7 +9,18 @@ use larkwire_ledger::operator::{Operator, Resolution, Unsettled};
 use super::doubts::printable;
 use super::export::Extent;
 use super::records::{Record, Records, Says};
-use super::spelling::Spelling;
+
+/// How many keys the ledger is asked about at once.
+const PAGE: usize = 256;
+
+/// What an export says.
+pub(super) struct Gathered {
+    /// Of each doubt, in their order.
+    pub(super) evidence: Vec<Evidence>,
+    pub(super) extent: Extent,
+    /// The key of a run that the ledger does not hold. It may be any doubt's, which the export has changed.
+    pub(super) stray: Option<Vec<u8>>,
+}
 
 /// All that the rows say of one doubt.
 #[derive(Default)]
@@ -36,13 +47,14 @@ pub(super) enum Finding {
     Lacking,
 }
 
-/// `spelling` is needed only to free a key.
+/// `host` is that of records which name none. Strays are looked for only if the export `may_free` a key.
 pub(super) async fn gather(
     path: &Path,
+    host: Option<&str>,
     doubts: &[Unsettled],
-    mut spelling: Option<&mut Spelling<'_>>,
+    may_free: bool,
     operator: &mut Operator,
-) -> Result<(Vec<Evidence>, Extent)> {
+) -> Result<Gathered> {
     let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
     for (index, claim) in doubts.iter().enumerate() {
         let mut spellings = vec![claim.key.text().to_vec(), printable(claim.key.text()).into_bytes()];
@@ -51,22 +63,25 @@ pub(super) async fn gather(
     }
     let mut evidence: Vec<_> = doubts.iter().map(|_| Evidence::default()).collect();
     let mut records = Records::read(path);
-    while let Some(record) = records.next().await {
+    let mut unchecked = Vec::new();
+    let mut stray = None;
+    while let Some(mut record) = records.next().await {
+        record.host = record.host.or_else(|| host.map(String::from));
         let same_key = by_key.get(&record.key).map_or(&[][..], Vec::as_slice);
         let fitting = same_key.iter().filter(|&&index| record.fits(&doubts[index].key)).count();
         for &index in same_key {
             evidence[index].add(&record, &doubts[index], fitting);
         }
-        if let Some(spelling) = &mut spelling {
-            let key = same_key.first().map_or(&record.key[..], |&index| doubts[index].key.text());
-            spelling.add(key, &record, operator).await?;
+        if may_free && stray.is_none() && same_key.is_empty() && matches!(record.says, Says::Ran(_)) {
+            unchecked.push(record.key);
+        }
+        if unchecked.len() == PAGE {
+            stray = operator.not_held(std::mem::take(&mut unchecked)).await?.pop();
         }
     }
     let extent = records.finish()?;
-    if let Some(spelling) = spelling {
-        spelling.check(operator).await?;
-    }
-    Ok((evidence, extent))
+    let stray = stray.or(operator.not_held(unchecked).await?.pop());
+    Ok(Gathered { evidence, extent, stray })
 }
 
 impl Evidence {

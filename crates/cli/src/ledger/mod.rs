@@ -1,6 +1,5 @@
 //! `larkwire ledger`: sets a ledger up, looks after it, settles its payments in doubt, and runs a gatherer.
 
-mod accounts;
 mod doubts;
 mod evidence;
 mod export;
@@ -9,8 +8,6 @@ mod locations;
 mod reconcile;
 mod records;
 mod setup;
-mod spelling;
-mod traces;
 mod upkeep;
 
 use std::net::SocketAddr;

@@ -1,8 +1,8 @@
 //! `larkwire ledger reconcile`: settles every payment in doubt that a backend's records speak of.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use larkwire_ledger::Response;
@@ -10,14 +10,11 @@ use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unset
 use serde_json::json;
 
 use super::doubts::{claim_json, escaped, host_name, may_have_settled, parse_id, refuse_machine};
-use super::evidence::{self, Finding};
-use super::export::Extent;
+use super::evidence::{self, Finding, Gathered};
+use super::export::{Extent, written_at};
 use super::listing::Listing;
-use super::spelling::Spelling;
 use crate::process;
 
-/// Some file systems keep a file's time only to this.
-const FILE_TIME_STEP: Duration = Duration::from_secs(2);
 /// A route may have any status from here on in its `refused_statuses`, which the ledger does not record.
 const FIRST_ERROR: u16 = 400;
 
@@ -34,13 +31,12 @@ pub(super) struct Args {
     /// The backend's records, or - for standard input: a key on each line, a table with a heading, or JSON objects.
     /// The fields are key, and if need be ran, status, body, content_type, host and user
     records: PathBuf,
-    /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed.
-    /// That needs --count, unless the records are one JSON array or end in psql's count of rows
-    #[arg(long, value_name = "LIST", conflicts_with = "rest_did_not_run")]
-    list: Option<PathBuf>,
-    /// As --list, and its payments that the records lack did not run
+    /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed, each
+    /// by a record with `ran` false. That needs --count, unless the records are one JSON array or end in psql's count of rows
     #[arg(long, value_name = "LIST")]
-    rest_did_not_run: Option<PathBuf>,
+    list: Option<PathBuf>,
+    #[arg(long, hide = true, value_parser = refuse_absence)]
+    rest_did_not_run: Option<String>,
     /// How many records the backend counts for this export. If the file has another number, nothing is changed
     #[arg(long, value_name = "RECORDS")]
     count: Option<u64>,
@@ -62,15 +58,6 @@ pub(super) struct Args {
     dry_run: bool,
 }
 
-/// What is known of an export as a whole.
-struct Export<'a> {
-    listing: Option<Listing>,
-    spelling: Option<Spelling<'a>>,
-    is_whole: bool,
-    /// Unknown for a pipe.
-    written_at: Option<SystemTime>,
-}
-
 pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Result<ExitCode> {
     eprintln!("Ledger: {}", operator.name());
     let mut doubts = operator.list().await?;
@@ -78,15 +65,28 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     let host = args.host.as_deref().map(host_name);
     doubts.retain(|claim| host.as_ref().is_none_or(|host| host == claim.key.host()));
     // Both files are read whole first, so that a bad line changes nothing.
-    let mut spelling = args.listed().map(|_| Spelling::new(&doubts)).transpose()?;
-    let (evidence, extent) = evidence::gather(&args.records, &doubts, spelling.as_mut(), operator).await?;
-    let export = args.export(&extent, spelling)?;
+    let exported_at = written_at(&args.records);
+    let Gathered { evidence, extent, stray } =
+        evidence::gather(&args.records, host.as_deref(), &doubts, args.list.is_some(), operator).await?;
+    if let Some(count) = args.count {
+        let name = args.records.display();
+        ensure!(
+            extent.rows == count,
+            "{name} holds {} records, and not {count}; export it again",
+            extent.rows
+        );
+    }
+    let listing = args.list.as_deref().map(Listing::read).transpose()?;
+    let flaw = args.flaw(exported_at, &extent, stray.as_deref());
     let has_gaps = operator.has_gaps().await?;
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
         let (lacks_scope, adds_a_user) = (evidence.lacks_scope(), evidence.adds_a_user);
-        let Some(mut resolution) = args.decide(claim, evidence.weigh(), &export) else { continue };
+        let Some(mut resolution) = args.decide(claim, evidence.weigh(), listing.as_ref(), flaw.as_deref())
+        else {
+            continue;
+        };
         if resolution.is_ok() && lacks_scope {
             if operator.is_used_elsewhere(&claim.key).await? {
                 resolution = Err(USED_ELSEWHERE.into());
@@ -127,39 +127,40 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
 }
 
 impl Args {
-    fn listed(&self) -> Option<&Path> {
-        self.list.as_deref().or(self.rest_did_not_run.as_deref())
-    }
-
-    fn export<'a>(&self, extent: &Extent, spelling: Option<Spelling<'a>>) -> Result<Export<'a>> {
-        let (name, rows) = (self.records.display(), extent.rows);
-        match self.count {
-            Some(count) => {
-                ensure!(rows == count, "{name} holds {rows} records, and not {count}; export it again")
+    /// Why the export as a whole can free nothing.
+    fn flaw(&self, exported_at: Option<SystemTime>, extent: &Extent, stray: Option<&[u8]>) -> Option<String> {
+        let why = match (exported_at, self.list.as_deref().and_then(written_at)) {
+            (None, _) | (_, None) => {
+                "nothing shows how old a pipe's content is; give the list and the records as files"
             }
-            None => ensure!(
-                rows > 0 || self.rest_did_not_run.is_none(),
-                "{name} holds no record, as after an export that failed; if the backend has none, add --count 0"
-            ),
-        }
-        let file = self.records.metadata().ok().filter(std::fs::Metadata::is_file);
-        Ok(Export {
-            listing: self.listed().map(Listing::read).transpose()?,
-            spelling,
-            is_whole: extent.is_closed || self.count.is_some(),
-            written_at: file.and_then(|file| file.modified().ok()),
-        })
+            (Some(exported), Some(listed)) if !is_after(exported, listed) => {
+                "the file of records is older than the list, or as old; export it again"
+            }
+            // A record that did not run may be of an earlier attempt, with this one's cut off.
+            _ if !extent.is_closed && self.count.is_none() => {
+                "nothing shows that the records are whole; give the backend's own count with --count"
+            }
+            _ => {
+                return Some(format!(
+                    "the ledger does not hold {}, so the export may have changed its keys; export only the listed keys, \
+                     exactly as they are listed",
+                    escaped(stray?)
+                ));
+            }
+        };
+        Some(why.into())
     }
 
-    /// How to settle a doubt, or why it stays. `None` if neither file speaks of it.
+    /// How to settle a doubt, or why it stays. `None` if no record speaks of it.
     fn decide(
         &self,
         claim: &Unsettled,
         finding: Finding,
-        export: &Export<'_>,
+        listing: Option<&Listing>,
+        flaw: Option<&str>,
     ) -> Option<Result<Resolution, String>> {
         let is_dead = self.dead_edge.contains(&claim.claimant.id());
-        let had_ended = export.listing.as_ref().is_some_and(|it| it.had_ended(claim, is_dead));
+        let had_ended = listing.is_some_and(|it| it.had_ended(claim, is_dead));
         let why = match finding {
             Finding::Ran(Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status))
                 if status >= FIRST_ERROR && !self.final_status.contains(&status) =>
@@ -169,26 +170,37 @@ impl Args {
             }
             Finding::Ran(outcome) => return Some(Ok(outcome)),
             Finding::Unclear(why) => why,
-            Finding::Lacking if self.rest_did_not_run.is_none() || !had_ended => return None,
-            _ if export.listing.is_none() => {
+            Finding::Lacking => return None,
+            _ if listing.is_none() => {
                 "a record does not say which attempt did not run; give --list, from before the export"
+            }
+            _ if claim.state == State::EdgeSilent && !is_dead => {
+                return Some(Err(ResolveError::NoProof(claim.claimant.clone()).to_string()));
             }
             _ if !had_ended => {
                 "this attempt had not ended when the doubts were listed; list and export again"
             }
-            _ if export.written_at.is_some_and(|at| at + FILE_TIME_STEP < claim.claimed_at) => {
-                "the file of records is older than this attempt; export it again"
-            }
-            // A record that did not run may be of an earlier attempt, with this one's cut off.
-            _ if !export.is_whole => {
-                "no record says that it ran, but nothing shows that they are whole; give the backend's own count with --count"
-            }
-            Finding::DidNotRun | Finding::Lacking => {
-                let objection = export.spelling.as_ref().and_then(|it| it.objection(&claim.key));
-                let dead_edge = is_dead.then(|| claim.claimant.id());
-                return Some(objection.map_or(Ok(Resolution::DidNotRun { dead_edge }), Err));
-            }
+            Finding::DidNotRun => match flaw {
+                Some(flaw) => flaw,
+                None => {
+                    return Some(Ok(Resolution::DidNotRun {
+                        dead_edge: is_dead.then(|| claim.claimant.id()),
+                    }));
+                }
+            },
         };
         Some(Err(why.into()))
     }
+}
+
+/// A file's time moves in steps of a few milliseconds, so a script's two files can have the same. On some file systems a step is seconds.
+fn is_after(exported: SystemTime, listed: SystemTime) -> bool {
+    let is_fine = listed.duration_since(UNIX_EPOCH).is_ok_and(|time| time.subsec_nanos() > 0);
+    exported > listed || exported == listed && is_fine
+}
+
+fn refuse_absence(_: &str) -> Result<String, &'static str> {
+    Err(
+        "a key that a file lacks may have run; export each listed key with `ran` true or false, and give --list",
+    )
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::Resolution;
 use larkwire_ledger::{Key, Response};
+use serde::de::IgnoredAny;
 use tokio::sync::mpsc;
 
 use super::doubts::{host_name, is_spelling, parse_header, ran_with};
@@ -23,8 +24,6 @@ pub(super) struct Record {
     pub(super) host: Option<String>,
     pub(super) user: Option<Vec<u8>>,
     pub(super) says: Says,
-    /// Its whole row.
-    pub(super) raw: Vec<u8>,
 }
 
 pub(super) enum Says {
@@ -73,18 +72,12 @@ impl Record {
                 })?
             }
         };
-        let says = match outcome(row, status)? {
-            _ if !has_run => Says::DidNotRun,
-            _ if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
-            outcome => Says::Ran(outcome),
+        let says = match has_run {
+            false => Says::DidNotRun,
+            true if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
+            true => Says::Ran(outcome(row, status)?),
         };
-        Ok(Self {
-            key,
-            host: row.text("host")?.map(host_name),
-            user: row.word("user")?.map(Vec::from),
-            says,
-            raw: row.raw.into(),
-        })
+        Ok(Self { key, host: row.text("host")?.map(host_name), user: row.word("user")?.map(Vec::from), says })
     }
 
     /// Whether it names no host or user but the key's.
@@ -125,13 +118,41 @@ fn outcome(row: &Row<'_>, status: u16) -> Result<Resolution> {
         Some(Field::Json(source)) if source.starts_with(['{', '[']) => (source, true),
         _ if row.word("body")?.is_none() => return Ok(Resolution::RanUnstored(status)),
         Some(Field::Inexact(_, how)) => {
-            bail!("its `body` may be {how}, which this form of file does not tell; export CSV or JSON")
+            bail!(
+                "its `body` may be {how}, which this form of file does not tell; export JSON, or CSV with empty fields for nulls"
+            )
         }
         Some(Field::Text(text)) => (utf8("body", text)?, false),
         _ => (row.text("body")?.unwrap_or_default(), false),
     };
     let kind = row.text("content_type")?.or(is_json.then_some("application/json"));
+    check_is_text(body, kind)?;
     let headers = kind.iter().map(|kind| parse_header(&format!("content-type: {kind}")));
     let body = Bytes::copy_from_slice(body.as_bytes());
     ran_with(Response { status, headers: headers.collect::<Result<_>>()?, body })
+}
+
+/// Fails for what an export writes in place of a response that it holds as bytes.
+fn check_is_text(body: &str, kind: Option<&str>) -> Result<()> {
+    let text = body.replace(char::is_whitespace, "").to_ascii_lowercase();
+    let is_hex_after = |mark| {
+        let digits = text.strip_prefix(mark).map(|digits: &str| digits.trim_end_matches('\''));
+        digits.is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    };
+    let is_hex = [r"\x", r"\\x", "0x", "x'"].into_iter().any(is_hex_after);
+    // Those of MongoDB, Node, MySQL and Python.
+    let wrappers = [r#"{"$binary":"#, r#"{"type":"buffer","data":"#, "base64:type", "b'"];
+    ensure!(
+        !is_hex && !wrappers.iter().any(|wrapper| text.starts_with(wrapper)),
+        "its `body` looks like encoded bytes; export it as text, as with convert_from(body, 'UTF8'), or use `resolve --body`"
+    );
+    let Some(kind) = kind else { return Ok(()) };
+    let essence = kind.split(';').next().unwrap_or(kind).trim().to_ascii_lowercase();
+    ensure!(essence.contains('/'), "its `content_type` is {kind:?}, and no media type; leave a null empty");
+    ensure!(
+        !(essence.ends_with("/json") || essence.ends_with("+json"))
+            || serde_json::from_str::<IgnoredAny>(body.trim_start_matches('\u{feff}')).is_ok(),
+        "its `body` is not the JSON that its `content_type` says, so it may be encoded or cut; export it whole, as text"
+    );
+    Ok(())
 }

@@ -20,7 +20,7 @@ pub(crate) const B: &str = "7c2e91d4-66b1-4f0c-8a3d-5e9b0f1a2c77";
 /// It has been paid.
 pub(crate) const C: &str = "e41a07b3-2f9c-4d68-b150-98c6d3e2f0ab";
 pub(crate) const RAN: Status = Status::Unstored { status: 201 };
-pub(crate) const FREE_THE_REST: &str = "--rest-did-not-run doubts.json";
+pub(crate) const LISTED: &str = "--list doubts.json";
 
 /// An operator's folder, with a ledger that `LARKWIRE_LEDGER` names.
 pub(crate) struct Desk {
@@ -66,12 +66,6 @@ impl Desk {
 
     pub(crate) async fn pay(&self, attempt: &Attempt) {
         self.claim(attempt).await.complete_unstored(201).await.unwrap();
-    }
-
-    /// Has some user pay under the record's key, so that the ledger holds it.
-    pub(crate) async fn hold_key_of(&self, record: &Value) {
-        let text = record["key"].as_str().map_or_else(|| record["key"].to_string(), str::to_owned);
-        self.pay(&of_user("bob", &text)).await;
     }
 
     pub(crate) async fn doubt(&self, attempt: &Attempt) {

@@ -22,10 +22,10 @@ async fn the_manuals_commands_work_as_printed() {
         assert_eq!(desk.status(A).await, expected, "{command}");
     }
     let desk = Desk::with_doubts(&[A, B]).await;
-    desk.write("records.csv", format!("key,status\n{A},201\n"));
     for command in many {
+        desk.write("records.csv", format!("key,status,ran\n{A},201,t\n{B},,f\n"));
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-        desk.shell(&command.replace("COUNT", "1").replace("HOST", HOST)).await;
+        desk.shell(&command.replace("COUNT", "2").replace("HOST", HOST)).await;
     }
     assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent]);
 }
@@ -54,7 +54,10 @@ async fn the_plain_output_of_databases_is_read() {
         (format!("key,status,cents\r\n{C},201,5\r\nkey,status,cents\r\n{A},201,740"), "--count 2"),
     ] {
         let desk = Desk::with_doubts(&[A, B]).await;
-        desk.reconcile(&export, &format!("{FREE_THE_REST} {count}")).await.unwrap();
+        desk.reconcile(&export, &format!("{LISTED} {count}")).await.unwrap();
+        assert_eq!(desk.statuses([A, B]).await, [RAN, Status::InDoubt], "{export}");
+        let export = export.replace("status", "ran").replace("201", "0").replace(A, B);
+        desk.reconcile(&export, &format!("{LISTED} {count}")).await.unwrap();
         assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent], "{export}");
     }
 }
@@ -74,7 +77,7 @@ async fn rows_that_cannot_be_split_change_nothing() {
         (format!("key\tbody\n{A}\tpaid\\nin full\n"), "escaped"),
         (format!("key|status\n{A}|201\n(2 rows)\n"), "counts 2 rows"),
     ] {
-        desk.refuses(&export, FREE_THE_REST, cause).await;
+        desk.refuses(&export, LISTED, cause).await;
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{export}");
     }
 }
@@ -83,10 +86,10 @@ async fn rows_that_cannot_be_split_change_nothing() {
 async fn a_stray_quote_hides_no_row() {
     let desk = Desk::with_doubts(&[A]).await;
     let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
-    desk.refuses(&export, FREE_THE_REST, "line 2: a field's quotes").await;
+    desk.refuses(&export, LISTED, "line 2: a field's quotes").await;
     let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
-    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 1"), "another column or row").await;
-    desk.reconcile(&export.replace(',', "\t"), FREE_THE_REST).await.unwrap();
+    desk.refuses(&closed_by_chance, &format!("{LISTED} --count 3"), "and not 3").await;
+    desk.reconcile(&export.replace(',', "\t"), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
 }
 
@@ -96,46 +99,31 @@ async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
     for export in [
         format!("key,status,body\n{A},201,\"paid,\n740\"\n{B},201,paid 740\n"),
         format!("{A}\n{B}\n"),
+        format!("key,ran\n{B},false\n{B},true\n"),
         format!("{{\"key\":\"{A}\"}}\n{{\"key\":\"{B}\"}}"),
     ] {
         // Cuts inside a key are all alike, so only those near its ends are tried.
         let in_a_key =
             |end: usize| [A, B].iter().any(|key| (2..35).any(|at| export[..end].ends_with(&key[..at])));
         for end in (0..export.len()).filter(|&end| !in_a_key(end)) {
-            let output =
-                desk.reconcile(&export[..end], &format!("{FREE_THE_REST} --dry-run")).await.unwrap_err();
+            let output = desk
+                .reconcile(&export[..end], &format!("{LISTED} --dry-run"))
+                .await
+                .unwrap_or_else(|output| output);
             assert!(!output.contains("  did not run") && !output.contains(&format!("{B}  ran")), "{output}");
-            desk.reconcile(&export[..end], &format!("{FREE_THE_REST} --count 2")).await.unwrap_err();
+            desk.reconcile(&export[..end], &format!("{LISTED} --count 2")).await.unwrap_err();
         }
     }
     assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-    desk.reconcile("", &format!("{FREE_THE_REST} --count 0")).await.unwrap();
-    assert_eq!(desk.statuses([A, B]).await, [Status::Absent, Status::Absent]);
-}
-
-#[tokio::test]
-async fn a_key_that_the_export_has_moved_or_changed_is_not_freed() {
-    let number = "02027010705210092345678";
-    for (key, record) in [
-        (A, json!({"key": 9999, "request": format!("POST /pay?id=%22{A}%22")})),
-        (A, json!({"key": format!("\\x{}", A.replace('-', ""))})),
-        (A, json!({"key": A[..32]})),
-        ("c2VjcmV0+b3JkZXI/MQ==", json!({"key": "c2VjcmV0%2Bb3JkZXI%2FMQ%3D%3D"})),
-        (number, json!({"key": "2027010705210092345678"})),
-        (number, json!({"key": "2027010705210090000000"})),
-    ] {
-        let desk = Desk::with_doubts(&[key, B]).await;
-        desk.hold_key_of(&record).await;
-        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "otherwise changed").await;
-        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::Absent], "{record}");
-    }
+    desk.reconcile("", &format!("{LISTED} --count 0")).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
 }
 
 #[tokio::test]
 async fn a_record_with_another_host_keeps_its_key_in_doubt() {
     let desk = Desk::with_doubts(&[A]).await;
     let export = json!([{"key": A, "host": "pay-3.internal"}]).to_string();
-    desk.refuses(&export, FREE_THE_REST, "another `host`").await;
+    desk.refuses(&export, LISTED, "another `host`").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
 }
 
@@ -143,11 +131,9 @@ async fn a_record_with_another_host_keeps_its_key_in_doubt() {
 async fn json_is_taken_as_it_is_written() {
     let (number, body) = ("2027010705210012345678", r#"{"receipt":123456789012345678901234,"fee":0.10}"#);
     let desk = Desk::with_doubts(&[number]).await;
-    desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, FREE_THE_REST, "rounded").await;
-    desk.refuses("key;status\n2,02701E+21;201\n", FREE_THE_REST, "rounded").await;
-    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), FREE_THE_REST)
-        .await
-        .unwrap();
+    desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, LISTED, "rounded").await;
+    desk.refuses("key;status\n2,02701E+21;201\n", LISTED, "rounded").await;
+    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), LISTED).await.unwrap();
     assert_eq!(desk.status(number).await, receipt(body, true));
 }
 
@@ -155,7 +141,7 @@ async fn json_is_taken_as_it_is_written() {
 async fn a_key_that_is_a_typed_value_is_refused() {
     let desk = Desk::with_doubts(&[A]).await;
     for key in [json!({"S": A}), json!({"$uuid": A}), json!([A])] {
-        desk.refuses(&json!([{"key": key}]).to_string(), FREE_THE_REST, "plain string").await;
+        desk.refuses(&json!([{"key": key}]).to_string(), LISTED, "plain string").await;
     }
     assert_eq!(desk.status(A).await, Status::InDoubt);
 }
@@ -163,9 +149,9 @@ async fn a_key_that_is_a_typed_value_is_refused() {
 #[tokio::test]
 async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
     let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
-    desk.reconcile(&export, &format!("{FREE_THE_REST} --count 1")).await.unwrap();
+    desk.reconcile(&export, &format!("{LISTED} --count 1")).await.unwrap();
     desk.doubt(&attempt(HOST, A)).await;
-    desk.refuses(&export, FREE_THE_REST, "list and export again").await;
+    desk.refuses(&export, LISTED, "list and export again").await;
     desk.refuses(&export, "", "give --list").await;
 
     desk.list("").await;
@@ -208,25 +194,11 @@ async fn a_key_in_quotes_is_resolved_by_the_id_that_was_listed() {
 #[tokio::test]
 async fn an_earlier_attempts_row_frees_nothing_in_an_export_that_may_be_cut() {
     let (desk, cut) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
-    for flags in [FREE_THE_REST, "--list doubts.json"] {
-        desk.refuses(&cut, flags, "--count").await;
-        desk.refuses(&cut, &format!("{flags} --count 2"), "export it again").await;
-    }
+    desk.refuses(&cut, LISTED, "--count").await;
+    desk.refuses(&cut, &format!("{LISTED} --count 2"), "export it again").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&format!("{cut}{A},true\n"), FREE_THE_REST).await.unwrap();
+    desk.reconcile(&format!("{cut}{A},true\n"), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Unstored { status: 200 });
-}
-
-#[tokio::test]
-async fn a_key_that_is_cut_and_also_changed_is_not_freed() {
-    let start = &A[..17];
-    for cell in [format!("\"{}", &A[..35]), format!("{start}..."), format!("{start}…"), start.to_uppercase()]
-    {
-        let desk = Desk::with_doubts(&[A, B]).await;
-        desk.hold_key_of(&json!({"key": cell})).await;
-        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "otherwise changed").await;
-        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Absent], "{cell}");
-    }
 }
 
 #[tokio::test]
@@ -246,11 +218,11 @@ async fn an_edge_that_acted_after_the_listing_was_not_dead() {
     let mut listed: Value = desk.list("--all").await.parse().unwrap();
     claim.abandon();
     desk.ledger.flush().await.unwrap();
-    let flags = format!("{FREE_THE_REST} --dead-edge {}", listed["edge"].as_str().unwrap());
+    let flags = format!("{LISTED} --dead-edge {}", listed["edge"].as_str().unwrap());
     for state in ["running", "edge-silent"] {
         listed["state"] = state.into();
         desk.write("doubts.json", listed.to_string());
-        desk.reconcile(&json!([{"key": C}]).to_string(), &flags).await.unwrap();
+        desk.refuses(&json!([{"key": A, "ran": false}]).to_string(), &flags, "had not ended").await;
         assert_eq!(desk.status(A).await, Status::InDoubt, "{state}");
     }
 }
@@ -261,11 +233,11 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
     let anns = Response { status: 201, headers: vec![], body: "ann paid".into() };
     desk.claim(&attempt("food.example", A)).await.complete(&anns).await.unwrap();
     desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "add `host`").await;
-    desk.refuses(&format!("key,ran\n{A},false\n"), &format!("{FREE_THE_REST} --count 1"), "add `host`").await;
+    desk.refuses(&format!("key,ran\n{A},false\n"), &format!("{LISTED} --count 1"), "add `host`").await;
     assert!(desk.run(&format!("resolve {A} --ran")).await.unwrap_err().contains("--host"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
     let export = format!("key,host,ran\n{A},food.example,true\n{A},{HOST}:443,false\n");
-    desk.reconcile(&export, &format!("{FREE_THE_REST} --count 2")).await.unwrap();
+    desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -273,7 +245,7 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
 async fn an_earlier_attempts_record_is_not_stored() {
     let desk = Desk::with_doubts(&[A]).await;
     let (turned_away, paid) = (format!("key,status,body\n{A},401,log in\n"), format!("{A},201,paid\n"));
-    desk.refuses(&turned_away, FREE_THE_REST, "asks for another attempt").await;
+    desk.refuses(&turned_away, LISTED, "asks for another attempt").await;
     desk.refuses(&format!("key,status,body\n{A},400,try again\n{paid}"), "", "different responses").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
     desk.reconcile(&format!("{turned_away}{paid}{paid}"), "").await.unwrap();
@@ -327,4 +299,36 @@ async fn list_and_show_name_the_ledger_that_they_read() {
     desk.doubt(&attempt(HOST, A)).await;
     assert!(desk.output(["show", A]).await.1.contains(&path));
     assert_eq!(desk.list("").await.parse::<Value>().unwrap()["ledger"], path);
+}
+
+#[tokio::test]
+async fn neither_a_null_nor_encoded_bytes_become_a_receipt() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    for (cells, cause) in [
+        (",NULL", "a null"),
+        (r",\N", "a null"),
+        ("NULL,paid", "no media type"),
+        (r",\x7b7d", "encoded"),
+        (",\"0x7B7D\"", "encoded"),
+        ("application/json,e30=", "encoded"),
+    ] {
+        desk.refuses(&format!("key,content_type,body\n{A},{cells}\n"), "", cause).await;
+    }
+    for body in [json!(r"\x7b7d"), json!({"$binary": {"base64": "e30="}})] {
+        desk.refuses(&json!({"key": A, "body": body}).to_string(), "", "encoded").await;
+    }
+    let export = format!("key,ran,status,body\n{A},t,201,\"NULL\"\n{B},f,,NULL\n");
+    desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [receipt("NULL", false), Status::Absent]);
+}
+
+#[tokio::test]
+async fn the_flag_names_the_host_of_a_users_record() {
+    let desk = Desk::with_doubts(&[]).await;
+    desk.pay(&of_user("ann", "17")).await;
+    desk.doubt(&of_user("bob", "17")).await;
+    desk.reconcile("key,user,status\n17,ann,200\n17,bob,201\n", &format!("--host {USERS_HOST}"))
+        .await
+        .unwrap();
+    assert_eq!(desk.ledger.status(&of_user("bob", "17")).await, Ok(RAN));
 }

@@ -1,4 +1,4 @@
-//! What the ledger cannot account for frees no key.
+//! Only a record that says so of that very key frees it.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,15 +12,19 @@ async fn an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing() {
     let desk = Desk::with_doubts(&[A]).await;
     let reversed: String = A.chars().rev().collect();
     for cell in [format!("...{}", &A[19..]), format!("{}…{}", &A[..8], &A[28..]), reversed] {
-        desk.refuses(&json!([{"key": C}, {"key": cell}]).to_string(), FREE_THE_REST, "does not hold").await;
+        desk.refuses(
+            &json!([{"key": C}, {"key": A, "ran": false}, {"key": cell}]).to_string(),
+            LISTED,
+            "does not hold",
+        )
+        .await;
     }
-    // The line of the doubt's key is cut off, and the heading makes up the count.
-    desk.refuses(&format!("id\n{C}\n"), &format!("{FREE_THE_REST} --count 2"), "does not hold id").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
 
     // The ledger does not keep a key that was turned away.
-    let export = json!([{"key": C}, {"key": B, "status": 401}, {"key": B, "ran": false}]);
-    desk.reconcile(&export.to_string(), FREE_THE_REST).await.unwrap();
+    let export =
+        json!([{"key": C}, {"key": B, "status": 401}, {"key": B, "ran": false}, {"key": A, "ran": false}]);
+    desk.reconcile(&export.to_string(), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -31,73 +35,49 @@ async fn every_record_of_a_long_export_is_looked_up() {
     for key in &paid {
         desk.pay(&attempt(HOST, key)).await;
     }
+    let export = |keys: &[String]| format!("key,ran\n{A},f\n{},t\n", keys.join(",t\n"));
     for place in [0, 255, 256, 600] {
         let mut keys = paid.clone();
         keys[place] = A[1..].into();
-        desk.refuses(&(keys.join("\n") + "\n"), &format!("{FREE_THE_REST} --count 601"), &A[1..]).await;
+        desk.refuses(&export(&keys), &format!("{LISTED} --count 602"), &A[1..]).await;
     }
-    desk.reconcile(&(paid.join("\n") + "\n"), &format!("{FREE_THE_REST} --count 601")).await.unwrap();
+    desk.reconcile(&export(&paid), &format!("{LISTED} --count 602")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
 #[tokio::test]
-async fn a_key_that_may_be_cut_to_another_payments_is_not_freed() {
-    let [start, end] = [format!("{C}2"), format!("2{C}")];
-    let desk = Desk::with_doubts(&[&start, &end, A]).await;
-    desk.refuses(&json!([{"key": C}]).to_string(), FREE_THE_REST, "may have been cut").await;
-    assert_eq!(desk.statuses([&start, &end]).await, [Status::InDoubt, Status::InDoubt]);
-    assert_eq!(desk.status(A).await, Status::Absent);
-    desk.reconcile(&json!([{"key": C}, {"key": end}]).to_string(), FREE_THE_REST).await.unwrap();
-    assert_eq!(desk.status(start).await, Status::Absent);
-}
-
-#[tokio::test]
-async fn a_key_that_may_be_folded_onto_another_payments_is_not_freed() {
-    let [upper, marked] = [C.to_uppercase(), format!("00-{}", C.replace('-', "_"))];
-    let desk = Desk::with_doubts(&[&upper, &marked]).await;
-    desk.refuses(&json!([{"key": C}]).to_string(), FREE_THE_REST, "in another case").await;
-    assert_eq!(desk.statuses([upper.as_str(), &marked]).await, [Status::InDoubt, Status::InDoubt]);
-}
-
-#[tokio::test]
-async fn a_key_that_became_another_users_is_not_freed() {
-    for (sent, exported) in [("17.10", "17.1"), ("2027-01-07", "46394"), ("1e20", "100000000000000000000")] {
+async fn a_key_that_the_export_has_made_into_another_is_not_freed() {
+    for (sent, exported) in
+        [("17.10", "17.1"), ("2027-01-07", "46394"), ("1E3", "1000"), ("17-B", "17"), ("A", "a")]
+    {
         let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("alice", sent));
-        desk.pay(&of_user("bob", exported)).await;
+        desk.pay(&of_user("alice", exported)).await;
         desk.doubt(&doubt).await;
         desk.list("").await;
-        // A backend may know the user of a payment on a host that keeps no users apart.
-        let paid = json!({"key": C, "host": HOST, "user": "carol"});
-        let bobs = json!({"key": exported, "user": "bob"});
-        for changed in [json!({"key": exported, "user": "alice"}), json!({"key": exported})] {
-            for export in [json!([paid, bobs, changed]), json!([paid, changed])] {
-                desk.refuses(&export.to_string(), FREE_THE_REST, "another host or user").await;
-            }
-        }
+        let export = json!([{"key": exported, "user": "alice"}]).to_string();
+        desk.refuses(&export, "--rest-did-not-run doubts.json", "give --list").await;
+        desk.reconcile(&export, LISTED).await.unwrap();
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
-        desk.reconcile(&json!([paid, bobs]).to_string(), FREE_THE_REST).await.unwrap();
-        assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
     }
 }
 
 #[tokio::test]
-async fn one_payment_accounts_for_only_one_record() {
-    let (desk, doubt) = (Desk::with_doubts(&[A]).await, of_user("alice", "17.10"));
-    for user in ["alice", "bob"] {
-        desk.pay(&of_user(user, "17.1")).await;
-    }
-    desk.doubt(&doubt).await;
+async fn only_a_file_that_is_newer_than_the_list_frees_a_key() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let export = json!([{"key": A, "ran": false}]).to_string();
+    desk.write("records", &export);
+    tokio::time::sleep(Duration::from_millis(50)).await;
     desk.list("").await;
-    let (named, bare) = (json!({"key": "17.1", "user": "alice"}), json!({"key": "17.1"}));
-    for export in [json!([{"key": C}, named, named]), json!([{"key": C}, bare, bare, bare])] {
-        desk.refuses(&export.to_string(), FREE_THE_REST, "more runs of 17.1").await;
-        assert_eq!(
-            [desk.ledger.status(&doubt).await.unwrap(), desk.status(A).await],
-            [const { Status::InDoubt }; 2]
-        );
+    assert!(
+        desk.run(&format!("reconcile records {LISTED}")).await.unwrap_err().contains("older than the list")
+    );
+    for (piped, words) in
+        [("records", format!("- {LISTED}")), ("doubts.json", "records --list /dev/stdin".into())]
+    {
+        desk.shell(&format!("cat {piped} | larkwire ledger reconcile {words} | grep pipe")).await;
     }
-    // Records that name no user are enough for a doubt that has none.
-    desk.refuses(&json!([{"key": C}, bare, bare]).to_string(), FREE_THE_REST, "another host or user").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&export, LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -121,7 +101,7 @@ async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
     expire_all(&desk).await;
     let export = json!([{"key": A, "status": 201}]).to_string();
     desk.refuses(&export, "", "--host").await;
-    desk.reconcile(&export, &format!("{FREE_THE_REST} --host food.example")).await.unwrap();
+    desk.reconcile(&export, &format!("{LISTED} --host food.example")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::InDoubt);
     desk.reconcile(&export, &format!("--host {HOST}:443")).await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
@@ -131,7 +111,6 @@ async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
 async fn on_a_shared_host_a_key_is_one_payment_whichever_user_its_records_name() {
     let desk = Desk::with_doubts(&[A, B]).await;
     let of = |key, user| json!({"key": key, "host": HOST, "user": user, "status": 201});
-    desk.refuses(&json!([of(C, "ann"), of(C, "bob")]).to_string(), FREE_THE_REST, "more runs").await;
     expire_all(&desk).await;
     desk.reconcile(&json!([of(A, "bob")]).to_string(), "").await.unwrap();
     assert_eq!(desk.status(B).await, Status::InDoubt);
@@ -154,12 +133,12 @@ async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_d
     }
     let listed: Value = desk.list("").await.lines().next().unwrap().parse().unwrap();
     let [machine, edge] = ["machine", "edge"].map(|name| listed[name].as_str().unwrap());
-    let export = json!([{"key": C}]).to_string();
+    let export = json!([{"key": B, "ran": false}]).to_string();
     let by_machine = format!("--destroyed-machine {machine}");
-    desk.refuses(&export, &format!("{FREE_THE_REST} {by_machine}"), "--dead-edge").await;
+    desk.refuses(&export, &format!("{LISTED} {by_machine}"), "--dead-edge").await;
     // The machine's earlier edge says nothing of this one.
     for flags in ["", "--dead-edge 7"] {
-        assert_eq!(desk.reconcile(&export, &format!("{FREE_THE_REST} {flags}")).await, Ok("".into()));
+        desk.refuses(&export, &format!("{LISTED} {flags}"), "--dead-edge").await;
     }
     for flags in ["", "--dead-edge 7", &by_machine] {
         let refusal = desk.run(&format!("resolve {A} --did-not-run {flags}")).await.unwrap_err();
@@ -168,7 +147,7 @@ async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_d
     assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
     desk.run(&format!("resolve {A} --did-not-run --dead-edge {edge}")).await.unwrap();
     assert_eq!(desk.statuses([A, B]).await, [Status::Absent, Status::InDoubt]);
-    desk.reconcile(&export, &format!("{FREE_THE_REST} --dead-edge {edge}")).await.unwrap();
+    desk.reconcile(&export, &format!("{LISTED} --dead-edge {edge}")).await.unwrap();
     assert_eq!(desk.status(B).await, Status::Absent);
 }
 

@@ -139,24 +139,12 @@ async fn settle_many_doubts(shards: &[String]) {
     assert!(run(&["resolve", &key(6), "--did-not-run"]).await.0);
     doubt("rides.example", 6).await;
     doubt("rides.example", 300).await;
-    assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
-    let mangled =
-        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}\n", key(31))].join("\n");
-    let (succeeded, output) = run(&[
-        "reconcile",
-        &file("mangled", mangled.as_bytes()),
-        "--rest-did-not-run",
-        &list,
-        "--count=3",
-        "--dry-run",
-    ])
-    .await;
-    assert!(
-        !succeeded && output.matches("in another case").count() == 3 && output.contains("Would settle 0 of"),
-        "{output}"
+    let rows = String::from_iter(
+        (5..=300).map(|n| format!("{},rides.example,{}\n", key(n), (100..250).contains(&n))),
     );
-    let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());
-    assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list, "--count", "150"]).await.0);
+    let records = file("all.csv", format!("key,host,ran\n{rows}{},food.example,false\n", key(9)).as_bytes());
+    let (succeeded, output) = run(&["reconcile", &records, "--list", &list, "--count", "297"]).await;
+    assert!(!succeeded && output.matches("list and export again").count() == 2, "{output}");
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];
     assert_eq!([status(99).await, status(100).await, status(6).await, status(300).await], expected);
     assert_eq!(run(&["list", "--json"]).await.1.lines().count(), 2);

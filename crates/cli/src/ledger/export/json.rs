@@ -29,7 +29,7 @@ fn read_object(source: &str, take: &mut impl FnMut(&Row<'_>) -> Result<()>) -> R
         let text = member.string.as_ref().map(|string| Field::Text(string.as_bytes()));
         (&*member.name, text.unwrap_or(Field::Json(member.source)))
     });
-    take(&Row { raw: source.as_bytes(), fields: fields.collect() })
+    take(&Row { fields: fields.collect() })
 }
 
 struct Member<'a> {

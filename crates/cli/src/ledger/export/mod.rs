@@ -7,6 +7,7 @@ mod table;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -14,8 +15,6 @@ use anyhow::{Context, Result, bail, ensure};
 pub(super) const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
 
 pub(super) struct Row<'a> {
-    /// All of it, as it is in the file.
-    pub(super) raw: &'a [u8],
     fields: Vec<(&'a str, Field<'a>)>,
 }
 
@@ -34,6 +33,14 @@ pub(super) struct Extent {
     pub(super) rows: u64,
     /// Whether the file marks its own end. Any other could have been cut between two rows.
     pub(super) is_closed: bool,
+}
+
+/// When a file was last written. Nothing dates what comes through a pipe.
+pub(super) fn written_at(path: &Path) -> Option<SystemTime> {
+    if path == Path::new("-") {
+        return None;
+    }
+    path.metadata().ok().filter(std::fs::Metadata::is_file)?.modified().ok()
 }
 
 /// Hands over the rows one by one. `-` is standard input.

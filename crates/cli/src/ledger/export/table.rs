@@ -8,6 +8,9 @@ use csv::ByteRecord;
 use super::{Extent, Field, KEY_COLUMNS, Row, column};
 
 const DELIMITERS: [u8; 4] = *b"|\t;,";
+/// How databases and their tools write a null, in any case.
+const NULLS: [&[u8]; 9] =
+    [b"null", b"\\N", b"(null)", b"<null>", b"[null]", b"none", b"nil", b"nan", b"<na>"];
 
 struct Form {
     delimiter: u8,
@@ -93,33 +96,35 @@ impl Form {
                 vec![("key", Field::Text(key))]
             }
             Some(Heading { names, is_padded }) => {
-                ensure!(
-                    !self.quotes || has_sound_quotes(raw, cells),
-                    "a field's quotes do not close at its end, so the file is cut or is not CSV"
-                );
+                let quoted =
+                    if self.quotes { quoted_cells(raw, cells) } else { Some(vec![false; cells.len()]) };
+                let quoted = quoted
+                    .context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
                 ensure!(cells.len() == names.len(), "it has {} fields, and not {}", cells.len(), names.len());
-                let field = |cell: &'a [u8]| match cell {
+                let field = |(cell, is_quoted): (&'a [u8], bool)| match cell {
                     _ if *is_padded => Field::Inexact(cell, "padded with spaces"),
+                    _ if !is_quoted && is_null(cell) => Field::Inexact(cell, "a null"),
                     _ if self.quotes => Field::Text(cell),
                     [b'"', ..] => Field::Inexact(cell, "in quotes"),
-                    b"NULL" => Field::Inexact(cell, "a null"),
                     _ if cell.contains(&b'\\') => Field::Inexact(cell, "escaped"),
                     _ => Field::Text(cell),
                 };
-                names.iter().map(|name| &**name).zip(cells.iter().map(field)).collect()
+                names.iter().map(|name| &**name).zip(cells.iter().zip(quoted).map(field)).collect()
             }
         };
         if let Some(last) = fields.last_mut().filter(|_| !raw.last().is_some_and(is_line_end)) {
             last.1 = Field::Unended;
         }
-        Ok(Row { raw, fields })
+        Ok(Row { fields })
     }
 }
 
 /// The CSV reader never fails: it takes a quote that stays open, or text after one that closed, as part of the field.
-/// So the fields are written again as RFC 4180 says, and must give the row.
-fn has_sound_quotes(raw: &[u8], cells: &ByteRecord) -> bool {
-    let rest = cells.iter().try_fold(raw, |rest, cell| {
+/// So the fields are written again as RFC 4180 says, and must give the row. Says which of them are in quotes.
+fn quoted_cells(raw: &[u8], cells: &ByteRecord) -> Option<Vec<bool>> {
+    let mut quoted = Vec::new();
+    cells.iter().try_fold(raw, |rest, cell| {
+        quoted.push(rest.starts_with(b"\""));
         let rest = match rest.first() {
             Some(b'"') => {
                 let parts: Vec<_> = cell.split(|byte| *byte == b'"').collect();
@@ -128,8 +133,12 @@ fn has_sound_quotes(raw: &[u8], cells: &ByteRecord) -> bool {
             _ => rest.strip_prefix(cell)?,
         };
         Some(rest.get(1..).unwrap_or_default())
-    });
-    rest.is_some()
+    })?;
+    Some(quoted)
+}
+
+fn is_null(cell: &[u8]) -> bool {
+    NULLS.iter().any(|null| cell.trim_ascii().eq_ignore_ascii_case(null))
 }
 
 fn is_key_column(name: &[u8]) -> bool {
