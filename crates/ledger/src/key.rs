@@ -181,6 +181,21 @@ impl KeyId {
         self
     }
 
+    /// The address in `range` that ends as this one does. `range` is of one first half.
+    pub(crate) fn moved_to(mut self, range: &RangeInclusive<Self>) -> Self {
+        self.0[..8].copy_from_slice(&range.start().0[..8]);
+        self
+    }
+
+    /// Where it is noted in which scopes the handle with this `secret` has claimed this address's text. It is in the
+    /// same slot.
+    pub(crate) fn of_handle(self, secret: &[u8]) -> RangeInclusive<Self> {
+        let mut first = Self([0; 16]);
+        first.0[..8].copy_from_slice(&hash("handle", [&self.0[..8], secret])[..8]);
+        first.0[..2].copy_from_slice(&self.0[..2]);
+        first..=KeyId::ALL.end().moved_to(&(first..=first))
+    }
+
     pub(crate) fn next(self) -> Option<Self> {
         Some(Self(u128::from_be_bytes(self.0).checked_add(1)?.to_be_bytes()))
     }

@@ -70,6 +70,11 @@ impl Caller {
         Self { credentials: Vec::new(), secret: self.secret }
     }
 
+    /// The hash of its retry secret.
+    pub(crate) fn secret(&self) -> Option<&[u8; 32]> {
+        self.secret.as_ref().map(|proof| &proof.hash)
+    }
+
     fn proofs(&self) -> impl Iterator<Item = &Proof> {
         self.credentials.iter().chain(&self.secret)
     }

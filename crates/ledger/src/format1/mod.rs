@@ -5,25 +5,24 @@
 //! that it is another host's, or on a per-user host another user's. It can only replay or refuse, and is never taken over.
 
 mod migrate;
+mod places;
 mod postgres;
 mod records;
 mod sqlite;
 mod steps;
 
-use std::ops::RangeInclusive;
-
 pub use self::migrate::{Migrated, migrate};
+pub(crate) use self::places::{Places, spellings};
 use self::records::Kin;
 pub(crate) use self::records::{OldClaim, OldLock, OldResult};
 pub use self::steps::Migration;
 use crate::charter::{OldRows, Scope};
-use crate::hash::hash;
 use crate::key::KeyId;
 use crate::memo::Memo;
 use crate::record::{self, SettledRecord};
 use crate::shards::Halt;
 use crate::store::{Page, Row, Table};
-use crate::{Attempt, Error, Key, Payment, Status, rules};
+use crate::{Attempt, Error, Payment, Status, rules};
 
 /// Most texts have a row or two. Any number of users may have a short one.
 const FIRST_ROWS: usize = 8;
@@ -34,37 +33,24 @@ pub(crate) fn may_hold(old: OldRows, attempt: &Attempt) -> bool {
     !(attempt.is_dated() && attempt.stamp.is_some_and(|stamp| stamp.millis() > old.until))
 }
 
-/// The bare text, and then the others under which 0.1.0, which took a key as it came, may have put it.
-pub(crate) fn spellings(old: Option<OldRows>, text: &[u8]) -> Vec<Vec<u8>> {
-    let bare = Key::bare_text(text);
-    if !old.is_some_and(|old| old.has_spellings) {
-        return vec![bare];
+/// Whether format 1 wrote the row, or the result of which it is the address.
+pub(crate) fn is_old(row: &Row) -> bool {
+    match row {
+        Row::Claim(row) => record::is_old(&row.record),
+        Row::Settled(row) => row.is_old,
+        Row::Kept(day) => day.is_old(),
     }
-    let mut quoted = vec![b'"'];
-    for &byte in &bare {
-        if b"\"\\".contains(&byte) {
-            quoted.push(b'\\');
-        }
-        quoted.push(byte);
-    }
-    quoted.push(b'"');
-    let mut spellings = vec![bare, quoted];
-    if !spellings.iter().any(|spelling| spelling == text) {
-        spellings.push(text.into());
-    }
-    spellings
 }
 
 /// An attempt that old rows may concern. Without `payment`, it is only a question.
 pub(crate) struct Asker<'a> {
     pub(crate) attempt: &'a Attempt,
     pub(crate) payment: Option<&'a Payment>,
-    pub(crate) scope: Scope,
-    /// The operator has said that the host's old rows are all under its present claim.
-    pub(crate) was_per_user: bool,
-    pub(crate) old: OldRows,
-    /// The texts, each on one host, that have many old rows, all of other hosts or of users that this host's claim names.
-    /// A user's own row is then at its own address, and the rest need not be read again.
+    pub(crate) places: Places,
+    /// The texts, each on one host, that have many rows, of which the old are all of other hosts or of users that this
+    /// host's claim names. A user's own row is then at its own address, and the rest need not be read again.
+    ///
+    /// A text's [`KeyId::of_old_user`] says the same of its kept addresses, if no old row has yet to join those.
     pub(crate) crowded: &'a Memo<KeyId>,
 }
 
@@ -76,44 +62,37 @@ impl Asker<'_> {
     where
         F: Future<Output = Result<(Vec<(KeyId, Row)>, Vec<Page>), Halt>>,
     {
-        let key = &self.attempt.key;
-        let spellings =
-            Vec::from_iter(spellings(Some(self.old), key.text()).iter().map(|text| key.spelt(text)));
-        let text = key.without_user().bare().id();
-        let mut own = Vec::new();
-        if key.user().is_some() {
-            // Among many users' rows, the attempt's own may come late.
-            own.extend(spellings.iter().map(Key::id).chain([note_of(key.bare().id())]).map(|id| id..=id));
-        }
-        let all =
-            Vec::from_iter(own.iter().cloned().chain(spellings.iter().map(|key| with_notes(key.text()))));
-        let is_per_user = self.scope == Scope::PerUser;
-        let is_known = is_per_user && self.crowded.contains(&text);
-        let ranges = if is_known { own } else { all.clone() };
-        let pages_of = |table, ranges: &[RangeInclusive<KeyId>]| {
+        let text = self.attempt.key.without_user().bare().id();
+        let of_strangers = self.crowded.contains(&text);
+        let at_rest = self.crowded.contains(&text.of_old_user());
+        let pages_of = |table| {
+            let is_known = if table == Table::Kept { at_rest } else { of_strangers };
+            let ranges = if is_known { self.places.exact_ranges(table) } else { self.places.ranges(table) };
             Vec::from_iter(
-                ranges.iter().map(|range| Page { rows: FIRST_ROWS, ..Page::new(table, range.clone()) }),
+                ranges.into_iter().map(|range| Page { rows: FIRST_ROWS, ..Page::new(table, range) }),
             )
         };
         // Rows move on while they are read, so each page has the later tables read again after it.
         let after = |table| match table {
-            Table::Unsettled => [pages_of(Table::Old, &ranges), pages_of(Table::Kept, &all)].concat(),
-            Table::Old => pages_of(Table::Kept, &all),
+            Table::Unsettled => [pages_of(Table::Old), pages_of(Table::Kept)].concat(),
+            Table::Old => pages_of(Table::Kept),
             Table::Results | Table::Kept => Vec::new(),
         };
-        let mut pages = [pages_of(Table::Unsettled, &ranges), after(Table::Unsettled)].concat();
+        let mut pages = [pages_of(Table::Unsettled), after(Table::Unsettled)].concat();
+        let mut may_expire = of_strangers;
         let mut is_crowded = false;
         loop {
             let (rows, mut next) = read(pages).await?;
-            if let Some(status) = self.judge_rows(rows, &spellings)? {
+            may_expire |= rows.iter().any(|(_, row)| is_old(row) && !matches!(row, Row::Kept(_)));
+            if let Some(status) = self.judge_rows(rows)? {
                 return Ok(Some(status));
             }
-            if self.are_addresses_of_users() || is_known {
-                next.retain(|page| page.table != Table::Kept);
-            }
             let Some(table) = next.first().map(|page| page.table) else {
-                if is_crowded && is_per_user {
+                if is_crowded && self.places.scope == Scope::PerUser {
                     self.crowded.insert(text);
+                    if !may_expire {
+                        self.crowded.insert(text.of_old_user());
+                    }
                 }
                 return Ok(None);
             };
@@ -124,28 +103,23 @@ impl Asker<'_> {
     }
 
     /// Of the answers that the rows give, the one that says most about this caller's payment.
-    fn judge_rows(&self, mut rows: Vec<(KeyId, Row)>, spellings: &[Key]) -> Result<Option<Status>, Error> {
+    fn judge_rows(&self, mut rows: Vec<(KeyId, Row)>) -> Result<Option<Status>, Error> {
         // If 0.1.0 ran two spellings as two payments, each keeps its own response.
         let as_sent = KeyId::in_any_scope(self.attempt.key.text());
         rows.sort_by_key(|(id, _)| !as_sent.contains(id));
         let mut statuses = Vec::new();
-        let mut kept = Vec::new();
         for (id, row) in rows {
-            let is_note = !spellings.iter().any(|key| KeyId::in_any_scope(key.text()).contains(&id));
-            match row {
-                Row::Claim(row) if record::is_old(&row.record) => {
-                    statuses.extend(self.judge_row(id, OldClaim::read(&row.record)?.lock, None, is_note)?);
-                }
+            if !self.places.bars(id, &row)? {
+                continue;
+            }
+            statuses.push(match row {
+                Row::Claim(row) => self.judge_row(id, OldClaim::read(&row.record)?.lock, None)?,
                 Row::Settled(row) => {
                     let OldResult { lock, record } = OldResult::read(&row.record)?;
-                    statuses.extend(self.judge_row(id, lock, Some(record), is_note)?);
+                    self.judge_row(id, lock, Some(record))?
                 }
-                Row::Kept(day) if day.is_old() => kept.push(id),
-                Row::Claim(_) | Row::Kept(_) => {}
-            }
-        }
-        if self.is_barred_by_addresses(&kept, spellings) {
-            statuses.push(Status::Forgotten);
+                Row::Kept(_) => Status::Forgotten,
+            });
         }
         Ok(statuses.into_iter().min_by_key(|status| match status {
             Status::Completed(_) => 0,
@@ -160,22 +134,16 @@ impl Asker<'_> {
     }
 
     /// A row with no `result` is a doubt.
-    fn judge_row(
-        &self,
-        id: KeyId,
-        lock: OldLock,
-        result: Option<SettledRecord>,
-        is_note: bool,
-    ) -> Result<Option<Status>, Error> {
-        let caller = match lock.kin(&self.attempt.key, self.scope) {
-            Kin::Stranger => return Ok(None),
+    fn judge_row(&self, id: KeyId, lock: OldLock, result: Option<SettledRecord>) -> Result<Status, Error> {
+        let is_note = self.places.is_note(id);
+        let caller = match lock.kin(&self.places.key, self.places.scope) {
             Kin::Same => self.attempt.caller.clone(),
             // Another scope's row may be of another request, and a question has none to compare.
             Kin::Maybe if self.payment.is_none() => self.attempt.caller.by_secret(),
             // The address does not keep users apart here. Only the proof can.
             Kin::Maybe => self.attempt.caller.in_person(),
             // Such a row has no trace of the headers that its release overlooked.
-            Kin::Unknown => self.attempt.caller.by_secret(),
+            Kin::Unknown | Kin::Stranger => self.attempt.caller.by_secret(),
         };
         let opened = match lock.lock.open(id, &caller) {
             Some(_) if lock.lock.is_anonymous() => Err(Status::Taken),
@@ -183,7 +151,7 @@ impl Asker<'_> {
             Some(_) => Err(Status::Mismatch),
             None => Err(Status::Taken),
         };
-        Ok(Some(match (opened, result) {
+        Ok(match (opened, result) {
             // 0.2.0 noted only the first of a request's redirects, so to repeat one could run the payment at a second place.
             (Ok(key), Some(note)) if is_note && self.payment.is_some() && lock.is_of_last_release() => {
                 match rules::replay(note, &key, id, self.attempt, self.payment)? {
@@ -195,43 +163,8 @@ impl Asker<'_> {
             (Ok(key), Some(result)) => rules::replay(result, &key, id, self.attempt, self.payment)?,
             (Ok(_), None) => Status::InDoubt,
             (Err(status), _) => status,
-        }))
+        })
     }
-
-    /// Whether each user's old address can be worked out. 0.1.0 and 0.2.0 rounded numeric IDs, and put the note of a
-    /// redirect under a hash of its request, so where they ran the operator's word is not enough.
-    fn are_addresses_of_users(&self) -> bool {
-        self.was_per_user && !self.old.has_spellings
-    }
-
-    /// An address alone shows no user, so it bars its text. Where users' addresses are known, a user's payment bars
-    /// only that user, and one with no user bars them all.
-    fn is_barred_by_addresses(&self, kept: &[KeyId], spellings: &[Key]) -> bool {
-        if !self.are_addresses_of_users() {
-            return !kept.is_empty();
-        }
-        let addresses = |key: &Key| [key.id(), note_of(key.id())];
-        let own = spellings.iter().flat_map(addresses).flat_map(|id| [id, id.of_old_user()]);
-        let of_no_user = spellings.iter().flat_map(|key| addresses(&key.without_user()));
-        own.chain(of_no_user).any(|id| kept.contains(&id))
-    }
-}
-
-/// The addresses of a text's records, and of the notes that said where a request with it was redirected. Those differ
-/// in the last bit of the first half.
-fn with_notes(text: &[u8]) -> RangeInclusive<KeyId> {
-    let (mut first, mut last) = KeyId::in_any_scope(text).into_inner();
-    first.0[7] &= !1;
-    last.0[7] |= 1;
-    first..=last
-}
-
-/// Where it was noted that some request under the key at `id` was redirected.
-fn note_of(mut id: KeyId) -> KeyId {
-    let scoped = hash("redirect", [&id.0[..]]);
-    id.0[7] ^= 1;
-    id.0[8..].copy_from_slice(&scoped[..8]);
-    id
 }
 
 #[cfg(test)]
@@ -241,11 +174,13 @@ mod tests {
 
     use futures_util::FutureExt;
 
+    use super::places::note_of;
     use super::*;
-    use crate::Caller;
+    use crate::hash::hash;
     use crate::record::Stored;
     use crate::seal::{Fingerprint, Lock};
     use crate::store::{Day, Settled};
+    use crate::{Caller, Key};
 
     fn attempt(claim: &str, user: &str) -> Attempt {
         let key = Key::new("host", Some(user.as_bytes()), b"17").unwrap().named_by(claim);
@@ -266,13 +201,19 @@ mod tests {
         (key.id(), Row::Settled(Settled { record, at: 0, is_kept: true, is_old: true }))
     }
 
+    struct Host {
+        scope: Scope,
+        old: OldRows,
+        was_per_user: bool,
+    }
+
     /// The answer, and how many rows were read for it.
     fn ask(rows: &BTreeMap<KeyId, Row>, attempt: &Attempt, crowded: &Memo<KeyId>) -> (Option<Status>, usize) {
         ask_at(|_| (), rows, attempt, crowded)
     }
 
     fn ask_at(
-        adjust: impl Fn(&mut Asker<'_>),
+        adjust: impl Fn(&mut Host),
         rows: &BTreeMap<KeyId, Row>,
         attempt: &Attempt,
         crowded: &Memo<KeyId>,
@@ -293,9 +234,10 @@ mod tests {
             std::future::ready(Ok(answer))
         };
         let old = OldRows { until: 0, has_spellings: false, name: 0 };
-        let mut asker =
-            Asker { attempt, payment: None, scope: Scope::PerUser, was_per_user: true, old, crowded };
-        adjust(&mut asker);
+        let mut host = Host { scope: Scope::PerUser, old, was_per_user: true };
+        adjust(&mut host);
+        let places = Places::new(&attempt.key, host.scope, Some(host.old), host.was_per_user);
+        let asker = Asker { attempt, payment: None, places, crowded };
         (asker.judge(read).now_or_never().unwrap().ok().unwrap(), count.get())
     }
 

@@ -1,9 +1,8 @@
 //! Finding and settling payments in doubt, and stating what only an operator can know.
 
 mod entry;
+mod reading;
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
 pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
@@ -11,8 +10,8 @@ pub use crate::claimant::Claimant;
 use crate::key::KeyId;
 use crate::record::Stored;
 use crate::shards::Stores;
-use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled, Table};
-use crate::{Error, Key, Options, Stamp, clock, format1, record};
+use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled};
+use crate::{Error, Options, Stamp, clock, record};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
@@ -56,67 +55,10 @@ impl Operator {
         Ok(self.stores.layout()?.stamp(|_| true))
     }
 
-    /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
-    pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
-        let mut claims = Vec::new();
-        for shard in self.stores.shards() {
-            for (id, row) in self.stores.scan(shard, Table::Unsettled, KeyId::ALL).await? {
-                claims.extend(self.entry(shard, id, row)?.and_then(Entry::into_unsettled));
-            }
-        }
-        claims.sort_by_key(|claim| claim.claimed_at);
-        Ok(claims)
-    }
-
-    /// The record of `key`, in exactly its scope.
-    pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
-        let ranges = Vec::from_iter(self.addresses(key)?.into_iter().map(|id| id..=id));
-        Ok(self.entries(&ranges).await?.into_iter().map(|(_, entry)| entry).next())
-    }
-
-    /// The records of the key with this text, bare or in quotes, under any host and user.
-    pub async fn find(&mut self, text: &[u8]) -> Result<Vec<Entry>, Error> {
-        let mut entries: Vec<Entry> = Vec::new();
-        for range in self.ranges(text)? {
-            let mut found = self.entries(&[range]).await?;
-            // A result does not say whose it is, so its other spelling is known by looking alike.
-            found.retain(|(_, entry)| !entries.iter().any(|known| entry.is_settled_like(known)));
-            entries.extend(found.into_iter().map(|(_, entry)| entry));
-        }
-        Ok(entries)
-    }
-
-    /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
-    pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
-        let own = self.addresses(key)?;
-        let ranges = self.ranges(key.text())?;
-        Ok(self.entries(&ranges).await?.iter().any(|(id, _)| !own.contains(id)))
-    }
-
-    /// Those of `texts` that are the key of no record, under any host or user.
-    pub async fn not_held(&mut self, texts: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>, Error> {
-        let ranges = texts.iter().map(|text| self.ranges(text)).collect::<Result<_, _>>()?;
-        let held = self.hold_records(ranges, |_| Ok(true)).await?;
-        Ok(texts.into_iter().zip(held).filter(|(_, is_held)| !is_held).map(|(text, _)| text).collect())
-    }
-
-    /// For each of `keys`, whether a payment was made under it in exactly that scope.
-    pub async fn are_payments(&mut self, keys: &[Key]) -> Result<Vec<bool>, Error> {
-        let ranges = |key| Ok(self.addresses(key)?.into_iter().map(|id| id..=id).collect());
-        let ranges = keys.iter().map(ranges).collect::<Result<_, Error>>()?;
-        self.hold_records(ranges, |row| entry::is_copy(row).map(|is_copy| !is_copy)).await
-    }
-
     /// Whether something may have happened to a key without leaving a record: the ledger has expired or lost one, or
     /// was migrated. Ask after reading the key.
     pub async fn has_gaps(&mut self) -> Result<bool, Error> {
         Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps))
-    }
-
-    /// Whether an operator has freed `key`, or begun to, within the retention.
-    pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
-        let notes = self.addresses(key)?.into_iter().map(|id| id.of_freeing()..=id.of_freeing()).collect();
-        Ok(self.hold_records(vec![notes], |_| Ok(true)).await?.contains(&true))
     }
 
     /// Settles a claim in doubt. Whatever its edge reports later is ignored.
@@ -146,7 +88,11 @@ impl Operator {
         }
         let note =
             Settled { record: record::write(&Stamp::new(0, now).time), at: 0, is_kept: false, is_old: false };
-        self.stores.apply(claim.shard, Op::Key(claim.address.of_freeing(), KeyOp::Put(note))).await.map(drop)
+        let (id, _) = self.places(&claim.key)?;
+        for shard in self.holders(id)? {
+            self.stores.apply(shard, Op::Key(id.of_freeing(), KeyOp::Put(note.clone()))).await?;
+        }
+        Ok(())
     }
 
     /// The hosts whose keys belong to users, each with the claim that names those.
@@ -184,7 +130,8 @@ impl Operator {
         }
         let members = Vec::from_iter(shards.iter().copied().filter(|&shard| self.stores.is_member(shard)));
         self.stores.check_places_but(&members)?;
-        self.stores.seat(charter, &shards).await
+        self.stores.seat(charter, &shards).await?;
+        self.drop_left_claims().await
     }
 
     /// The shards that refuse undated keys, since they have lost commits.
@@ -256,58 +203,5 @@ impl Operator {
             self.stores.set_clock(shard, now).await?;
         }
         Ok(())
-    }
-
-    /// The key's address, and those at which format 1 may have put it.
-    fn addresses(&self, key: &Key) -> Result<Vec<KeyId>, Error> {
-        let spellings = format1::spellings(self.stores.charter()?.migration, key.text());
-        Ok(spellings.iter().map(|text| key.spelt(text).id()).collect())
-    }
-
-    fn ranges(&self, text: &[u8]) -> Result<Vec<RangeInclusive<KeyId>>, Error> {
-        let spellings = format1::spellings(self.stores.charter()?.migration, text);
-        Ok(spellings.iter().map(|text| KeyId::in_any_scope(text)).collect())
-    }
-
-    /// One for each address in `ranges`, and claims first. A key whose slot has moved stays on its old shard too.
-    async fn entries(&mut self, ranges: &[RangeInclusive<KeyId>]) -> Result<Vec<(KeyId, Entry)>, Error> {
-        let mut entries = Vec::new();
-        let mut known = BTreeSet::new();
-        for table in Table::ALL {
-            for (shard, range) in
-                self.stores.shards().flat_map(|shard| ranges.iter().map(move |it| (shard, it)))
-            {
-                for (id, row) in self.stores.scan(shard, table, range.clone()).await? {
-                    if let Some(entry) = self.entry(shard, id, row)?
-                        && known.insert(id)
-                    {
-                        entries.push((id, entry));
-                    }
-                }
-            }
-        }
-        Ok(entries)
-    }
-
-    /// For each group of ranges, whether the first row of a table in any of them `counts`.
-    async fn hold_records(
-        &mut self,
-        groups: Vec<Vec<RangeInclusive<KeyId>>>,
-        counts: impl Fn(&Row) -> Result<bool, Error>,
-    ) -> Result<Vec<bool>, Error> {
-        let mut held = vec![false; groups.len()];
-        for shard in self.stores.shards() {
-            let mut found = self.stores.first_rows(shard, &groups.concat()).await?.into_iter();
-            for (group, is_held) in groups.iter().zip(&mut held) {
-                for (_, row) in found.by_ref().take(group.len()).flatten() {
-                    *is_held |= counts(&row)?;
-                }
-            }
-        }
-        Ok(held)
-    }
-
-    fn entry(&self, shard: usize, id: KeyId, row: Row) -> Result<Option<Entry>, Error> {
-        Entry::new(shard, &self.stores.view(shard).caught_up(), id, row)
     }
 }

@@ -87,6 +87,7 @@ mod old_disks;
 mod operator;
 mod postgres;
 mod power_cut;
+mod readings;
 mod regions;
 mod rejoining;
 mod replication;

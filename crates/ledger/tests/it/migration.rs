@@ -17,7 +17,7 @@ on_new_stores!(
     a_migrated_ledger_keeps_its_retention_and_its_loss,
 );
 
-async fn dumped(store: fn() -> Store) -> Store {
+pub(crate) async fn dumped(store: fn() -> Store) -> Store {
     let store = store();
     let dump = match store {
         Store::Postgres(_) => include_str!("format-1-postgres.sql"),

@@ -1,13 +1,14 @@
 //! A host has one scope for good, and the ledger holds it.
 
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Caller, Error, Key, Reclaim, Status};
+use larkwire_ledger::{Attempt, Caller, Decision, Error, Key, Reclaim, Status};
 
 use crate::support::*;
 
 on_both_stores![
     on_a_shared_host_a_user_only_locks_the_response,
     on_a_per_user_host_each_user_has_every_key,
+    a_handle_runs_for_one_user_only,
     a_short_key_pays_as_soon_as_its_host_is_per_user,
     a_host_that_has_had_a_key_stays_shared,
 ];
@@ -89,4 +90,41 @@ async fn a_host_that_has_had_a_key_stays_shared(location: &str) {
     assert!(operator.make_per_user("a", "sub").await.unwrap_err().to_string().contains("has had a key"));
     assert!(operator.per_user_hosts().is_empty());
     assert_eq!(refusal(&ledger, &of("a", "sub", "ann", LONG)).await, paid());
+}
+
+async fn a_handle_runs_for_one_user_only(location: &str) {
+    let [ledger, other] = [open(location).await, open(location).await];
+    Operator::open(location).await.unwrap().make_per_user("a", "sub").await.unwrap();
+    for key_may_be_older in [false, true] {
+        let handle = |user, number: u8, secret| Attempt {
+            caller: caller(user, secret),
+            stamp: ledger.stamp(),
+            key_may_be_older,
+            ..of("a", "sub", user, &format!("{key_may_be_older}-{number}"))
+        };
+        let [guest, member] = ["guest", "member"].map(|user| handle(user, 0, SECRET));
+        let first = claim(&ledger, &guest).await;
+        assert_eq!(refusal(&other, &member).await, Status::Taken);
+        first.complete(&receipt("paid")).await.unwrap();
+        assert_eq!(other.status(&member).await, Ok(Status::Taken));
+        assert_eq!(refusal(&other, &member).await, Status::Taken);
+        assert_eq!(refusal(&other, &guest).await, paid());
+        if key_may_be_older {
+            pay(&other, &handle("member", 0, "the-secret-of-a-new-handle")).await;
+        }
+
+        // An attempt that did not run binds nobody.
+        claim(&ledger, &handle("guest", 1, SECRET)).await.release().await.unwrap();
+        pay(&other, &handle("member", 1, SECRET)).await;
+
+        for number in 2..20 {
+            let [guest, member] = ["guest", "member"].map(|user| handle(user, number, SECRET));
+            let payment = payment();
+            let race = tokio::join!(
+                ledger.claim(&guest, &payment, Reclaim::Never),
+                other.claim(&member, &payment, Reclaim::Never)
+            );
+            assert!(!matches!(race, (Ok(Decision::Claimed(_)), Ok(Decision::Claimed(_)))));
+        }
+    }
 }

@@ -1,12 +1,14 @@
 //! The steps of one attempt: its address is read or claimed, and [`rules`] say what that comes to.
 
+mod logins;
+
 use futures_util::future::{try_join, try_join_all};
 
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
 use crate::driver::IfLate;
-use crate::format1::{self, Asker};
+use crate::format1::{self, Asker, Places};
 use crate::key::KeyId;
 use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
@@ -68,10 +70,12 @@ impl<'a> Lookup<'a> {
     }
 
     pub(crate) async fn status(mut self) -> Result<Status, Halt> {
-        if let Some(status) = self.early_refusal(None).await? {
-            return Ok(status);
-        }
-        Ok(match self.look().await? {
+        let look = match self.early_look(None).await? {
+            Some(look) => look,
+            None => self.look().await?,
+        };
+        Ok(match look {
+            Look::Empty(Status::Absent) => self.judge_other_logins().await?,
             Look::Empty(status) => status,
             Look::Row { view, row, .. } => match rules::judge_row(&view, self.id, row, self.attempt, None)? {
                 Finding::Status(status) => status,
@@ -81,8 +85,12 @@ impl<'a> Lookup<'a> {
     }
 
     pub(crate) async fn claim(mut self, payment: &Payment, reclaim: Reclaim) -> Result<Decision, Halt> {
-        if let Some(status) = self.early_refusal(Some(payment)).await? {
-            return Ok(Decision::Refused(status));
+        match self.early_look(Some(payment)).await? {
+            Some(Look::Row { shard, view, row }) => {
+                return self.meet(shard, view, row, payment, reclaim).await;
+            }
+            Some(Look::Empty(status)) => return Ok(Decision::Refused(status)),
+            None => {}
         }
         let shard = self.route.home;
         let Some(known) = self.layout.view(shard) else {
@@ -111,7 +119,10 @@ impl<'a> Lookup<'a> {
                 status if status != Status::Absent && Safeguard::SameTransaction.holds() => {
                     Decision::Refused(status)
                 }
-                _ => Decision::Claimed(draft.grant()),
+                _ => match self.tie_to_login().await? {
+                    Status::Absent => Decision::Claimed(draft.grant()),
+                    status => Decision::Refused(status),
+                },
             }),
             (view, Err(Some(row))) => self.meet(shard, view, row, payment, reclaim).await,
             (_, Err(None)) => Err(Halt::Outdated),
@@ -194,27 +205,27 @@ impl<'a> Lookup<'a> {
     }
 
     /// What keeps the attempt from its address: a row of format 1, or a key that is too short to share.
-    async fn early_refusal(&self, payment: Option<&Payment>) -> Result<Option<Status>, Halt> {
+    async fn early_look(&self, payment: Option<&Payment>) -> Result<Option<Look>, Halt> {
         if let Some(old) = self.layout.charter().migration
             && format1::may_hold(old, self.attempt)
         {
             let was_per_user = self.layout.charter().was_per_user(self.key.host());
-            let asker = Asker {
-                attempt: self.attempt,
-                payment,
-                scope: self.scope,
-                was_per_user,
-                old,
-                crowded: &self.shards.crowded,
-            };
+            let places = Places::new(&self.attempt.key, self.scope, Some(old), was_per_user);
+            let asker = Asker { attempt: self.attempt, payment, places, crowded: &self.shards.crowded };
             if let Some(status) = asker.judge(|pages| self.read_pages(pages)).await? {
-                return Ok(Some(status));
+                // A stranger's row bars the text only once it has expired, and the key may have run before that.
+                return Ok(Some(match self.look_once().await? {
+                    Look::Row { shard, view, row } if !format1::is_old(&row) => {
+                        Look::Row { shard, view, row }
+                    }
+                    _ => Look::Empty(status),
+                }));
             }
         }
         if self.scope == Scope::Shared && self.key.text().len() < Key::MIN_BYTES {
             // The host may have been made per user since this charter was read.
             self.read(self.route.home).await?;
-            return Ok(Some(Status::ShortKey));
+            return Ok(Some(Look::Empty(Status::ShortKey)));
         }
         Ok(None)
     }
