@@ -263,6 +263,9 @@ class Faults:
             if restore:
                 shutil.copy(backup, ledger)
                 await system.operate("identity", "--change")
+            else:
+                for edge in system.edges:
+                    shutil.rmtree(edge.witnesses, ignore_errors=True)
             await asyncio.gather(*(edge.start() for edge in system.edges))
 
     async def roll(self, indices: Iterable[int] = range(EDGES), pause: float = 6) -> None:

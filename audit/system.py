@@ -59,12 +59,14 @@ class Process:
     def __init__(self, folder: Path, name: str, command: Sequence[str], listens: tuple[str, int] | None) -> None:
         self.name, self.command, self.listens = name, list(command), listens
         self.log = folder / f"{name}.log"
+        self.witnesses = folder / f"{name}.witnesses"
         self.child: asyncio.subprocess.Process | None = None
 
     async def spawn(self, *flags: str) -> asyncio.subprocess.Process:
+        env = {**os.environ, "LARKWIRE_WITNESS": str(self.witnesses)}
         with self.log.open("ab") as log:
             return await asyncio.create_subprocess_exec(
-                *self.command, *flags, stdout=log, stderr=log, preexec_fn=set_up_child
+                *self.command, *flags, stdout=log, stderr=log, env=env, preexec_fn=set_up_child
             )
 
     async def start(self) -> None:

@@ -2,6 +2,7 @@
 
 import datetime
 import ipaddress
+import os
 import subprocess
 import time
 from collections.abc import Callable
@@ -42,8 +43,10 @@ class Rig:
 
     def start(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         """Starts a process whose output goes to `log(name)`."""
+        words = list(map(str, command))
+        env = os.environ | {"LARKWIRE_WITNESS": str(self.folder / "witnesses")}
         with (self.folder / f"{name}.log").open("wb") as log:
-            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            process = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         return process

@@ -80,7 +80,7 @@ class Player:
                 process = subprocess.Popen(
                     [*ISOLATED, INSIDE, "case", str(self.limit), str(CASES / case), *self.flags],
                     cwd=folder,
-                    env={**environment(), "TMPDIR": str(folder)},
+                    env={**environment(), "TMPDIR": str(folder), "XDG_STATE_HOME": str(folder / "state")},
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

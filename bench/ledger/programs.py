@@ -25,7 +25,7 @@ def temporary_folder(stack: ExitStack, parent: str) -> Path:
 
 def spawn(stack: ExitStack, *command: str | Path) -> Process:
     """Starts a program that ends with `stack`."""
-    env = os.environ | {"RUST_LOG": "error"}
+    env = os.environ | {"RUST_LOG": "error", "LARKWIRE_WITNESS": str(temporary_folder(stack, ON_DISK))}
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
     stack.enter_context(process)
     stack.callback(process.kill)

@@ -244,8 +244,9 @@ def cpu_seconds(pids: list[int]) -> list[float]:
 
 
 def start(args: argparse.Namespace, name: str, command: list[str]) -> Process:
+    env = os.environ | {"LARKWIRE_WITNESS": str(args.folder / f"{name}.witnesses")}
     with (args.folder / f"{name}.log").open("a") as log:
-        return subprocess.Popen([args.larkwire, *command], stdout=log, stderr=log)
+        return subprocess.Popen([args.larkwire, *command], stdout=log, stderr=log, env=env)
 
 
 def rows(args: argparse.Namespace, pattern: str) -> Iterator[list[str]]:

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use larkwire::Server;
 use larkwire::payment::KeyRule;
 use larkwire::server::Builder;
-use larkwire_ledger::Ledger;
+use larkwire_ledger::{Ledger, WitnessFolder};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -151,16 +151,20 @@ impl Edge {
     async fn launch(config: Config, prepare: fn(), start: Start) -> Result<Self, StartError> {
         let config = config.placed()?;
         let settings = &config.settings;
-        let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
         let disk = Disk::open(&config.spool_dir, settings.spool_budget.map(|size| size.as_u64()));
         let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
-        let ledger = Ledger::open(&config.ledger, options).await?;
+        let count = settings.worker_count();
+        let refused = |error| StartError::TakeOver(config.listen, error);
+        let inheritance = match start {
+            Start::Fresh => None,
+            Start::TakingOver => Inheritance::ask(config.listen, count).await.map_err(refused)?,
+        };
+        let ledger = open_ledger(&config, inheritance.as_ref().map(|it| it.claim.testimony())).await?;
         let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
         let terms = Terms::new(ledger.clone(), &config)?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
 
-        let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
         let backends = Backends::default();
         let rate_limits = RateLimits::default();
@@ -192,11 +196,6 @@ impl Edge {
             [payments.settings(), directory.settings(), key_rules.clone()].concat(),
         );
 
-        let refused = |error| StartError::TakeOver(config.listen, error);
-        let inheritance = match start {
-            Start::Fresh => None,
-            Start::TakingOver => Inheritance::ask(config.listen, count).await.map_err(refused)?,
-        };
         let (listener, admin, ties, claim) = match inheritance {
             None => (builder.bind(config.listen), None, Vec::new(), None),
             Some(Inheritance { estate, admin, bequest, ties, claim }) => {
@@ -340,6 +339,15 @@ impl Edge {
         }
         self.running.backends.close(deadline).await;
     }
+}
+
+async fn open_ledger(config: &Config, elder: Option<Vec<Vec<u8>>>) -> Result<Ledger, StartError> {
+    let witnesses = WitnessFolder::of_this_user();
+    if witnesses.is_none() {
+        tracing::warn!("this user has no state folder, so the edge keeps no witness; set LARKWIRE_WITNESS");
+    }
+    let start = larkwire_ledger::Start { witnesses, elder };
+    Ok(Ledger::open_with(&config.ledger, ledger_options(config), &start).await?)
 }
 
 fn ledger_options(config: &Config) -> larkwire_ledger::Options {

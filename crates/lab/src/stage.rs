@@ -18,6 +18,8 @@ use crate::certificate::Chain;
 /// Set in a process that must exit when its standard input ends, which it does when its parent dies in any way.
 const TETHER_VARIABLE: &str = "LARKWIRE_EXIT_WITH_STDIN";
 
+const WITNESSES: &str = "witnesses";
+
 /// How long a server may take to say where it listens.
 const START_LIMIT: Duration = Duration::from_secs(90);
 
@@ -66,6 +68,8 @@ impl Stage {
     }
 
     fn holding(self, chain: &Chain) -> anyhow::Result<Self> {
+        // An earlier run in this folder may have had another ledger at the same location.
+        _ = fs::remove_dir_all(self.file(WITNESSES));
         let written = fs::create_dir_all(&self.folder)
             .and_then(|()| fs::write(self.certificate(), &chain.certificates))
             .and_then(|()| fs::write(self.key(), &chain.key))
@@ -97,7 +101,7 @@ impl Stage {
     /// A `larkwire` command with these first arguments.
     pub fn command(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = Command::new(&self.program);
-        command.args(args).kill_on_drop(true);
+        command.args(args).env("LARKWIRE_WITNESS", self.file(WITNESSES)).kill_on_drop(true);
         command
     }
 

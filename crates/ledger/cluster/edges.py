@@ -26,7 +26,8 @@ def start(cluster: Cluster, larkwire: Path, count: int) -> str:
         log = folder / f"{name}.log"
         log.unlink(missing_ok=True)
         command = [str(larkwire), *arguments, "--listen", "127.0.0.1:0"]
-        Service(folder / name).start(command, None, {"LARKWIRE_LEDGER": cluster.url()})
+        environment = {"LARKWIRE_LEDGER": cluster.url(), "LARKWIRE_WITNESS": str(folder / "witnesses")}
+        Service(folder / name).start(command, None, environment)
         return retry(lambda: announced_address(log), 30)
 
     create_ledger(cluster, larkwire)

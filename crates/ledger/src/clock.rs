@@ -21,6 +21,13 @@ pub struct Stamp {
     pub time: u64,
 }
 
+/// A batch that was confirmed. A store that has it has all that was committed before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub(crate) run: i64,
+    pub(crate) sequence: i64,
+}
+
 /// How often each process reports that it is alive, and moves the clock if nobody else has.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
 const MIN_STEP: i64 = 500;
@@ -66,6 +73,13 @@ impl Stamp {
 
     pub(crate) fn millis(self) -> i64 {
         millis(Duration::from_secs(self.time))
+    }
+}
+
+impl Mark {
+    /// Whether a store has it, given the last batch of its run that the store has.
+    pub(crate) fn is_within(self, last: Option<i64>) -> bool {
+        last.is_some_and(|last| last >= self.sequence)
     }
 }
 

@@ -18,6 +18,7 @@ use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
 use crate::pace::Pace;
 use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, Site, batch_len};
+use crate::witness::{Keeper, Testimony};
 use crate::{Error, Options, random};
 
 /// The pause after the first failed batch. It doubles up to [`LAST_RETRY`].
@@ -38,6 +39,7 @@ pub(crate) struct Driver {
     pub(crate) options: Options,
     /// See [`Session::is_file`].
     pub(crate) is_file: bool,
+    pub(crate) testimony: Testimony,
 }
 
 /// What becomes of work whose caller has stopped waiting.
@@ -81,7 +83,7 @@ struct Health {
 
 impl Driver {
     /// Returns after the first batch, or after the timeout if the store is out of reach.
-    pub(crate) async fn start(session: Session, options: Options) -> Result<Self, Error> {
+    pub(crate) async fn start(session: Session, keeper: Keeper, options: Options) -> Result<Self, Error> {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let (opened, first_batch) = oneshot::channel();
         let driver = Self {
@@ -91,11 +93,14 @@ impl Driver {
             outcomes: TaskTracker::new(),
             options,
             is_file: session.is_file(),
+            testimony: keeper.testimony(),
         };
         let is_simulated = session.is_simulated();
         let stop = driver.stop.clone();
         let worker = Worker {
             session,
+            keeper,
+            is_examined: false,
             inbox,
             queue: VecDeque::new(),
             in_flight: VecDeque::new(),
@@ -132,10 +137,15 @@ impl Driver {
         self.health.lock().failure == Some(Error::NeedsMigration)
     }
 
+    /// Why a witness keeps all work from the store, if one does.
+    pub(crate) fn refutation(&self) -> Option<Error> {
+        self.health.lock().failure.clone().filter(|error| matches!(error, Error::Refuted(_)))
+    }
+
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        if self.needs_migration() {
-            return Err(Error::NeedsMigration);
+        if let Some(error @ (Error::NeedsMigration | Error::Refuted(_))) = &self.health.lock().failure {
+            return Err(error.clone());
         }
         let waiting_since = self.health.lock().waiting_since;
         match waiting_since {
@@ -195,6 +205,7 @@ impl Driver {
     /// Flushes, and ends the thread. If the flush fails, the thread goes on trying.
     pub(crate) async fn close(&self) -> Result<(), Error> {
         if !self.jobs.is_closed() {
+            self.refutation().map_or(Ok(()), Err)?;
             self.flush().await?;
             self.stop.notify_one();
         }
@@ -221,6 +232,9 @@ impl Job {
 struct Worker {
     /// It is dropped before the inbox, whose end is what [`Driver::close`] waits for.
     session: Session,
+    keeper: Keeper,
+    /// Whether the store has satisfied the witnesses.
+    is_examined: bool,
     inbox: mpsc::UnboundedReceiver<Job>,
     queue: VecDeque<Job>,
     in_flight: VecDeque<SentBatch>,
@@ -255,10 +269,9 @@ impl Worker {
     }
 
     async fn serve(&mut self, opened: oneshot::Sender<Result<(), Error>>) {
-        self.send_batch().await;
-        let (mut opened, mut retry) = (Some(opened), FIRST_RETRY);
-        while let Some(reply) = self.send_until_a_reply().await {
-            let result = self.conclude(reply);
+        let mut opened = Some(opened);
+        let mut retry = FIRST_RETRY;
+        while let Some(result) = self.step().await {
             if let Some(opened) = opened.take() {
                 let _ = opened.send(result.clone());
             }
@@ -269,6 +282,25 @@ impl Worker {
                 retry = (retry * 2).min(LAST_RETRY);
             }
         }
+    }
+
+    /// Says how the next exchange with the store ended, or nothing when no work can come any more.
+    async fn step(&mut self) -> Option<Result<(), Error>> {
+        if !self.is_examined {
+            if self.inbox.is_closed() {
+                return None;
+            }
+            self.take_jobs();
+            self.health.lock().waiting_since.get_or_insert_with(Instant::now);
+            if let Err(error) = self.keeper.examine(&mut self.session).await {
+                self.report(Err(&error));
+                return Some(Err(error));
+            }
+            self.is_examined = true;
+            self.send_batch().await;
+        }
+        let reply = self.send_until_a_reply().await?;
+        Some(self.conclude(reply))
     }
 
     /// Returns the reply to the oldest batch in flight, or nothing when no work can come any more.
@@ -299,11 +331,15 @@ impl Worker {
         }
     }
 
-    async fn send_batch(&mut self) {
+    fn take_jobs(&mut self) {
         while let Ok(job) = self.inbox.try_recv() {
             self.queue.push_back(job);
         }
         self.queue.retain(Job::is_wanted);
+    }
+
+    async fn send_batch(&mut self) {
+        self.take_jobs();
         let count = batch_len(self.queue.iter().take(self.most_jobs).map(|job| [&job.op]));
         let jobs: Vec<Job> = self.queue.drain(..count).collect();
         let upkeep_is_due =
@@ -321,6 +357,7 @@ impl Worker {
         let result = self.session.conclude(reply);
         if let (Ok((seen, _)), Some(batch)) = (&result, self.in_flight.front()) {
             self.pace.on_answer(batch.at, seen.view.spent, Instant::now());
+            self.keeper.note(seen);
         }
         self.report(result.as_ref().map(|(seen, _)| seen));
         self.owes_retention |= !result.as_ref().is_ok_and(|(seen, _)| seen.run.is_some());

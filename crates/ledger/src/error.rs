@@ -10,6 +10,9 @@ pub enum Error {
     /// The store is in format 1. An edge waits until it has been [migrated](crate::migrate).
     #[error("the ledger is in format 1, which this larkwire cannot use; run `larkwire ledger migrate`")]
     NeedsMigration,
+    /// The store is not the one that an edge has seen. An edge waits until it is, or until an operator has spoken.
+    #[error("the ledger takes no payment: {0}")]
+    Refuted(String),
     /// The claim is no longer this holder's: an operator settled it, or another edge took it over.
     #[error("the claim was settled or taken over by someone else")]
     Superseded,
@@ -21,7 +24,7 @@ pub enum Error {
 impl Error {
     pub(crate) fn reason(&self) -> Option<&str> {
         match self {
-            Self::Unavailable(reason) | Self::Unusable(reason) => Some(reason),
+            Self::Unavailable(reason) | Self::Unusable(reason) | Self::Refuted(reason) => Some(reason),
             Self::NeedsMigration | Self::Superseded | Self::Damaged => None,
         }
     }

@@ -1,7 +1,6 @@
 //! Claims keys, and says what became of them.
 
 use std::fmt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
 use crate::shards::Shards;
 use crate::store::{Op, Site};
-use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
+use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
@@ -36,9 +35,14 @@ impl Ledger {
     /// A store that is out of reach, or awaits [`init`](crate::init) or [`migrate`](crate::migrate), is no error. An edge
     /// has other traffic to serve, and payments start once the store is ready.
     pub async fn open(location: &str, options: Options) -> Result<Self, Error> {
+        Self::open_with(location, options, &Start::default()).await
+    }
+
+    /// The same for an edge, which pays only at stores that have all that its witnesses saw committed.
+    pub async fn open_with(location: &str, options: Options, start: &Start) -> Result<Self, Error> {
         options.check()?;
         Ok(Self {
-            shards: Arc::new(Shards::open(location, options).await?),
+            shards: Arc::new(Shards::open(location, options, start).await?),
             here: Site::default(),
             doubts: Arc::default(),
         })
@@ -73,6 +77,24 @@ impl Ledger {
     /// The identity that the ledger's commands last gave it, once a store has been reached.
     pub fn identity(&self) -> Option<u64> {
         Some(self.shards.layout().ok()?.charter().declared_identity().cast_unsigned())
+    }
+
+    /// What this process has seen committed, for [an heir](Start::elder). It waits up to `patience` for one more batch,
+    /// which no earlier copy of a store can have.
+    pub async fn testimony(&self, patience: Duration) -> Vec<Vec<u8>> {
+        let working = self.shards.drivers.iter().filter(|driver| driver.reach().is_some());
+        let _ = timeout(patience, join_all(working.map(Driver::flush))).await;
+        self.shards.drivers.iter().flat_map(|driver| driver.testimony.records()).collect()
+    }
+
+    /// Whether the elder had this shard at another location, and nothing has shown yet that it is the same store.
+    pub fn may_have_moved(&self, shard: usize) -> bool {
+        self.shards.drivers.get(shard).is_some_and(|driver| driver.testimony.is_from_elsewhere())
+    }
+
+    /// Why a witness keeps all payments from this shard, if one does.
+    pub fn refutation(&self, shard: usize) -> Option<Error> {
+        self.shards.drivers.get(shard)?.refutation()
     }
 
     /// Whether an earlier release made the ledger. It is `None` until a store has been reached.
@@ -232,10 +254,4 @@ impl fmt::Debug for Ledger {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Ledger").field("stamp", &self.stamp()).finish_non_exhaustive()
     }
-}
-
-/// Where the ledger is kept unless a location is given: `larkwire/ledger.db` in the user's state folder.
-pub fn default_path() -> Option<PathBuf> {
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("larkwire/ledger.db"))
 }

@@ -63,8 +63,10 @@ pub mod simulation {
     //! Stores in memory, for tests.
     pub use crate::store::simulated::Simulated;
 }
+mod start;
 mod store;
 mod token;
+mod witness;
 
 pub use attempt::{Attempt, Response};
 pub use charter::SLOTS;
@@ -74,9 +76,11 @@ pub use decision::{Decision, Origin, Reclaim, Status};
 pub use error::Error;
 pub use format1::{Migrated, Migration, migrate};
 pub use key::{Key, KeyError};
-pub use ledger::{Ledger, default_path};
+pub use ledger::Ledger;
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
 pub use shards::{Growth, Share, init};
-pub use store::{Gatherer, check_location, check_stores, join_locations, location_in};
+pub use start::Start;
+pub use store::{Gatherer, check_location, check_stores, default_path, join_locations, location_in};
+pub use witness::{WitnessFolder, Witnessed};

@@ -31,6 +31,8 @@ pub(crate) enum Safeguard {
     Chain,
     /// A store that lacks a confirmed batch changes its identity.
     Witness,
+    /// So does one that lacks a batch of an edge that has stopped.
+    KeptWitness,
     /// A store takes a claim only under the charter that it has.
     CharterVersion,
     /// A key in a moving slot is looked for on the shard that the slot is leaving.

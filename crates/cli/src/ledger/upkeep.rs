@@ -1,9 +1,11 @@
 //! The commands that say what a ledger has lost, and what it may forget.
 
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{WitnessFolder, Witnessed};
 use serde_json::json;
 
 use super::Line;
@@ -27,6 +29,15 @@ pub(super) enum Command {
         accept_loss: bool,
         #[arg(long, hide = true)]
         old_stores_stopped: bool,
+    },
+    /// Show what this machine's edges last saw committed at the ledger's location, or discard that
+    Witness {
+        /// Let them take whichever ledger is there. A key that it lacks can then run again. Stop them first
+        #[arg(long)]
+        discard: bool,
+        /// Where they keep it [default: larkwire-witness in the user's state folder]
+        #[arg(long, value_name = "FOLDER", env = "LARKWIRE_WITNESS")]
+        folder: Option<PathBuf>,
     },
     /// Show how long responses are kept, which is the longest `key_retention` that an edge has had, or shorten it
     Retention {
@@ -61,6 +72,7 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
             let json = json!({ "identity": identity, "clock": stamp.time, "lost_shards": lost_shards });
             Line { json, text: identity }
         }
+        Command::Witness { discard, folder } => return witnesses(location, discard, folder),
         Command::Retention { shorten } => {
             let mut operator = Operator::open(location).await?;
             if let Some(retention) = shorten {
@@ -87,6 +99,23 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
         }
     };
     Ok(vec![line])
+}
+
+fn witnesses(location: &str, discard: bool, folder: Option<PathBuf>) -> Result<Vec<Line>> {
+    let folder = folder.map(WitnessFolder).or_else(WitnessFolder::of_this_user);
+    let folder = folder.context("there is no home folder; give --folder")?;
+    let witnesses = if discard { folder.discard(location)? } else { folder.list(location)? };
+    if witnesses.is_empty() {
+        eprintln!("{} holds no witness of that location.", folder.0.display());
+    }
+    let verb = if discard { "Discarded" } else { "Seen" };
+    let line = |Witnessed { store, shard, clock, file }| Line {
+        text: format!("{verb}: shard {shard} at {store}, with its clock at {clock}."),
+        json: json!({
+            "store": store, "shard": shard, "clock": clock, "file": file.to_string_lossy(), "discarded": discard,
+        }),
+    };
+    Ok(witnesses.into_iter().map(line).collect())
 }
 
 /// Says what is left to do on standard error, and returns the shards that have lost commits.

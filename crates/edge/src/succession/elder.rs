@@ -20,6 +20,8 @@ use crate::running::Running;
 
 /// How long an heir has from its hello until it is ready.
 const HEIR_LIMIT: Duration = Duration::from_secs(30);
+/// How long an offer waits for a slow ledger.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
 const STOPPING: &str = "it is stopping. Start this one when it has exited";
 
 /// What the program that runs an edge is asked to do. See [`Edge::next_call`](crate::Edge::next_call).
@@ -135,6 +137,7 @@ impl Elder {
 
     async fn hand_over(&self, door: &Door, line: &Line, workers: usize) -> io::Result<Heir> {
         let Running { server, payments, cache, backends, .. } = &*self.edge;
+        let testimony = payments.ledger.testimony(COMMIT_PATIENCE).await;
         let (mut estate, feeds) = server.offer(workers)?;
         let (tie, their_tie) = Line::pair()?;
         let (bequest, their_bequest) = UnixStream::pair()?;
@@ -149,6 +152,7 @@ impl Elder {
             elder_ties: elder_ties.len() as u32,
             steering_key: estate.steering_key.into(),
             ledger: payments.ledger.identity(),
+            testimony,
             shards_up: payments.ledger.shards_available(),
             is_paying: payments.terms.is_paying(),
             staffed_pools: backends

@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use larkwire::server::Estate;
+use larkwire_ledger::Ledger;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::line::{Door, Line, unexpected};
@@ -72,10 +73,19 @@ impl Inheritance {
 }
 
 impl Claim {
+    /// What the elder has seen committed.
+    pub(crate) fn testimony(&self) -> Vec<Vec<u8>> {
+        self.offer.testimony.clone()
+    }
+
     /// Waits until this edge can do all that its elder can.
     pub(crate) async fn check(&self, payments: &Payments, backends: &Backends) -> io::Result<()> {
         let limit = Instant::now() + READY_LIMIT;
         while let Some(lack) = self.lack(payments, backends) {
+            let ledger = &payments.ledger;
+            if let Some(cause) = self.needed_shards(ledger).find_map(|shard| ledger.refutation(shard)) {
+                return Err(io::Error::other(cause));
+            }
             if Instant::now() >= limit {
                 return Err(io::Error::other(lack));
             }
@@ -90,11 +100,29 @@ impl Claim {
         }
     }
 
+    /// Those that work for the elder, and any that this edge has elsewhere, which could turn out to be another store.
+    fn needed_shards(&self, ledger: &Ledger) -> impl Iterator<Item = usize> {
+        let shards_up = &self.offer.shards_up;
+        (0..shards_up.len()).filter(|&shard| shards_up[shard] || ledger.may_have_moved(shard))
+    }
+
     fn lack(&self, payments: &Payments, backends: &Backends) -> Option<String> {
         let ours = payments.ledger.shards_available();
-        let is_lacking = |(shard, &is_up): (usize, &bool)| is_up && ours.get(shard) != Some(&true);
-        if let Some(shard) = self.offer.shards_up.iter().enumerate().position(is_lacking) {
-            return Some(format!("it can use shard {shard} of its ledger, and this edge cannot"));
+        if let Some(shard) =
+            self.needed_shards(&payments.ledger).find(|&shard| ours.get(shard) != Some(&true))
+        {
+            return Some(match self.offer.shards_up[shard] {
+                true => format!("it can use shard {shard} of its ledger, and this edge cannot"),
+                false => format!(
+                    "it has shard {shard} of its ledger elsewhere, and this edge cannot check that its own is the same"
+                ),
+            });
+        }
+        if self.offer.testimony.is_empty()
+            && self.offer.ledger.is_some()
+            && payments.ledger.identity().is_none()
+        {
+            return Some("the ledger is down, so this edge cannot check that it has the same one".into());
         }
         payments.terms.review();
         if self.offer.is_paying && !payments.terms.is_paying() {

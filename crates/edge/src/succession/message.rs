@@ -92,6 +92,9 @@ pub(crate) struct Offer {
     /// The names of its pools that have backends.
     #[prost(string, repeated, tag = "10")]
     pub(crate) staffed_pools: Vec<String>,
+    /// What it has seen committed, in the ledger's own form. An edge of 0.4.0 gives none.
+    #[prost(bytes, repeated, tag = "20")]
+    pub(crate) testimony: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, PartialEq, Message)]

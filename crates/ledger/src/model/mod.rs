@@ -25,8 +25,10 @@ use crate::{Attempt, Caller, Decision, Key, Payment, Reclaim, Response, Status, 
 
 const LENGTH: Duration = Duration::from_secs(45);
 const SEEDS: Range<u64> = 0..400;
-/// A safeguard's absence has to show within these.
-const SEEDS_TO_NOTICE: Range<u64> = 0..3000;
+/// From this seed on, edges keep witnesses, and nobody announces a restore for which they were stopped.
+const WITNESSED: u64 = 1_000_000_000;
+/// A safeguard's absence has to show within so many.
+const SEEDS_TO_NOTICE: u64 = 3000;
 
 /// One thing that a user pays for, and what the backend knows of it.
 struct Purchase {
@@ -167,10 +169,16 @@ async fn serve(world: Rc<World>, edge: Rc<Edge>, purchase: Rc<Purchase>) {
 }
 
 /// Returns how many payments ran, or the first promise that was broken.
-async fn simulate() -> Result<usize, String> {
+async fn simulate(keeps_witnesses: bool) -> Result<usize, String> {
     let is_file = one_in(6);
     let stores = if is_file { 1 } else { 1 + below(2) };
-    let world = World::new((0..stores).map(|_| Machine::new(is_file)).collect(), LENGTH);
+    // Memory is spared a sync at each edge's start.
+    let folder = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let world = World::new(
+        (0..stores).map(|_| Machine::new(is_file)).collect(),
+        LENGTH,
+        keeps_witnesses.then(folder),
+    );
     if !world.init().await {
         return Ok(0);
     }
@@ -188,6 +196,9 @@ async fn simulate() -> Result<usize, String> {
         // Once all is quiet, no claim may wait for an edge that knows nothing of it.
         sleep_until(world.end + Duration::from_secs(24)).await;
         let listed = world.listed.borrow().clone();
+        world.check(world.may_have_lost.get() || !listed.iter().any(Machine::is_lost), || {
+            "a false alarm".into()
+        });
         let process = world.process(&listed, u64::MAX);
         if let Ok(mut operator) = Operator::open(&process.location).await {
             let claims = operator.list().await.unwrap();
@@ -205,7 +216,7 @@ fn run(seed: u64, without: Option<Safeguard>) -> Result<usize, String> {
     TAKEN_OUT.set(without);
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    LocalSet::new().block_on(&runtime, simulate())
+    LocalSet::new().block_on(&runtime, simulate(seed >= WITNESSED))
 }
 
 fn seeds(usual: Range<u64>) -> Range<u64> {
@@ -216,9 +227,18 @@ fn seeds(usual: Range<u64>) -> Range<u64> {
 
 #[test]
 fn no_payment_runs_twice() {
+    check_all(seeds(SEEDS));
+}
+
+#[test]
+fn no_payment_runs_twice_after_a_restore_that_only_witnesses_notice() {
+    check_all(seeds(WITNESSED..WITNESSED + SEEDS.end));
+}
+
+fn check_all(seeds: Range<u64>) {
     let ran =
-        seeds(SEEDS).map(|seed| run(seed, None).unwrap_or_else(|broken| panic!("seed {seed}: {broken}")));
-    let (count, ran) = (seeds(SEEDS).count(), ran.sum::<usize>());
+        seeds.clone().map(|seed| run(seed, None).unwrap_or_else(|broken| panic!("seed {seed}: {broken}")));
+    let (count, ran) = (seeds.count(), ran.sum::<usize>());
     println!("{ran} payments ran");
     assert!(ran > 50 * count, "only {ran} payments ran, so the faults leave too little to check");
 }
@@ -236,7 +256,8 @@ macro_rules! is_needed {
         $(#[test]
         fn $test() {
             let noticed = |seed| Some((seed, run(seed, Some(Safeguard::$safeguard)).err()?));
-            let (seed, broken) = seeds(SEEDS_TO_NOTICE).find_map(noticed).expect("no seed shows that it is missing");
+            let first = if Safeguard::$safeguard == Safeguard::KeptWitness { WITNESSED } else { 0 };
+            let (seed, broken) = seeds(first..first + SEEDS_TO_NOTICE).find_map(noticed).expect("no seed shows that it is missing");
             println!("{:?}: seed {seed}: {broken:.40}", Safeguard::$safeguard);
             assert_eq!(run(seed, None).err(), None, "seed {seed} fails with it too");
         })*
@@ -258,6 +279,7 @@ is_needed!(
     it_fails_without_sequence_numbers: Sequence,
     it_fails_if_a_batch_can_skip_one_in_flight: Chain,
     it_fails_without_the_witness: Witness,
+    it_fails_without_a_kept_witness: KeptWitness,
     it_fails_without_the_charters_version: CharterVersion,
     it_fails_without_looking_back: LookBack,
     it_fails_unless_the_old_shard_lets_go: LetGo,

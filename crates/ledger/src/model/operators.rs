@@ -10,6 +10,10 @@ use super::{buy, receipt};
 use crate::operator::{Operator, Resolution};
 use crate::{Error, Growth};
 
+fn version(db: &rusqlite::Connection) -> i64 {
+    db.query_row("SELECT version FROM charter", [], |row| row.get(0)).unwrap()
+}
+
 impl World {
     /// Runs a command on the listed stores. Returns whether it succeeded.
     async fn command(&self, listed: &[Machine], work: impl AsyncFnOnce(&str) -> Result<(), Error>) -> bool {
@@ -153,6 +157,7 @@ impl World {
 
     fn close(&self) {
         self.is_closed.set(true);
+        self.may_have_lost.set(true);
         self.commands.borrow().iter().for_each(|command| command.kill());
     }
 
@@ -164,7 +169,12 @@ impl World {
         self.live_edges().iter().for_each(|edge| edge.process.kill());
         // What is on its way to the store arrives first.
         sleep(Duration::from_secs(4)).await;
+        let is_no_fork = version(&backup) == version(&machine.back_up().unwrap());
         machine.restore(backup);
+        // The operator forgets to announce it.
+        if self.witnesses.is_some() && is_no_fork {
+            return self.is_closed.set(false);
+        }
         let listed = self.listed.borrow().clone();
         if self
             .insist(&listed, async |location| Operator::after_restore(location, &[shard]).await.map(drop))
@@ -177,9 +187,6 @@ impl World {
     /// Nobody announces it, but every edge has committed since the backup, and so can notice.
     async fn roll_back(&self) {
         let (shard, machine) = self.any_shard();
-        let version = |db: &rusqlite::Connection| {
-            db.query_row("SELECT version FROM charter", [], |row| row.get::<_, i64>(0)).unwrap()
-        };
         let backup = machine.back_up().unwrap();
         sleep(up_to(3000)).await;
         self.close();
@@ -253,11 +260,7 @@ impl World {
 
     async fn accept_loss(&self) {
         let listed = self.listed.borrow().clone();
-        let is_lost = |machine: &Machine| {
-            let db = machine.disk.db.lock();
-            db.as_ref().unwrap().query_row("SELECT is_lost FROM ledger", [], |row| row.get(0)).unwrap()
-        };
-        if listed.iter().any(is_lost) {
+        if listed.iter().any(Machine::is_lost) {
             let has_old_list = |edge: &&Rc<Edge>| !listed.iter().all(|machine| edge.process.lists(machine));
             self.live_edges().iter().filter(has_old_list).for_each(|edge| edge.process.kill());
             self.purchases.borrow().iter().for_each(|purchase| purchase.give_up_unless_dated());
@@ -271,6 +274,7 @@ impl World {
         let copied_at = backup.query_row("SELECT now FROM ledger", [], |row| row.get(0)).unwrap();
         let machine = Machine::new(true);
         machine.restore(backup);
-        *self.clone.borrow_mut() = self.start_edge(&[machine], u64::MAX).await.map(|edge| (edge, copied_at));
+        *self.clone.borrow_mut() =
+            self.start_edge(&[machine], u64::MAX, None).await.map(|edge| (edge, copied_at));
     }
 }

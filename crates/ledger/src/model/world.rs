@@ -8,11 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::backup::Backup;
+use tempfile::TempDir;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Purchase;
 use crate::store::simulated::{Disk, Trip, Way};
-use crate::{Ledger, Options, random};
+use crate::{Ledger, Options, Start, WitnessFolder, random};
 
 const START: i64 = 1_800_000_000_000;
 const OPTIONS: Options =
@@ -35,6 +36,10 @@ pub(super) struct World {
     failures: u64,
     /// That of the edges that start from now on.
     pub(super) retention: Cell<Duration>,
+    /// The folder of the edges' witnesses, unless they have no lasting disk.
+    pub(super) witnesses: Option<TempDir>,
+    /// Whether anyone has set about restoring or replacing a store.
+    pub(super) may_have_lost: Cell<bool>,
 }
 
 /// A store, and until when nobody reaches it.
@@ -83,7 +88,7 @@ pub(super) fn pick<T: Clone>(all: &[T]) -> Option<T> {
 }
 
 impl World {
-    pub(super) fn new(listed: Vec<Machine>, length: Duration) -> Rc<Self> {
+    pub(super) fn new(listed: Vec<Machine>, length: Duration, witnesses: Option<TempDir>) -> Rc<Self> {
         Rc::new(Self {
             listed: listed.into(),
             edges: RefCell::default(),
@@ -94,6 +99,8 @@ impl World {
             violation: RefCell::default(),
             end: Instant::now() + length,
             retention: OPTIONS.retention.into(),
+            witnesses,
+            may_have_lost: false.into(),
             failures: pick(&[0, 5, 50]).unwrap(),
         })
     }
@@ -137,13 +144,19 @@ impl World {
         Process { location: crate::join_locations(ways.iter().map(|way| &way.location)).unwrap(), life, ways }
     }
 
-    pub(super) async fn start_edge(&self, machines: &[Machine], steps: u64) -> Option<Rc<Edge>> {
+    pub(super) async fn start_edge(
+        &self,
+        machines: &[Machine],
+        steps: u64,
+        witnesses: Option<&TempDir>,
+    ) -> Option<Rc<Edge>> {
         let process = self.process(machines, steps);
         // A restore has to be able to stop it while it starts.
         self.commands.borrow_mut().push(process.clone());
-        let ledger = Ledger::open(&process.location, Options { retention: self.retention.get(), ..OPTIONS })
-            .await
-            .ok()?;
+        let options = Options { retention: self.retention.get(), ..OPTIONS };
+        let start =
+            Start { witnesses: witnesses.map(|it| WitnessFolder(it.path().into())), ..Start::default() };
+        let ledger = Ledger::open_with(&process.location, options, &start).await.ok()?;
         self.commands.borrow_mut().retain(|other| !Arc::ptr_eq(&other.life, &process.life));
         Some(Rc::new(Edge { ledger, process }))
     }
@@ -155,7 +168,7 @@ impl World {
             while self.live_edges().len() < 3 && !self.is_closed.get() {
                 let listed = self.listed.borrow().clone();
                 let steps = if troubles[0] { 1 + below(600) } else { u64::MAX };
-                let edge = self.start_edge(&listed, steps).await;
+                let edge = self.start_edge(&listed, steps, self.witnesses.as_ref()).await;
                 self.edges.borrow_mut().extend(edge);
                 sleep(up_to(50)).await;
             }
@@ -183,6 +196,11 @@ impl Machine {
             disk: Disk::new(START + below(20_000_000) as i64, is_file),
             down_until: Arc::new(Instant::now().into()),
         }
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        let db = self.disk.db.lock();
+        db.as_ref().unwrap().query_row("SELECT is_lost FROM ledger", [], |row| row.get(0)).unwrap()
     }
 
     pub(super) fn back_up(&self) -> Option<Connection> {

@@ -160,6 +160,7 @@ mod tests {
             view: View { identity, version: charter.version, ..View::default() },
             membership: Some(Arc::new(Membership { index, charter: charter.clone() })),
             run: None,
+            batch: Default::default(),
         };
         let near = seen(0, 1, &newest);
         let layout = Layout::new(vec![Some(near.clone()), Some(seen(1, 2, &former))]).unwrap().unwrap();

@@ -24,7 +24,8 @@ use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::memo::Memo;
 use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
-use crate::{Error, Options};
+use crate::witness::Keeper;
+use crate::{Error, Options, Start};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
 const TRIES: usize = 16;
@@ -56,9 +57,12 @@ impl From<Error> for Halt {
 }
 
 impl Shards {
-    pub(crate) async fn open(location: &str, options: Options) -> Result<Self, Error> {
-        let start = async |location| Driver::start(Session::for_edge(location)?, options).await;
-        let drivers = try_join_all(shard_locations(location)?.into_iter().map(start)).await?;
+    pub(crate) async fn open(location: &str, options: Options, start: &Start) -> Result<Self, Error> {
+        let drive = async |(shard, location)| {
+            let keeper = Keeper::new(location, shard, start.witnesses.clone(), start.elder.as_deref())?;
+            Driver::start(Session::for_edge(location)?, keeper, options).await
+        };
+        let drivers = try_join_all(shard_locations(location)?.into_iter().enumerate().map(drive)).await?;
         let shards = Self {
             drivers,
             noted_hosts: Memo::default(),

@@ -19,7 +19,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(super) const EXPIRY_STEP: i64 = 512;
 /// The milliseconds past the horizon after which [`Op::Expire`] removes a silent row of `runs`. A process that
 /// wakes later still takes that for a rollback, which is safe.
-pub(super) const RUN_LIFE: i64 = 30 * 86_400_000;
+pub(crate) const RUN_LIFE: i64 = 30 * 86_400_000;
 
 /// What one sender has committed together.
 #[derive(Serialize, Deserialize)]
@@ -95,6 +95,8 @@ pub(crate) enum Op {
     },
     /// Gives the number of kept addresses, and then their bytes.
     WeighKept,
+    /// Gives the sequence number of a run's last batch, if the store knows the run. Gatherers of 0.4.0 lack it.
+    LastBatch(i64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -195,6 +197,13 @@ pub(crate) struct Settled {
 /// When a kept address lost its result: days since 2020 on the store's machine, negated for a result of format 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Day(pub(crate) i16);
+
+impl Batch {
+    /// The runs that it asks for the [last batch](Op::LastBatch) of.
+    pub(super) fn runs_to_read(&self) -> impl Iterator<Item = i64> {
+        self.ops.iter().filter_map(|op| if let Op::LastBatch(run) = op { Some(*run) } else { None })
+    }
+}
 
 impl Op {
     /// The size of the response that it stores. All else is small.

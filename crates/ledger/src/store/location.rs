@@ -1,6 +1,6 @@
 //! Where a ledger is kept: a file's path, a PostgreSQL URL, or a list with one for each shard.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::Error;
 
@@ -77,4 +77,14 @@ pub(crate) fn is_file(location: &str) -> bool {
 
 pub(crate) fn is_postgres(location: &str) -> bool {
     location.starts_with("postgres://") || location.starts_with("postgresql://")
+}
+
+/// Where the ledger is kept unless a location is given: `larkwire/ledger.db` in the user's state folder.
+pub fn default_path() -> Option<PathBuf> {
+    Some(state_folder()?.join("larkwire/ledger.db"))
+}
+
+pub(crate) fn state_folder() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))
 }

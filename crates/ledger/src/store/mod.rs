@@ -25,14 +25,14 @@ use futures_util::FutureExt;
 use futures_util::future::ready;
 
 pub(crate) use self::batch::{
-    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
+    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table, batch_len,
 };
-use self::batch::{Batch, EXPIRY_STEP, Pending, RUN_LIFE};
-pub use self::location::{check_location, join_locations};
-pub(crate) use self::location::{check_one_location, is_file, is_postgres, locations};
+use self::batch::{Batch, EXPIRY_STEP, Pending};
+pub use self::location::{check_location, default_path, join_locations};
+pub(crate) use self::location::{check_one_location, is_file, is_postgres, locations, state_folder};
 pub use self::postgres::Gatherer;
 use crate::charter::Membership;
-use crate::clock::View;
+use crate::clock::{Mark, View};
 use crate::{Error, random, record};
 
 /// The version of the tables and of the records in them.
@@ -54,6 +54,7 @@ pub(crate) struct Seen {
     pub(crate) membership: Option<Arc<Membership>>,
     /// The sender's run, unless it has just ended with the store's former identity.
     pub(crate) run: Option<i64>,
+    pub(crate) batch: Mark,
 }
 
 /// Where an edge or a server says that it is.
@@ -172,9 +173,24 @@ impl Session {
         if self.last.as_ref().is_some_and(|last| last.view.identity != view.identity) {
             self.header = Header { run: random::identity(), confirmed: 0, follows: false, ..self.header };
         }
-        let seen = Seen { view, membership, run: (header.run == self.header.run).then_some(header.run) };
+        let run = (header.run == self.header.run).then_some(header.run);
+        let seen = Seen { view, membership, run, batch: Mark { run: header.run, sequence: header.sequence } };
         self.last = Some(seen.clone());
         Ok((seen, outcomes))
+    }
+
+    /// Has the next batch expect none of the earlier ones in the store.
+    pub(crate) fn forget(&mut self) {
+        self.header = Header { confirmed: 0, version: 0, ..self.header };
+        self.last = None;
+        if let Store::Sqlite(store) = &mut self.store {
+            store.close();
+        }
+    }
+
+    /// Whether the next batch would make a new ledger.
+    pub(crate) fn would_create(&self) -> bool {
+        matches!(&self.store, Store::Sqlite(store) if store.is_missing())
     }
 
     /// Reads a whole SQLite file for damage, such as the log of another state of it leaves.
@@ -256,9 +272,15 @@ pub fn location_in(folder: &Path, location: &str) -> Option<String> {
 
 /// A ledger's location for a person to read: each file's whole path, and each URL's servers and database.
 pub(crate) fn name(location: &str) -> Result<String, Error> {
-    let name = |location| match is_postgres(location) {
-        true => postgres::name(location),
-        false => Ok(std::path::absolute(location).unwrap_or(location.into()).display().to_string()),
+    let name = |location| {
+        #[cfg(any(test, feature = "simulation"))]
+        if let Some(link) = simulated::Link::find(location, IfMissing::Fail) {
+            return Ok(link.name());
+        }
+        match is_postgres(location) {
+            true => postgres::name(location),
+            false => Ok(std::path::absolute(location).unwrap_or(location.into()).display().to_string()),
+        }
     };
     Ok(locations(location).into_iter().map(name).collect::<Result<Vec<_>, _>>()?.join(" and "))
 }

@@ -28,6 +28,8 @@ pub struct Simulated {
 
 /// One store's data, and its machine's clock.
 pub(crate) struct Disk {
+    /// It is the same by every way.
+    name: u64,
     pub(crate) db: Mutex<Option<Connection>>,
     /// That clock's reading at `made`.
     start: i64,
@@ -114,7 +116,14 @@ impl Simulated {
 
 impl Disk {
     pub(crate) fn new(start: i64, is_file: bool) -> Arc<Self> {
-        Arc::new(Self { db: Mutex::new(None), start, made: Instant::now(), is_file, site: Mutex::default() })
+        Arc::new(Self {
+            name: rand::random(),
+            db: Mutex::new(None),
+            start,
+            made: Instant::now(),
+            is_file,
+            site: Mutex::default(),
+        })
     }
 
     fn apply(&self, header: &Header, ops: &[Op], if_missing: IfMissing) -> Result<Answer, Error> {
@@ -155,6 +164,10 @@ impl Drop for Way {
 impl Link {
     pub(crate) fn find(location: &str, if_missing: IfMissing) -> Option<Self> {
         Some(Self { way: WAYS.lock().get(location)?.upgrade()?, if_missing, turn: Arc::default() })
+    }
+
+    pub(crate) fn name(&self) -> String {
+        format!("{SIMULATED}{:x}", self.way.disk.name)
     }
 
     pub(crate) fn is_file(&self) -> bool {

@@ -103,3 +103,4 @@ mod streams;
 mod support;
 mod tls_files;
 mod upgrades;
+mod witnesses;

@@ -1,6 +1,6 @@
 //! The arguments and results of `larkwire.apply_batches`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -52,7 +52,14 @@ pub(super) async fn commit(
         [&connection.replicated, &headers, &follow, kinds, keys, last_keys, tokens, numbers, records];
     let ticks = batches.iter().flat_map(|batch| &batch.ops).any(|op| matches!(op, Op::Tick { .. }));
     let (rows, ended) = connection.commit(apply, ticks, &arguments).await?;
-    answers(batches, &order, &rows, ended).ok_or(Error::Damaged)
+    let last_batches = last_batches(connection, batches).await?;
+    answers(batches, &order, &rows, ended, &last_batches).ok_or(Error::Damaged)
+}
+
+/// The function is part of the format, and reads no run. What was confirmed before it began is there after it too.
+async fn last_batches(connection: &Connection, batches: &[&Batch]) -> Result<HashMap<i64, i64>, Error> {
+    let runs = batches.iter().flat_map(|batch| batch.runs_to_read());
+    connection.last_batches(&Vec::from_iter(runs)).await
 }
 
 /// Each operation's batch and its place there. Every transaction locks runs, then new claims, then other keys, and the
@@ -103,6 +110,7 @@ impl<'a> Columns<'a> {
             Op::Expire => ("expire", &[EXPIRY_STEP, RUN_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
             Op::LastHeard(_) => unreachable!("only a file's stamps name runs"),
+            Op::LastBatch(_) => ("read", &[], None),
             Op::BoundRetention { least, most } => ("retention", &[*least, *most], None),
             Op::DeclareLoss { identity } => ("lose", &[*identity], None),
             Op::AcceptLoss => ("accept", &[], None),
@@ -137,6 +145,7 @@ fn answers(
     order: &[(usize, usize)],
     rows: &[tokio_postgres::Row],
     ended: SystemTime,
+    last_batches: &HashMap<i64, i64>,
 ) -> Option<Vec<Answer>> {
     let (state, rows) = rows.split_last()?;
     let view = view(state, ended)?;
@@ -156,6 +165,9 @@ fn answers(
         match (&batches[batch].ops[index], &mut answers[batch].outcomes[index]) {
             (_, Outcome::Rows(rows)) => rows.push((address?, key_row(row)??)),
             (Op::CountInDoubt | Op::WeighKept, outcome) => *outcome = Outcome::Numbers(numbers()?),
+            (Op::LastBatch(run), outcome) => {
+                *outcome = Outcome::Numbers(Vec::from_iter(last_batches.get(run).copied()));
+            }
             (Op::Forget { .. }, outcome) => {
                 *outcome = Outcome::Forgot { count: *numbers()?.first()?, next: address }
             }

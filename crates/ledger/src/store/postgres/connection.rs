@@ -1,5 +1,6 @@
 //! One connection to a primary, checked and set up so that a commit that it reports cannot be lost.
 
+use std::collections::HashMap;
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
@@ -289,6 +290,17 @@ impl Connection {
 
     pub(super) async fn query(&self, sql: &str) -> Result<Vec<Row>, Error> {
         self.within_timeout(self.login.query(sql)).await
+    }
+
+    /// The sequence number of each of these runs that the store knows.
+    pub(super) async fn last_batches(&self, runs: &[i64]) -> Result<HashMap<i64, i64>, Error> {
+        if runs.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let runs = Vec::from_iter(runs.iter().map(i64::to_string)).join(",");
+        let rows =
+            self.query(&format!("SELECT id, sequence FROM larkwire.runs WHERE id IN ({runs})")).await?;
+        Ok(rows.iter().map(|row| (row.get("id"), row.get("sequence"))).collect())
     }
 
     /// The address at which the server was dialled, unless that was a Unix socket.

@@ -60,6 +60,10 @@ impl Postgres {
             Some(route) => self.improve(route),
             None => self.connect().await?,
         };
+        let route = match route {
+            Route::Gathered(pipeline) if !pipeline.can_carry(&batch) => self.connect().await?,
+            route => route,
+        };
         let pending = match &route {
             Route::Direct { connection, apply, .. } => {
                 send_directly(connection.clone(), apply.clone(), batch)

@@ -31,7 +31,7 @@ pub(crate) fn commit(
 ) -> Result<Option<Answer>> {
     let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
     let wall = wall();
-    let last = number(&tx, "SELECT sequence FROM runs WHERE id = ?", [header.run])?.unwrap_or(0);
+    let last = last_batch(&tx, header.run)?.unwrap_or(0);
     if last >= header.sequence && Safeguard::Sequence.holds() {
         return Ok(None);
     }
@@ -77,6 +77,7 @@ fn apply(db: &Connection, run: i64, op: &Op, wall: i64) -> Result<Outcome> {
             let sql = "SELECT heard FROM runs WHERE id = ? AND identity = (SELECT identity FROM ledger)";
             return Ok(Outcome::Numbers(Vec::from_iter(number(db, sql, [run])?)));
         }
+        Op::LastBatch(run) => return Ok(Outcome::Numbers(Vec::from_iter(last_batch(db, *run)?))),
         Op::BoundRetention { least, most } => {
             changes(db, "UPDATE ledger SET retention = max(?, min(retention, ?))", [least, most])? > 0
         }
@@ -93,6 +94,10 @@ fn apply(db: &Connection, run: i64, op: &Op, wall: i64) -> Result<Outcome> {
         }
     };
     Ok(if applied { Outcome::Applied } else { Outcome::Found(None) })
+}
+
+fn last_batch(db: &Connection, run: i64) -> Result<Option<i64>> {
+    number(db, "SELECT sequence FROM runs WHERE id = ?", [run])
 }
 
 fn declare_loss(db: &Connection, identity: i64) -> Result<i64> {

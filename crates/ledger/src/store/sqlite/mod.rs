@@ -51,10 +51,19 @@ impl Sqlite {
         Ok(Self { path, if_missing, open: None })
     }
 
+    pub(super) fn is_missing(&self) -> bool {
+        !fs::metadata(&self.path).is_ok_and(|file| file.len() > 0)
+    }
+
+    /// The next call opens whichever file is there by then.
+    pub(super) fn close(&mut self) {
+        self.open = None;
+    }
+
     /// Writes nothing, and holds up no edge.
     pub(super) fn check_file(&self) -> Result<(), Error> {
         check_is_within_reach(&self.path).map_err(|error| file_error(&self.path, &error))?;
-        if !fs::metadata(&self.path).is_ok_and(|file| file.len() > 0) {
+        if self.is_missing() {
             return Ok(());
         }
         // The two marks are written before the file gets a log.

@@ -55,12 +55,9 @@ impl Committer {
 
     /// A commit that took effect although it failed has overtaken them all.
     async fn drop_overtaken(&self, jobs: &mut Vec<Job>) -> Result<(), Error> {
-        let runs = jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.header.run.to_string());
-        let runs = Vec::from_iter(runs).join(",");
-        let sql = format!("SELECT id, sequence FROM larkwire.runs WHERE id IN ({runs})");
-        for row in self.connection.query(&sql).await? {
-            let run: i64 = row.get("id");
-            let sequence: i64 = row.get("sequence");
+        let runs = jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.header.run);
+        let runs = Vec::from_iter(runs);
+        for (run, sequence) in self.connection.last_batches(&runs).await? {
             let is_overtaken = |batch: &Batch| batch.header.run == run && batch.header.sequence <= sequence;
             jobs.retain(|job| !job.batches.iter().any(is_overtaken));
         }

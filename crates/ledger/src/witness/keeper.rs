@@ -1,0 +1,219 @@
+//! Holds one store against the witnesses of earlier edges, and then keeps this edge's own.
+
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+
+use super::folder::{Found, Own};
+use super::verdict::{Hearing, Verdict};
+use super::{Witness, WitnessFolder};
+use crate::store::{self, Op, Seen, Session};
+use crate::{Error, random, record};
+
+pub(crate) struct Keeper {
+    place: String,
+    folder: Option<WitnessFolder>,
+    /// The elder's, if this edge is an heir.
+    inherited: Option<Vec<Witness>>,
+    testimony: Testimony,
+    own: Option<Own>,
+    has_warned: bool,
+}
+
+/// What an edge would tell an heir about one store: its own witness, or else those that the store has yet to satisfy.
+#[derive(Clone)]
+pub(crate) struct Testimony {
+    place: String,
+    witnesses: Arc<Mutex<Vec<Witness>>>,
+}
+
+impl Keeper {
+    /// For the store at `location`, which is listed as `shard`.
+    pub(crate) fn new(
+        location: &str,
+        shard: usize,
+        folder: Option<WitnessFolder>,
+        elder: Option<&[Vec<u8>]>,
+    ) -> Result<Self, Error> {
+        let place = store::name(location)?;
+        let mut inherited = None;
+        if let Some(records) = elder {
+            let all: Vec<Witness> = records.iter().map(|it| record::read(it)).collect::<Result<_, _>>()?;
+            inherited = Some(Vec::from_iter(all.into_iter().filter(|witness| witness.shard == shard)));
+        }
+        let witnesses = Arc::new(Mutex::new(inherited.clone().unwrap_or_default()));
+        let testimony = Testimony { place: place.clone(), witnesses };
+        Ok(Self { place, folder, inherited, testimony, own: None, has_warned: false })
+    }
+
+    pub(crate) fn testimony(&self) -> Testimony {
+        self.testimony.clone()
+    }
+
+    /// Succeeds once the store has all that was witnessed, or has been told that it lost some. Until then it gets no work.
+    pub(crate) async fn examine(&mut self, session: &mut Session) -> Result<(), Error> {
+        if self.folder.is_none() && self.inherited.is_none() {
+            return Ok(());
+        }
+        // The right store may take this one's place, and would lack the batches that were sent here.
+        self.hear(session).await.inspect_err(|_| session.forget())
+    }
+
+    async fn hear(&mut self, session: &mut Session) -> Result<(), Error> {
+        let found = self.find(None);
+        let expected = Vec::from_iter(self.with_inherited(&found).cloned());
+        self.testimony.witnesses.lock().clone_from(&expected);
+        if let Some(witness) = expected.first()
+            && session.would_create()
+        {
+            return Err(self.not_the_ledger(witness, "holds no ledger"));
+        }
+        let (first, _) = session.commit(&[]).await?;
+        let Some(member) = first.membership else {
+            return expected
+                .first()
+                .map_or(Ok(()), |it| Err(self.not_the_ledger(it, "has not joined a ledger")));
+        };
+
+        let found = self.find(Some(member.charter.name));
+        let mut witnesses = Vec::from_iter(self.with_inherited(&found));
+        witnesses.retain(|witness| witness.ledger != member.charter.name || witness.shard == member.index);
+        let reads = Vec::from_iter(witnesses.iter().map(|witness| Op::LastBatch(witness.batch.run)));
+        let (mut seen, outcomes) = session.commit(&reads).await?;
+        let mut held = Vec::new();
+        let mut missing = Vec::new();
+        for (&witness, outcome) in witnesses.iter().zip(outcomes) {
+            match witness.batch.is_within(outcome.into_numbers()?.pop()) {
+                true => held.push(witness),
+                false => missing.push(witness),
+            }
+        }
+
+        let view = seen.view;
+        let hearing =
+            Hearing { place: &self.place, view: &view, member: &member, held: &held, missing: &missing };
+        let forebears = match hearing.verdict() {
+            Verdict::Sound => &held,
+            // An heir's elder may well be paying at the real store.
+            Verdict::RolledBack(witness) if self.inherited.is_none() => {
+                (seen, _) = session.commit(&[Op::DeclareLoss { identity: random::identity() }]).await?;
+                tracing::error!(
+                    "the ledger has lost commits that an edge saw at {}, so retries from before now are refused",
+                    witness.place
+                );
+                &witnesses
+            }
+            Verdict::RolledBack(witness) | Verdict::Forked(witness) => return Err(self.behind(witness)),
+            Verdict::AnotherLedger(witness) => {
+                return Err(self.not_the_ledger(witness, "holds another ledger"));
+            }
+        };
+        let lapsed = missing.iter().filter(|witness| witness.place == self.place);
+        let past = lapsed.chain(forebears).flat_map(|witness| witness.history.iter().copied());
+        *self.testimony.witnesses.lock() = Vec::from_iter(Witness::new(&self.place, &seen, past));
+        self.note(&seen);
+        self.supersede(found);
+        Ok(())
+    }
+
+    /// Call it with each batch that succeeds, before anything is done on the strength of it.
+    pub(crate) fn note(&mut self, seen: &Seen) {
+        let mut witnesses = self.testimony.witnesses.lock();
+        let past = witnesses.iter().flat_map(|witness| witness.history.iter().copied());
+        let Some(witness) = Witness::new(&self.place, seen, past) else { return };
+        *witnesses = vec![witness.clone()];
+        drop(witnesses);
+        match self.write(&witness) {
+            Ok(()) => self.has_warned = false,
+            Err(error) => self.warn(&error),
+        }
+    }
+
+    fn write(&mut self, witness: &Witness) -> io::Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        // Another ledger has come under this edge, whose batch has told it of the loss.
+        if let Some(former) = self.own.take_if(|own| own.ledger != witness.ledger) {
+            _ = fs::remove_file(former.path);
+        }
+        match &mut self.own {
+            Some(own) => own.write(witness),
+            none => none.insert(folder.create(witness)?).write(witness),
+        }
+    }
+
+    /// Removes the files that this edge's own now speaks for. One of another place stays, to guard that.
+    fn supersede(&self, mut found: Vec<Found>) {
+        found.retain(|file| file.is_final && file.witness.place == self.place);
+        if let Some(own) = &self.own
+            && !found.is_empty()
+            && !self.has_warned
+            && own.file.sync_all().is_ok()
+        {
+            for file in found {
+                // One that stays is only checked again.
+                _ = fs::remove_file(file.path);
+            }
+        }
+    }
+
+    fn find(&mut self, ledger: Option<i64>) -> Vec<Found> {
+        let Some(folder) = &self.folder else { return Vec::new() };
+        folder.find(&self.place, ledger).inspect_err(|error| self.warn(error)).unwrap_or_default()
+    }
+
+    fn with_inherited<'a>(&'a self, found: &'a [Found]) -> impl Iterator<Item = &'a Witness> {
+        self.inherited.iter().flatten().chain(found.iter().map(|file| &file.witness))
+    }
+
+    fn warn(&mut self, error: &io::Error) {
+        if let Some(WitnessFolder(path)) = &self.folder
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            tracing::warn!(
+                "cannot keep a witness in {}: {error}. A restore of the ledger while this edge is stopped can go \
+                 unnoticed; set LARKWIRE_WITNESS to a lasting folder that the edge may write in",
+                path.display()
+            );
+        }
+    }
+
+    fn behind(&self, witness: &Witness) -> Error {
+        Error::Refuted(format!(
+            "{} lacks commits that an edge saw at {}, so a payment could run on both; name the store that has them, or \
+             if this one is to take its place, run `larkwire ledger identity --change`. If that was only a trial, {}",
+            self.place,
+            witness.place,
+            self.how_to_discard(witness)
+        ))
+    }
+
+    fn not_the_ledger(&self, witness: &Witness, state: &str) -> Error {
+        let seen_at = if witness.place == self.place { "there" } else { &format!("at {}", witness.place) };
+        Error::Refuted(format!(
+            "{} {state}, and an edge has used a ledger {seen_at}, so a payment could run on both; bring that one \
+             back, or a backup of it. To let its keys run again instead, {}",
+            self.place,
+            self.how_to_discard(witness)
+        ))
+    }
+
+    fn how_to_discard(&self, witness: &Witness) -> String {
+        let Some(WitnessFolder(path)) = &self.folder else { return "restart the edge".into() };
+        format!(
+            "stop the edge and run `larkwire ledger witness --discard --folder {path:?} --ledger {:?}`",
+            witness.place
+        )
+    }
+}
+
+impl Testimony {
+    pub(crate) fn records(&self) -> Vec<Vec<u8>> {
+        self.witnesses.lock().iter().map(|witness| record::write(witness).into()).collect()
+    }
+
+    /// Whether the store has yet to satisfy a witness from another location.
+    pub(crate) fn is_from_elsewhere(&self) -> bool {
+        self.witnesses.lock().iter().any(|witness| witness.place != self.place)
+    }
+}

@@ -1,0 +1,315 @@
+//! What an edge has seen committed outlives its process, and raises no false alarm.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Error, Growth, Ledger, Reclaim, Start, Status, WitnessFolder};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+on_new_stores!(
+    a_restore_while_the_edge_is_stopped_runs_nothing_again,
+    a_command_on_a_backup_does_not_hide_its_loss,
+    a_loss_is_declared_once_and_ends_when_it_is_accepted,
+    an_announced_restore_raises_no_alarm_on_a_machine_that_was_off,
+    an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
+    an_heir_refuses_another_ledger,
+    restarts_siblings_and_heirs_raise_no_alarm,
+    a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm,
+    a_stop_that_outlasts_its_run_raises_no_alarm,
+    an_edge_with_no_lasting_or_writable_folder_pays,
+);
+
+mod sharded {
+    use super::*;
+
+    on_shards!(each_restored_shard_is_noticed, growing_and_replacing_raise_no_alarm);
+}
+
+/// The edges of one user on one machine.
+pub(crate) struct Machine(TempDir);
+
+impl Machine {
+    pub(crate) fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn folder(&self) -> WitnessFolder {
+        WitnessFolder(self.0.path().join("witness"))
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        fs::read_dir(self.folder().0).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    pub(crate) async fn start(&self, location: &str) -> Ledger {
+        self.start_after(None, location).await
+    }
+
+    async fn take_over(&self, elder: &Ledger, location: &str) -> Ledger {
+        self.start_after(Some(elder.testimony(PATIENT).await), location).await
+    }
+
+    async fn start_after(&self, elder: Option<Vec<Vec<u8>>>, location: &str) -> Ledger {
+        let start = Start { witnesses: Some(self.folder()), elder };
+        Ledger::open_with(location, options(), &start).await.unwrap()
+    }
+
+    /// An edge starts, pays for some undated keys, and stops.
+    async fn pay(&self, location: &str, name: &str) {
+        let edge = self.start(location).await;
+        pay_all(&edge, &many(name)).await;
+        edge.close().await.unwrap();
+    }
+}
+
+async fn ledger_on(store: &Store) -> (Machine, String) {
+    init(&store.location()).await;
+    (Machine::new(), store.location())
+}
+
+async fn refutation(edge: &Ledger) -> String {
+    match edge.claim(&attempt("any"), &payment(), Reclaim::Never).await {
+        Err(Error::Refuted(cause)) => cause,
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn a_restore_while_the_edge_is_stopped_runs_nothing_again(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    let edge = machine.start(&location).await;
+    let attempts = [attempt("undated"), stamped("dated", &edge)];
+    store.back_up();
+    pay_all(&edge, &attempts).await;
+    // What a kill at this moment would leave.
+    let left = Vec::from_iter(machine.files().into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    edge.close().await.unwrap();
+    left.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    store.restore();
+
+    let edge = machine.start(&location).await;
+    assert_eq!(refusal(&edge, &attempts[0]).await, Status::MayBeLost);
+    assert_eq!(refusal(&edge, &attempts[1]).await, Status::WrongLedger);
+    assert_eq!(refusal(&open(&location).await, &attempts[0]).await, Status::MayBeLost);
+    pay(&edge, &stamped("new", &edge)).await;
+}
+
+async fn a_command_on_a_backup_does_not_hide_its_loss(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    machine.pay(&location, "early").await;
+    store.back_up();
+    Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
+    machine.pay(&location, "lost").await;
+    store.restore();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
+    assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
+}
+
+async fn a_loss_is_declared_once_and_ends_when_it_is_accepted(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    store.back_up();
+    let running = machine.start(&location).await;
+    machine.pay(&location, "lost").await;
+    store.restore();
+    until("it notices", async || running.has_lost_commits() && running.stamp().is_some()).await;
+    let since = stamped("since", &running);
+
+    let heir = machine.take_over(&running, &location).await;
+    pay(&heir, &stamped("at the heir", &heir)).await;
+    pay(&machine.start(&location).await, &since).await;
+    accept_loss(&location).await;
+    machine.pay(&location, "new").await;
+}
+
+async fn an_announced_restore_raises_no_alarm_on_a_machine_that_was_off(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    store.back_up();
+    machine.pay(&location, "lost").await;
+    store.restore();
+    Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
+    machine.pay(&location, "new").await;
+}
+
+async fn an_heir_refuses_a_store_that_is_behind_and_declares_nothing(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    let elder = open(&location).await;
+    store.back_up();
+    let testimony = elder.testimony(PATIENT).await;
+    elder.close().await.unwrap();
+    store.restore();
+
+    let heir = machine.start_after(Some(testimony), &location).await;
+    assert!(refutation(&heir).await.contains("identity --change"));
+    assert!(!heir.is_available() && !machine.folder().0.exists());
+    let mut operator = Operator::open(&location).await.unwrap();
+    assert!(operator.lost_shards().await.unwrap().is_empty());
+    operator.change_identity().await.unwrap();
+    until_status(&heir, &attempt("any"), Status::MayBeLost).await;
+}
+
+async fn an_heir_refuses_another_ledger(store: fn() -> Store) {
+    let [live, other] = [store(), store()];
+    let (machine, location) = ledger_on(&live).await;
+    init(&other.location()).await;
+    let heir = machine.take_over(&open(&location).await, &other.location()).await;
+    assert!(refutation(&heir).await.contains("another ledger") && heir.may_have_moved(0));
+    // What it was told goes on to its own heir.
+    assert!(refutation(&machine.take_over(&heir, &other.location()).await).await.contains("another ledger"));
+}
+
+async fn restarts_siblings_and_heirs_raise_no_alarm(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    let mut sibling = machine.start(&location).await;
+    for round in 0..4 {
+        machine.pay(&location, &format!("round-{round}")).await;
+        let heir = machine.take_over(&sibling, &location).await;
+        assert!(!heir.may_have_moved(0));
+        std::mem::replace(&mut sibling, heir).close().await.unwrap();
+        pay(&sibling, &attempt(&format!("heir-{round}"))).await;
+    }
+    let _last = machine.start(&location).await;
+    assert_eq!(machine.files().len(), 2, "each live edge has a file, and no other");
+}
+
+async fn a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    let damages: [fn(&mut Vec<u8>); 5] = [
+        |_| {},
+        Vec::clear,
+        |bytes| bytes.fill(0),
+        |bytes| bytes.truncate(20),
+        |bytes| *bytes.iter_mut().nth_back(8).unwrap() ^= 1,
+    ];
+    for (round, damage) in damages.into_iter().enumerate() {
+        let edge = machine.start(&location).await;
+        let file = machine.folder().list(&location).unwrap().pop().unwrap().file;
+        let mut early = fs::read(&file).unwrap();
+        pay_all(&edge, &many(&format!("round-{round}"))).await;
+        edge.close().await.unwrap();
+        damage(&mut early);
+        fs::write(file, early).unwrap();
+    }
+    machine.pay(&location, "last").await;
+}
+
+async fn a_stop_that_outlasts_its_run_raises_no_alarm(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    machine.pay(&location, "early").await;
+    let _elsewhere = open(&location).await;
+    store.age(20 * DAY).await;
+    store.upkeep().await;
+    store.age(20 * DAY).await;
+    until("the run has expired", async || store.number("SELECT count(*) FROM runs").await == 1).await;
+    machine.pay(&location, "late").await;
+}
+
+async fn an_edge_with_no_lasting_or_writable_folder_pays(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    machine.pay(&location, "first").await;
+    fs::remove_dir_all(machine.folder().0).unwrap();
+    machine.pay(&location, "second").await;
+    fs::remove_dir_all(machine.folder().0).unwrap();
+    fs::write(machine.folder().0, "no folder").unwrap();
+    machine.pay(&location, "third").await;
+}
+
+async fn each_restored_shard_is_noticed(store: fn() -> Store) {
+    let (stores, machine) = ([store(), store()], Machine::new());
+    let location = listed(&stores);
+    init(&location).await;
+    stores.iter().for_each(Store::back_up);
+    machine.pay(&location, "lost").await;
+    stores.iter().for_each(Store::restore);
+    assert_eq!(replays(&machine.start(&location).await, &many("lost")).await, 0);
+    assert_eq!(Operator::open(&location).await.unwrap().lost_shards().await.unwrap(), [0, 1]);
+}
+
+async fn growing_and_replacing_raise_no_alarm(store: fn() -> Store) {
+    let [first, second, third] = [store(), store(), store()];
+    let (machine, location) = ledger_on(&first).await;
+    machine.pay(&location, "alone").await;
+    let location = listed([&first, &second]);
+    join_shards(&location).await;
+    machine.pay(&location, "joined").await;
+    spread_shards(&location).await;
+    machine.pay(&location, "spread").await;
+    let location = listed([&first, &third]);
+    Growth::open(&location).await.unwrap().join(Some(1)).await.unwrap();
+    accept_loss(&location).await;
+    machine.pay(&location, "replaced").await;
+    machine.pay(&location, "restarted").await;
+}
+
+#[tokio::test]
+async fn a_deleted_file_is_made_anew_only_once_its_witness_is_discarded() {
+    let (machine, (_folder, path)) = (Machine::new(), sqlite_file());
+    machine.pay(&path, "paid").await;
+    fs::remove_file(&path).unwrap();
+    let edge = machine.start(&path).await;
+    assert!(refutation(&edge).await.contains("larkwire ledger witness --discard"));
+    assert!(!fs::exists(&path).unwrap());
+
+    init(&path).await;
+    until("it sees the new one", async || {
+        edge.refutation(0).is_some_and(|cause| cause.to_string().contains("another ledger"))
+    })
+    .await;
+    assert_eq!(machine.folder().discard(&path).unwrap().len(), 1);
+    until_status(&edge, &attempt("new"), Status::Absent).await;
+}
+
+#[tokio::test]
+async fn a_file_that_comes_back_is_used_as_if_nothing_had_happened() {
+    let (machine, (folder, path)) = (Machine::new(), sqlite_file());
+    machine.pay(&path, "paid").await;
+    let aside = folder.path().join("aside");
+    fs::rename(&path, &aside).unwrap();
+    let edge = machine.start(&path).await;
+    refutation(&edge).await;
+    fs::rename(&aside, &path).unwrap();
+    until_status(&edge, &many("paid")[0], paid()).await;
+    pay(&edge, &attempt("new")).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_moved_whole_pays_and_one_without_its_log_runs_nothing_again() {
+    let machine = Machine::new();
+    let [(_a, first), (_b, second), (_c, third)] = [(); 3].map(|()| sqlite_file());
+    machine.pay(&first, "early").await;
+    fs::rename(&first, &second).unwrap();
+    // All that follows is in the log.
+    fs::copy(&second, &third).unwrap();
+    machine.pay(&second, "late").await;
+    assert_eq!(refusal(&machine.start(&third).await, &many("late")[0]).await, Status::MayBeLost);
+}
+
+#[tokio::test]
+async fn an_edge_that_strayed_to_a_backup_does_not_shut_out_the_live_ledger() {
+    let (machine, (_a, live), (_b, backup)) = (Machine::new(), sqlite_file(), sqlite_file());
+    machine.pay(&live, "early").await;
+    fs::copy(&live, &backup).unwrap();
+    machine.pay(&live, "late").await;
+    let stray = machine.start(&backup).await;
+    assert!(stray.has_lost_commits());
+    machine.pay(&live, "afterwards").await;
+
+    // Once the backup takes every key, either could be the ledger.
+    accept_loss(&backup).await;
+    until_status(&stray, &attempt("there"), Status::Absent).await;
+    pay(&stray, &attempt("there")).await;
+    assert!(refutation(&machine.start(&live).await).await.contains(&backup));
+    pay(&open(&live).await, &attempt("elsewhere")).await;
+}
