@@ -7,12 +7,12 @@ use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use larkwire_edge::{BackendUrl, Call, Config, Edge, Flags};
+use larkwire_edge::{Alarm, BackendUrl, Call, Config, Edge, Flags};
 use larkwire_ledger::operator::Claimant;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator;
-use crate::process::{self, raise_open_file_limit, stop_signal};
+use crate::process::{self, StopSignals, raise_open_file_limit};
 use crate::values::address;
 
 #[derive(clap::Args)]
@@ -97,37 +97,49 @@ fn statuses(text: &str) -> Result<Statuses, &'static str> {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.reload {
+        let reloaded = args.load().and_then(|config| crate::reload::run(&config));
+        if reloaded.is_err() {
+            process::runtime()?.block_on(args.alarm()?.raise());
+        }
+        return reloaded;
+    }
     let config = args.load()?;
     if args.check {
         Edge::check(&config)?;
         process::print("the configuration is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }
-    if args.reload {
-        return crate::reload::run(&config);
-    }
     raise_open_file_limit();
     process::runtime()?.block_on(serve(&args, config))
 }
 
 async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
-    let mut stop = pin!(stop_signal()?);
+    let mut stop = StopSignals::listen()?;
     let mut hangup = signal(SignalKind::hangup())?;
     let own_launch = crate::reload::launch().ok();
     let edge = if args.take_over {
         tokio::select! {
             edge = Edge::take_over(config, allocator::prepare_worker) => edge?,
-            () = &mut stop => anyhow::bail!("stopped before it had taken over"),
+            () = stop.nth(1) => anyhow::bail!("stopped before it had taken over"),
         }
     } else {
         Edge::start_with(config, allocator::prepare_worker).await?
     };
     process::announce(format_args!("{} admin {}", edge.local_addr(), edge.admin_addr()));
     tracing::info!("the ledger knows this edge as {:016x}", Claimant::this_process().id());
+    let alarm = args.alarm()?;
+    let mut heeding = pin!(edge.heed(&alarm));
     loop {
         tokio::select! {
-            () = &mut stop => break,
-            _ = hangup.recv() => drop(reload(args, &edge)),
+            () = stop.nth(1) => break,
+            never = &mut heeding => match never {},
+            _ = hangup.recv() => {
+                if reload(args, &edge) == Ok(false) {
+                    edge.note_failed_reload();
+                    tracing::error!("not reloaded: SIGHUP starts no new edge, so run `larkwire edge --reload`");
+                }
+            }
             call = edge.next_call() => match call {
                 Call::Leave => break,
                 Call::Reload { launch, answer } => {
@@ -136,27 +148,33 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
             },
         }
     }
-    let stop_now = stop_signal()?;
     tracing::info!("draining");
     tokio::select! {
         () = edge.drain() => Ok(ExitCode::SUCCESS),
-        () = stop_now => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
+        () = stop.nth(2) => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
     }
 }
 
-/// Says whether all of the new settings have taken effect.
+/// Says whether the new settings have taken effect, or need a new edge.
 fn reload(args: &Args, edge: &Edge) -> Result<bool, String> {
     let reloaded =
         args.load().inspect_err(|_| edge.note_failed_reload()).and_then(|config| Ok(edge.reload(&config)?));
     match &reloaded {
         Ok(pending) if pending.is_empty() => tracing::info!("reloaded"),
-        Ok(pending) => tracing::warn!(?pending, "reloaded, but some settings need a restart or a take-over"),
+        Ok(pending) => tracing::warn!(?pending, "some settings need a new edge, so this one changes none"),
         Err(error) => tracing::error!(%error, "not reloaded: the old settings stay"),
     }
     reloaded.map(|pending| pending.is_empty()).map_err(|error| error.to_string())
 }
 
 impl Args {
+    fn alarm(&self) -> anyhow::Result<Alarm> {
+        match &self.config {
+            Some(path) => Ok(Alarm::of_file(path)?),
+            None => Ok(Alarm::of_flags(self.listen.context("--listen is missing")?)),
+        }
+    }
+
     fn load(&self) -> anyhow::Result<Config> {
         let ledger = larkwire_ledger::join_locations(&self.ledger);
         let config = match &self.config {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// The table of open files gets room for this many at the start. Each takes 8 bytes.
 const RESERVED_FILES: usize = 1 << 16;
@@ -58,12 +58,32 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
 ///
 /// Call it inside the runtime and before announcing readiness, so that an early signal is not fatal.
 pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+    let mut signals = StopSignals::listen()?;
+    Ok(async move { signals.nth(1).await })
+}
+
+/// Counts SIGINT and SIGTERM.
+pub(crate) struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+    seen: u32,
+}
+
+impl StopSignals {
+    pub(crate) fn listen() -> io::Result<Self> {
+        let interrupt = signal(SignalKind::interrupt())?;
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Self { interrupt, terminate, seen: 0 })
+    }
+
+    /// Ends once `count` have come since it began to listen.
+    pub(crate) async fn nth(&mut self, count: u32) {
+        while self.seen < count {
+            tokio::select! {
+                _ = self.interrupt.recv() => {}
+                _ = self.terminate.recv() => {}
+            }
+            self.seen += 1;
         }
-    })
+    }
 }

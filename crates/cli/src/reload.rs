@@ -9,8 +9,25 @@ use std::{env, fs, io};
 
 use anyhow::Context;
 use larkwire_edge::{Config, Edge};
+use nix::sys::resource::{Resource, getrlimit};
 
 use crate::process;
+
+/// How the names begin of the variables that the edge or its libraries read. A service manager sets others anew for each command.
+const VARIABLES: [&str; 12] = [
+    "HOME",
+    "HOSTALIASES",
+    "LARKWIRE_",
+    "LOCALDOMAIN",
+    "MIMALLOC_",
+    "PGPASSWORD",
+    "RES_OPTIONS",
+    "RUST_LOG",
+    "SSL",
+    "STATE_DIRECTORY",
+    "TMPDIR",
+    "XDG_STATE_HOME",
+];
 
 pub(crate) fn run(config: &Config) -> anyhow::Result<ExitCode> {
     if process::runtime()?.block_on(Edge::ask_for_reload(config, launch()?))? {
@@ -33,14 +50,15 @@ pub(crate) fn run(config: &Config) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// What tells this process from one of another program file, or with other arguments or variables.
+/// What tells this process from one of another program file, or with other arguments, variables or limit on open files.
 pub(crate) fn launch() -> io::Result<Vec<u8>> {
     let program = fs::metadata(env::current_exe()?)?;
-    let is_read = |name: &[u8]| name.starts_with(b"LARKWIRE_") || name == b"RUST_LOG";
+    let is_read = |name: &[u8]| VARIABLES.iter().any(|start| name.starts_with(start.as_bytes()));
     let mut variables: Vec<_> = env::vars_os().filter(|(name, _)| is_read(name.as_encoded_bytes())).collect();
     variables.sort();
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let mut hasher = DefaultHasher::new();
-    (program.dev(), program.ino(), arguments().collect::<Vec<_>>(), variables).hash(&mut hasher);
+    (program.dev(), program.ino(), arguments().collect::<Vec<_>>(), variables, most_files).hash(&mut hasher);
     Ok(hasher.finish().to_be_bytes().into())
 }
 

@@ -1,6 +1,7 @@
 //! Starts, reloads and drains an edge.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -31,7 +32,7 @@ use crate::rate_limit::RateLimits;
 use crate::routes::Routes;
 use crate::running::Running;
 use crate::spool::{self, Disk, Spool};
-use crate::succession::{self, Call, Door, Elder, Inheritance, Kin};
+use crate::succession::{self, Alarm, Call, Door, Elder, Inheritance, Kin};
 
 const NO_HAND_OVER: &str =
     "Only an edge with the same `listen` address hands over, and one of 0.3.0 or earlier needs a restart";
@@ -292,14 +293,24 @@ impl Edge {
     /// Applies new certificates, routes and pools. No connection is dropped, and requests under way finish
     /// by the old rules.
     ///
-    /// Returns the names of changed settings that take effect only after a restart.
+    /// Returns the names of changed settings that need a new edge. If there are any, nothing is applied.
     ///
     /// It changes nothing, and fails, if a route would come to disagree with the ledger, and so take no payment.
     pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
         let _alone = self.reloading.lock();
         let config =
             &config.clone().placed_since(&self.started_with).inspect_err(|_| self.note_failed_reload())?;
+        let pending = self.started_with.needing_restart(config);
+        if !pending.is_empty() {
+            return Ok(pending);
+        }
+        // This is the first change, and the last step that can fail.
         self.running.payments.terms.reload(config).inspect_err(|_| self.note_failed_reload())?;
+        if !self.started_with.has_same_secret(config) {
+            tracing::warn!(
+                "resets and connection IDs keep the secret of the old `key` until the edge is replaced: set `secret_file`"
+            );
+        }
         *self.running.setup.lock() = Setup::new(&config.tls);
         self.running.server.set_tls(config.tls.clone());
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
@@ -307,12 +318,17 @@ impl Edge {
         *self.running.key_rules.lock() = key_rules(config);
         self.running.directory.follow(config);
         self.running.announce();
-        Ok(self.started_with.needing_restart(config))
+        Ok(Vec::new())
     }
 
     /// Sets `larkwire_reload_failed` until the next [reload](Self::reload). Call it if new settings cannot be read.
     pub fn note_failed_reload(&self) {
         self.running.setup.lock().has_reload_failed = true;
+    }
+
+    /// Notes a failed reload whenever `alarm` is raised, while no other edge has taken over.
+    pub async fn heed(&self, alarm: &Alarm) -> Infallible {
+        alarm.listen(|| !self.running.has_heir.load(Relaxed), || self.note_failed_reload()).await
     }
 
     /// Waits until another process wants something of the program that runs this edge.

@@ -44,4 +44,4 @@ mod whole;
 pub use config::{BackendUrl, Config, ConfigError, Flags};
 pub use edge::{Edge, StartError};
 pub use log::Log;
-pub use succession::Call;
+pub use succession::{Alarm, Call};

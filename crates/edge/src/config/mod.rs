@@ -189,14 +189,17 @@ impl Config {
         self
     }
 
+    /// Resets, address tokens and connection IDs keep their keys in a reload. All derive from the secret as this one does.
+    pub(crate) fn has_same_secret(&self, new: &Self) -> bool {
+        self.tls.load_balancer_key() == new.tls.load_balancer_key()
+    }
+
     /// The names of the settings that differ in `new` and that a reload cannot apply.
     pub(crate) fn needing_restart(&self, new: &Self) -> Vec<&'static str> {
         let (a, b) = (&self.settings, &new.settings);
         let has_secret_file = a.secret_file.is_some() || b.secret_file.is_some();
-        let secret = if has_secret_file { "secret_file" } else { "the secret that derives from `key`" };
         let changes = [
-            // Resets, address tokens and connection IDs keep their keys, which all derive from the secret as this does.
-            (secret, self.tls.load_balancer_key() != new.tls.load_balancer_key()),
+            ("secret_file", has_secret_file && !self.has_same_secret(new)),
             ("listen", self.listen != new.listen),
             ("ledger", self.ledger != new.ledger),
             ("qlog_dir", self.qlog_dir != new.qlog_dir),

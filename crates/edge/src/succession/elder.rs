@@ -64,6 +64,7 @@ impl Elder {
                 break heir;
             }
             tracing::warn!("the edge that took over has died, so this one takes new connections again");
+            edge.setup.lock().has_reload_failed = true;
             edge.server.take_charge();
             edge.has_heir.store(false, Relaxed);
         };

@@ -1,8 +1,8 @@
 //! The local sockets over which edges talk, and pass each other their ports.
 
+use std::fmt::Display;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::net::{
@@ -26,9 +26,9 @@ pub(crate) struct Door(UnixListener);
 pub(crate) struct Line(UnixStream);
 
 impl Door {
-    pub(crate) fn open(port: SocketAddr) -> io::Result<Self> {
+    pub(crate) fn open(name: impl Display) -> io::Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
-        socket.bind(&name(port)?)?;
+        socket.bind(&address(name)?)?;
         socket.listen(1024)?;
         Self::from_fd(socket.into())
     }
@@ -43,11 +43,11 @@ impl Door {
 }
 
 impl Line {
-    /// `None` if no edge has its door open for that port.
-    pub(crate) fn dial(port: SocketAddr) -> io::Result<Option<Self>> {
+    /// `None` if no edge has a door of that name open.
+    pub(crate) fn dial(name: impl Display) -> io::Result<Option<Self>> {
         let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
         socket.set_nonblocking(true)?;
-        match socket.connect(&name(port)?) {
+        match socket.connect(&address(name)?) {
             Ok(()) => Self::from_fd(socket.into()).map(Some),
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(None),
             Err(error) => Err(error),
@@ -184,8 +184,8 @@ pub(crate) fn unexpected(note: Note) -> io::Error {
     }
 }
 
-fn name(port: SocketAddr) -> io::Result<SockAddr> {
-    SockAddr::unix(format!("\0larkwire-edge/{port}"))
+fn address(name: impl Display) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0larkwire-edge/{name}"))
 }
 
 fn nonblocking(fd: OwnedFd) -> io::Result<OwnedFd> {

@@ -8,12 +8,14 @@
 //! They keep a *tie* afterwards. If that ends while the elder still has connections, it takes charge again.
 //! The server's `handover` module says how packets find their edge, and `journal/take-over.md` why.
 
+mod alarm;
 mod elder;
 mod heir;
 mod kin;
 mod line;
 mod message;
 
+pub use self::alarm::Alarm;
 pub use self::elder::Call;
 pub(crate) use self::elder::Elder;
 pub(crate) use self::heir::{Inheritance, ask_for_reload};

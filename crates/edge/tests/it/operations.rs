@@ -14,9 +14,10 @@ async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
     new.always("new");
     write_certificate(folder);
     assert!(connect(site.edge.local_addr(), folder).await.is_err());
-    let pending =
-        site.edge.reload(&config(folder, &format!("tcp = false\n{}", one_route(&[&new.url], "")))).unwrap();
-    assert_eq!(pending, ["the secret that derives from `key`", "tcp"]);
+    let reload = |top| site.edge.reload(&config(folder, &format!("{top}\n{}", one_route(&[&new.url], ""))));
+    assert_eq!(reload("tcp = false").unwrap(), ["tcp"]);
+    assert!(connect(site.edge.local_addr(), folder).await.is_err());
+    assert_eq!(reload("").unwrap(), [""; 0]);
 
     assert_eq!(site.ask(get("/")).await.body, "new");
     eventually("the new certificate", async || connect(site.edge.local_addr(), folder).await.is_ok()).await;

@@ -1,5 +1,6 @@
 //! `larkwire edge --take-over` and `--reload`.
 
+mod reloads;
 mod site;
 mod two_paths;
 

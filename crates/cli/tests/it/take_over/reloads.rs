@@ -1,0 +1,112 @@
+//! Reloads that fail or that need no new edge, and signals after a take-over.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
+
+use http::Method;
+use larkwire_lab::stage::Process;
+use nix::sys::signal::Signal;
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+use super::site::{Site, fetch, payment, request};
+
+/// A site whose edge was started from `edge.toml`, which has the real port.
+async fn settled() -> (Site, Process) {
+    let (site, mut first) = Site::new("").await;
+    let edge = site.take_over("edge", "").await.unwrap();
+    first.wait().await.unwrap();
+    (site, edge)
+}
+
+/// What `--reload` said, if it succeeded. An edge that it starts lives as long as the process.
+async fn reload(command: &mut Command) -> Option<(String, Process)> {
+    let mut process =
+        Process::start(command.arg("--reload").stdout(Stdio::piped()).stderr(Stdio::null())).unwrap();
+    let said = process.rest_of_output().await.unwrap();
+    process.wait().await.unwrap().success().then_some((said, process))
+}
+
+async fn until_alert_is(site: &Site, value: u8) {
+    let line = format!("\nlarkwire_reload_failed {value}");
+    let wait = async {
+        while !site.curl(&[&format!("http://{}/metrics", site.admin)]).await.contains(&line) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), wait).await.expect(&line);
+}
+
+#[tokio::test]
+async fn no_part_of_a_file_applies_unless_all_of_it_does() {
+    let (site, mut edge) = settled().await;
+    assert!(reload(&mut site.command("edge", "access_log = true\nspool_dir = 'missing'")).await.is_none());
+    fetch(&site.connect().await, request(Method::GET, "/logged")).await;
+    edge.signal(Signal::SIGHUP).unwrap();
+    sleep(Duration::from_millis(500)).await;
+    fetch(&site.connect().await, request(Method::GET, "/logged")).await;
+    edge.terminate().await.unwrap();
+    let log = fs::read_to_string(site.stage.file("edge.log")).unwrap();
+    assert!(!log.contains("/logged") && log.contains("spool_dir"), "{log}");
+}
+
+#[tokio::test]
+async fn every_reload_that_fails_raises_the_alert() {
+    let (site, edge) = settled().await;
+    for settings in ["cert = 'missing.pem'", "no TOML at all", "listen = 7", "spool_dir = 'missing'"] {
+        assert!(reload(&mut site.command("edge", settings)).await.is_none());
+        until_alert_is(&site, 1).await;
+        reload(&mut site.command("edge", "")).await.unwrap();
+        until_alert_is(&site, 0).await;
+    }
+    site.command("edge", "workers = 3");
+    edge.signal(Signal::SIGHUP).unwrap();
+    until_alert_is(&site, 1).await;
+}
+
+#[tokio::test]
+async fn a_certificate_with_a_new_key_changes_in_place() {
+    let (site, _edge) = settled().await;
+    let (_folder, renewed) = crate::stage();
+    for file in [renewed.file("cert.pem"), renewed.file("key.pem"), renewed.root()] {
+        fs::copy(&file, site.stage.file(file.file_name().unwrap())).unwrap();
+    }
+    assert_eq!(reload(&mut site.command("edge", "")).await.unwrap().0, "reloaded\n");
+    fetch(&site.connect().await, request(Method::GET, "/")).await;
+}
+
+#[tokio::test]
+async fn a_variable_that_the_edge_reads_is_one_of_its_settings() {
+    for name in ["PGPASSWORD", "SSL_CERT_FILE", "MIMALLOC_ALLOW_THP"] {
+        let (site, mut edge) = settled().await;
+        assert_eq!(reload(site.command("edge", "").env("MAINPID", "1")).await.unwrap().0, "reloaded\n");
+        let (said, _tether) = reload(site.command("edge", "").env(name, "0")).await.unwrap();
+        assert!(said.contains("has taken over"), "{name}: {said}");
+        assert!(edge.wait().await.unwrap().success());
+    }
+}
+
+#[tokio::test]
+async fn an_edge_that_was_taken_over_stops_at_once_only_at_its_second_signal() {
+    for signals in [1, 2] {
+        let (site, mut first) = Site::new("").await;
+        let (connection, answer) = site.hold(payment("/held")).await;
+        answer.abort();
+        _ = answer.await;
+        fetch(&connection, request(Method::GET, "/after-the-cancellation")).await;
+        let _second = site.take_over("second", "").await.unwrap();
+        site.logged("first", "draining").await;
+        for _ in 0..signals {
+            first.signal(Signal::SIGTERM).unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        if signals == 2 {
+            assert!(!first.wait().await.unwrap().success());
+        } else {
+            site.backend.release.cancel();
+            assert!(first.wait().await.unwrap().success());
+            assert_eq!(fetch(&site.connect().await, payment("/held")).await, "1");
+        }
+    }
+}
