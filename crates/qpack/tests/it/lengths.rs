@@ -71,6 +71,23 @@ fn part_of_a_token_in_an_ordinary_field_costs_the_same_as_none_of_it() {
 }
 
 #[test]
+fn a_secret_parameter_is_one_token_also_among_values_that_cut_differently() {
+    let field = |secret: &str| [Field::new("x-any", format!("https://app.example/reset?token={secret}"))];
+    for guess in ["4817.N.0000\"", "\"N.0000.7731", "4817.N.0000;", "4817.N.0000&a"] {
+        let sizes = |secret| {
+            let mut pair = Pair::new(limits(true));
+            for page in ["https://app.example/", "https://app.example/rides/7"] {
+                pair.send(&[Field::new("x-any", page)]);
+            }
+            pair.send(&field(secret));
+            let guesses = (0..8).map(|n| guess.replace('N', &format!("{:04}", 1111 * n)));
+            guesses.map(|guess| pair.send(&field(&guess))).collect::<Vec<_>>()
+        };
+        assert_eq!(sizes("4817.2290.7731"), sizes("7814.2290.1377"), "{guess}");
+    }
+}
+
+#[test]
 fn even_a_right_guess_at_a_short_secret_costs_the_same_as_a_wrong_one() {
     for compact in [false, true] {
         let beside =

@@ -38,6 +38,8 @@ static DELIMITERS: [ByteSet; 6] = [
 ];
 /// How many of the levels above cannot occur inside base64.
 const HARD_LEVELS: usize = 3;
+/// How many of them end a parameter.
+const PARAMETER_LEVELS: usize = 2;
 
 static TOKEN_ENDS: ByteSet = ByteSet::of(b"?&;, =");
 static WORD_BYTES: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyz-_.");
@@ -213,7 +215,9 @@ impl Builder {
     /// Tokens that do not cut alike: all that can be shared is whole tokens at either end.
     fn middle(&mut self, tokens: Tokens<'_, '_>) {
         let (first, shortest) = (tokens[0], tokens.iter().map(|token| token.len()).min().unwrap_or(0));
-        let is_delimiter = |byte: u8| DELIMITERS[..5].iter().any(|level| level.contains(&byte));
+        // A secret ends only where its parameter does.
+        let levels = if tokens.iter().any(|token| holds_secret(token)) { PARAMETER_LEVELS } else { 5 };
+        let is_delimiter = |byte: u8| DELIMITERS[..levels].iter().any(|level| level.contains(&byte));
         let head = (0..shortest).take_while(|&at| all_same(tokens.iter().map(|token| token[at])));
         let head = head.filter(|&at| is_delimiter(first[at])).last().map_or(0, |at| at + 1);
         let tail = (1..=shortest - head)
@@ -280,6 +284,12 @@ impl Builder {
 /// Whether the parameter called `key` conventionally holds a secret.
 fn names_secret(key: &[u8]) -> bool {
     is_credential(key) || [&b"code"[..], b"sig", b"sid"].contains(&key)
+}
+
+fn holds_secret(text: &[u8]) -> bool {
+    let mut parameters =
+        text.split(|byte| DELIMITERS[..PARAMETER_LEVELS].iter().any(|level| level.contains(byte)));
+    parameters.any(|parameter| parameter.rsplit(|&byte| byte == b'=').skip(1).any(names_secret))
 }
 
 /// The format of some times, their values, and what follows each.
