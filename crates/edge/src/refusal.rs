@@ -49,6 +49,7 @@ refusals! {
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed, or came without an idempotency-key.";
     BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request, or a cached read, on this route needs a valid bearer token.";
     TOO_LARGE: Invalid, 413, "too_large", "The request body is longer than this route's max_body, or than half of spool_budget. It was not processed.";
+    NO_LENGTH: Invalid, 411, "no_length", "This stream has no length and has not ended, so it was not processed. Send a content-length, or set the pool's `reads_chunks` if its backends read chunked bodies.";
     BAD_TRAILERS: Invalid, 501, "bad_trailers", "These trailers cannot reach the backend, so the request was not processed. Send them as headers.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";

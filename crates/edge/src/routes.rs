@@ -331,14 +331,20 @@ fn loosest_reading(path: &str) -> Option<Cow<'_, [u8]>> {
     }
     let decoded = Cow::from(percent_encoding::percent_decode_str(path));
     let mut loose = Vec::with_capacity(decoded.len());
-    for segment in decoded.split(|byte| b"/\\".contains(byte)) {
-        match trim(segment.split(|byte| b";\0".contains(byte)).next().unwrap_or_default()) {
+    for segment in loose_segments(&decoded) {
+        match segment {
             b"." | b".." => return None,
-            b"" => {}
             name => loose.extend(b"/".iter().chain(name)),
         }
     }
     Some(loose.into())
+}
+
+/// What is left of a decoded path's segments once all that any backend ignores is gone.
+pub(crate) fn loose_segments(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    path.split(|byte| b"/\\".contains(byte))
+        .map(|segment| trim(segment.split(|byte| b";\0".contains(byte)).next().unwrap_or_default()))
+        .filter(|name| !name.is_empty())
 }
 
 /// Drops what some language takes for white space, in UTF-8 or else in Latin-1.

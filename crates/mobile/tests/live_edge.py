@@ -37,6 +37,7 @@ key = "key.pem"
 ledger = "ledger.db"
 workers = 1
 pool.test.backends = ["http://127.0.0.1:{test_port}"]
+pool.test.reads_chunks = true
 pool.fast.backends = ["http://{fast}"]
 route = [
     {{ path = "/", pool = "test", require_key = true, refused_statuses = [401] }},

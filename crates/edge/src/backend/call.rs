@@ -222,7 +222,6 @@ impl Call<'_> {
             delivery: self.delivery,
             expect,
             leftover: if backend.is_http2() { Leftover::Nothing } else { upload.leftover() },
-            reads_body_first: self.rules.backend_reads_body_first && !head.method.is_safe(),
         };
         let takes = if before != Before::Nothing || is_alone {
             Takes::New
@@ -248,7 +247,7 @@ impl Call<'_> {
             let reaction = connection.reaction(status);
             reaction.inspect(|&reaction| backend.habit.learn(reaction));
             connection.reuse = match status {
-                Some(status) if !is_private => terms.reuse(status, reaction),
+                Some(_) if !is_private => terms.reuse(reaction),
                 _ => Reuse::Never,
             };
         }
@@ -261,6 +260,13 @@ impl Call<'_> {
             true if self.head.upgrade.is_some() => Some(Refusal::BAD_UPGRADE),
             true if !http2::has_room_for(&self.head.uri) => Some(Refusal::LONG_TARGET),
             false if upload.has_trailers() => Some(Refusal::BAD_TRAILERS),
+            false
+                if upload.content() == Content::Stream
+                    && self.head.length.is_none()
+                    && !backend.config().settings.reads_chunks =>
+            {
+                Some(Refusal::NO_LENGTH)
+            }
             _ => None,
         }
     }

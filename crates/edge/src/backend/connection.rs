@@ -205,10 +205,10 @@ impl Connection {
         }
     }
 
-    /// With TLS, a close says whether it was meant.
+    /// TLS's own close proves nothing, since a terminator also sends it when the server behind it has crashed.
     pub(super) fn ending(&self) -> Ending {
         match self {
-            Self::Http1(connection) if connection.ends_by_close() && !connection.is_tls() => Ending::ByClose,
+            Self::Http1(connection) if connection.ends_by_close() => Ending::ByClose,
             Self::Http1(_) | Self::Http2(..) => Ending::Framed,
         }
     }

@@ -18,6 +18,7 @@ pub(super) struct Lineup {
     heaviest: u64,
     pub(super) limits: Limits,
     pub(super) has_http1: bool,
+    pub(super) reads_chunks: bool,
     pub(super) has_http2: bool,
     /// How long a request waits for its first backends, while a name has yet to be looked up.
     pub(super) lookup_limit: Option<Duration>,
@@ -59,6 +60,7 @@ impl Lineup {
             tickets,
             heaviest,
             limits: Limits { waiting: settings.max_waiting.get(), open: settings.max_open.get() },
+            reads_chunks: settings.reads_chunks,
             has_http1: seats.iter().any(|seat| !seat.upstream.backend.is_http2()),
             has_http2: seats.iter().any(|seat| seat.upstream.backend.is_http2()),
             lookup_limit: (is_pending && seats.is_empty()).then_some(*settings.connect_timeout),

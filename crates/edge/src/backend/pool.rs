@@ -74,6 +74,12 @@ impl Pool {
         !self.lineup.load().has_http1 && !super::http2::are_large(trailers)
     }
 
+    /// Whether every one of its backends is known to read a body that has no length.
+    pub(crate) fn reads_unsized_bodies(&self) -> bool {
+        let lineup = self.lineup.load();
+        !lineup.has_http1 || lineup.reads_chunks
+    }
+
     /// Whether a request for `uri` can be written to every one of its backends.
     pub(crate) fn has_room_for(&self, uri: &http::Uri) -> bool {
         super::http2::has_room_for(uri) || !self.lineup.load().has_http2

@@ -9,8 +9,6 @@
 
 use std::time::Duration;
 
-use http::StatusCode;
-
 use super::delivery::Delivery;
 use super::expect::{Expect, Reaction};
 use crate::whole::Whole;
@@ -51,8 +49,6 @@ pub(super) struct Terms {
     pub(super) delivery: Delivery,
     pub(super) expect: Expect,
     pub(super) leftover: Leftover,
-    /// It is a write, and its route says that handlers read a body before they act.
-    pub(super) reads_body_first: bool,
 }
 
 impl Takes {
@@ -85,20 +81,18 @@ impl Terms {
             (_, Expect::Hold(_), _) => Takes::Recent,
             (Delivery::Keyed, ..) | (_, _, Leftover::Anything) => Takes::New,
             (_, _, Leftover::Nothing) => Takes::Recent,
-            (_, _, Leftover::Garbage) if self.reads_body_first || backend_skips_bodies => Takes::Recent,
+            (_, _, Leftover::Garbage) if backend_skips_bodies => Takes::Recent,
             (_, _, Leftover::Garbage) => Takes::New,
         }
     }
 
-    pub(super) fn reuse(self, status: StatusCode, reaction: Option<Reaction>) -> Reuse {
+    pub(super) fn reuse(self, reaction: Option<Reaction>) -> Reuse {
         // The next payment would take a new one, so idle ones would pile up.
         if self.delivery == Delivery::Keyed && !matches!(reaction, Some(Reaction::Asked)) {
             return Reuse::Never;
         }
         match self.leftover {
             Leftover::Nothing => Reuse::AtOnce,
-            // Only a 2xx says that a handler has acted. A refusal or a redirect may come from a check in front of it.
-            Leftover::Garbage if self.reads_body_first && status.is_success() => Reuse::AtOnce,
             Leftover::Garbage => Reuse::AfterProbe,
             Leftover::Anything => Reuse::Never,
         }

@@ -83,7 +83,7 @@ impl AsyncWrite for Io {
 pub(crate) enum Ending {
     /// A body that is cut short ends in an error.
     Framed,
-    /// Only a bare close ends it, which looks the same as a crash.
+    /// Only a close ends it, which looks the same as a crash.
     ByClose,
 }
 

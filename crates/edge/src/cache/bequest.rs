@@ -12,7 +12,7 @@ use super::Cache;
 use super::entry::Entry;
 use super::key::{Key, Scope};
 use super::record::{Record, Removal, Removed};
-use super::store::Store;
+use super::store::{Effect, Store};
 
 /// What has not been copied by then is left behind.
 const COPY_LIMIT: Duration = Duration::from_secs(10);
@@ -55,9 +55,13 @@ impl Cache {
 
     /// Removes what another edge has. If it cannot tell what that was, it removes everything.
     pub(crate) async fn repeat_removal(&self, removal: &[u8]) {
-        let Removal { removed, host } = Removal::decode(removal).unwrap_or_default();
+        let Removal { removed, host, is_unsettled } = Removal::decode(removal).unwrap_or_default();
         let prefix = match removed {
-            Some(Removed::Resource(text)) => return self.store.invalidate(&Key::of_resource(text)),
+            Some(Removed::Resource(text)) => {
+                let effect = if is_unsettled { Effect::Unsettled } else { Effect::Over };
+                self.store.invalidate(self.store.resource(&Key::of_resource(text)), effect);
+                return;
+            }
             Some(Removed::Prefix(prefix)) => prefix,
             None => b"/".into(),
         };
@@ -79,7 +83,7 @@ fn write_all(store: &Store, heir: UnixStream) -> io::Result<()> {
     heir.flush()
 }
 
-fn read_all(store: &Store, elder: UnixStream, count: &mut usize) -> io::Result<()> {
+fn read_all(store: &Arc<Store>, elder: UnixStream, count: &mut usize) -> io::Result<()> {
     let limit = Instant::now() + COPY_LIMIT;
     elder.set_read_timeout(Some(COPY_LIMIT))?;
     let mut elder = BufReader::with_capacity(BUFFER_BYTES, elder);
@@ -93,7 +97,7 @@ fn read_all(store: &Store, elder: UnixStream, count: &mut usize) -> io::Result<(
         if bytes.len() <= store.most_body_bytes()
             && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
         {
-            store.adopt(Key::of_resource(record.resource), &record.choice, Arc::new(entry));
+            store.adopt(&Key::of_resource(record.resource), &record.choice, Arc::new(entry));
             *count += 1;
         }
     }

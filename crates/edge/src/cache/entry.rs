@@ -4,15 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use http::header::{
-    AGE, CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG,
-    LAST_MODIFIED, VARY,
-};
+use http::header::{AGE, CONTENT_ENCODING, CONTENT_LENGTH, ETAG, LAST_MODIFIED, VARY};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use larkwire::{Body, semantics};
 use tokio::time::Instant;
 
-use super::policy::{Arrival, Ground, Policy, date};
+use super::narrow::{narrow, opaque_tag};
+use super::policy::{Arrival, Ground, Policy};
 use super::record::Record;
 use super::room::{Charge, Full, Room};
 use super::wish::{Extent, Wish};
@@ -36,14 +34,6 @@ pub(super) struct SharedHead {
 pub(super) struct Entry {
     head: SharedHead,
     body: Bytes,
-}
-
-/// What a `range` selects.
-enum Part {
-    All,
-    /// The first and the last byte.
-    Bytes(usize, usize),
-    Nothing,
 }
 
 impl SharedHead {
@@ -129,14 +119,14 @@ impl Entry {
 
     /// The answer to a request. `age` is `None` for the one whose own fetch brought it.
     pub(super) fn respond(&self, request: &Head, extent: Extent, age: Option<Duration>) -> Response<Body> {
-        let mut response = self.whole();
+        let mut response = self.whole().map(Body::from);
         if let Some(age) = age {
             response.headers_mut().insert(AGE, age.as_secs().into());
         }
         if extent != Extent::Whole {
-            self.narrow(request, &mut response);
+            response = narrow(request, response);
         }
-        response.map(|body| if request.method == Method::HEAD { Body::empty() } else { body.into() })
+        response.map(|body| if request.method == Method::HEAD { Body::empty() } else { body })
     }
 
     /// The field that asks a backend whether this is still its response (RFC 9111 section 4.3.1).
@@ -183,95 +173,7 @@ impl Entry {
         response
     }
 
-    /// Applies the request's conditions and its range, in the order of RFC 9110 section 13.2.2.
-    fn narrow(&self, request: &Head, response: &mut Response<Bytes>) {
-        if self.head.status.is_success() && self.is_known_to(request) {
-            *response.status_mut() = StatusCode::NOT_MODIFIED;
-            *response.body_mut() = Bytes::new();
-            let of_content = [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE];
-            return semantics::remove_in_order(response.headers_mut(), |name| of_content.contains(name));
-        }
-        let range = match self.part(request) {
-            Part::All => return,
-            Part::Bytes(first, last) => {
-                *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-                *response.body_mut() = self.body.slice(first..=last);
-                let is_of_all = |name: &HeaderName| name == "content-digest" || name == "content-md5";
-                semantics::remove_in_order(response.headers_mut(), is_of_all);
-                format!("bytes {first}-{last}/{}", self.body.len())
-            }
-            Part::Nothing => {
-                // With the stored fields, a later cache might keep this in the response's place.
-                *response = Response::default();
-                *response.status_mut() = StatusCode::RANGE_NOT_SATISFIABLE;
-                format!("bytes */{}", self.body.len())
-            }
-        };
-        let length = response.body().len();
-        response.headers_mut().insert(CONTENT_LENGTH, length.into());
-        response.headers_mut().insert(CONTENT_RANGE, range.try_into().expect("it is ASCII"));
-    }
-
-    /// RFC 9111 section 4.3.2.
-    fn is_known_to(&self, request: &Head) -> bool {
-        let lines = request.values(b"if-none-match");
-        let mut tags =
-            lines.flat_map(|line| line.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii).peekable();
-        if tags.peek().is_some() {
-            let own = self.field(ETAG).map(opaque_tag);
-            return tags.any(|tag| tag == b"*" || Some(opaque_tag(tag)) == own);
-        }
-        let since = only(request, b"if-modified-since").and_then(date);
-        let modified = self.field(LAST_MODIFIED).or_else(|| self.field(DATE)).and_then(date);
-        since.zip(modified).is_some_and(|(since, modified)| modified <= since)
-    }
-
-    /// A range that cannot be read, and a list of several, get the whole (RFC 9110 section 14.2).
-    fn part(&self, request: &Head) -> Part {
-        if self.head.status != StatusCode::OK || request.method != Method::GET || self.body.is_empty() {
-            return Part::All;
-        }
-        if !request.values(b"if-range").all(|validator| self.is_exactly(validator)) {
-            return Part::All;
-        }
-        let text = only(request, b"range").and_then(|value| str::from_utf8(value).ok());
-        match text.map(http_range_header::parse_range_header) {
-            Some(Ok(list)) if list.ranges.len() == 1 => {
-                match list.validate(self.body.len() as u64).as_deref() {
-                    Ok([range]) => Part::Bytes(*range.start() as usize, *range.end() as usize),
-                    // The library refuses a suffix that is longer than the body, which means all of it.
-                    _ if matches!(list.ranges[0].start, http_range_header::StartPosition::FromLast(_)) => {
-                        Part::Bytes(0, self.body.len() - 1)
-                    }
-                    _ => Part::Nothing,
-                }
-            }
-            _ => Part::All,
-        }
-    }
-
-    /// Whether a validator proves that a client's part is of these very bytes (RFC 9110 sections 8.8.2.2 and 13.1.5).
-    fn is_exactly(&self, validator: &[u8]) -> bool {
-        if validator.starts_with(b"\"") {
-            return self.field(ETAG) == Some(validator);
-        }
-        let sent = self.field(DATE).and_then(date);
-        self.field(LAST_MODIFIED) == Some(validator)
-            && date(validator).zip(sent).is_some_and(|(modified, sent)| modified < sent)
-    }
-
     fn field(&self, name: HeaderName) -> Option<&[u8]> {
         headers::only(&self.head.fields, name).map(HeaderValue::as_bytes)
     }
-}
-
-fn only<'a>(request: &'a Head, name: &'a [u8]) -> Option<&'a [u8]> {
-    let mut values = request.values(name);
-    let first = values.next();
-    if values.next().is_none() { first } else { None }
-}
-
-/// An entity tag as a weak comparison sees it (RFC 9110 section 8.8.3.2).
-fn opaque_tag(tag: &[u8]) -> &[u8] {
-    tag.strip_prefix(b"W/").unwrap_or(tag)
 }

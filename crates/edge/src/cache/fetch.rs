@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use http::header::CONTENT_RANGE;
 use http::{HeaderMap, Response, StatusCode};
 use http_body_util::BodyExt;
 use larkwire::Body;
@@ -25,6 +26,8 @@ use crate::whole::Whole;
 
 /// A body that takes longer is passed to the client that asked as it comes.
 const WHOLE_BODY_WAIT: Duration = Duration::from_millis(50);
+/// The same for a client with a range or a condition. Only a body's end may show its length.
+const NARROWED_BODY_WAIT: Duration = Duration::from_secs(1);
 /// How long a fetch goes on once nobody waits for it. The next phone often wants the tile that the last one left.
 const LINGER: Duration = Duration::from_secs(5);
 /// What may be read ahead of a client whose response is not stored.
@@ -35,8 +38,6 @@ pub(super) struct Fetch {
     /// The head that the backend gets. It has the credentials of the client that asked.
     request: Head,
     route: Arc<Route>,
-    /// What was known when it began.
-    found: Found,
     /// How much of the response that client wants.
     extent: Extent,
     /// That client's memory.
@@ -53,7 +54,9 @@ pub(super) enum Fetched {
     },
     /// The backend's response, as it comes.
     Passed(Response<Body>),
-    /// It does not answer the client's own request, which must be sent as it came.
+    /// The same, to a request from which the client's range and conditions were taken.
+    Widened(Response<Body>),
+    /// The edge's own condition has kept the read from running (RFC 9110 section 13.1.2), and the 304 names another response.
     Unfit,
 }
 
@@ -61,14 +64,14 @@ pub(super) enum Fetched {
 struct Asker(Option<oneshot::Sender<Result<Fetched, Refusal>>>);
 
 impl Fetch {
-    pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>, found: Found) -> Self {
-        let mut request = match &found {
+    pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>) -> Self {
+        let mut request = match &ticket.found {
             Found::Nothing => head.detached(|name| !narrows(name), None),
             Found::Response(stale) => head.detached(|name| !narrows(name), stale.condition()),
             Found::Unshared => head.detached(|_| true, None),
         };
         request.reservation = Some(Reservation::default());
-        Self { ticket, request, share: route.share(head), route, found, extent }
+        Self { ticket, request, share: route.share(head), route, extent }
     }
 
     /// Runs it for a client that waits.
@@ -95,7 +98,7 @@ impl Fetch {
     async fn forsaken(&self) {
         loop {
             self.ticket.unwanted().await;
-            if !matches!(self.found, Found::Unshared) {
+            if !matches!(self.ticket.found, Found::Unshared) {
                 sleep(LINGER).await;
             }
             if !self.ticket.is_wanted() {
@@ -115,7 +118,8 @@ impl Fetch {
             };
         let arrival = Arrival { time: SystemTime::now(), delay: sent.elapsed() };
         if response.status() == StatusCode::NOT_MODIFIED
-            && let Found::Response(stale) = &self.found
+            && let Found::Response(stale) = &self.ticket.found
+            && stale.condition().is_some()
         {
             return asker.tell(Ok(self.confirm(stale, &response, arrival)));
         }
@@ -125,9 +129,23 @@ impl Fetch {
             Ending::ByClose => None,
         };
         match head {
-            Some(head) => self.fill(head, response, asker).await,
+            Some(head) => self.fill(head, response, arrival, asker).await,
+            None if self.is_part_of_what_can_be_stored(&response, arrival) => {
+                self.ticket.forget();
+                asker.tell(Ok(self.pass(response)));
+            }
             None => asker.tell(Ok(self.pass_unshared(response))),
         }
+    }
+
+    fn is_part_of_what_can_be_stored(&self, response: &Response<Body>, arrival: Arrival) -> bool {
+        let whole_length = || {
+            let range = headers::only(response.headers(), CONTENT_RANGE)?.to_str().ok()?;
+            range.rsplit_once('/')?.1.parse::<usize>().ok()
+        };
+        response.status() == StatusCode::PARTIAL_CONTENT
+            && whole_length().is_some_and(|length| length <= self.ticket.store().most_body_bytes())
+            && Policy::of(StatusCode::OK, response.headers(), arrival).is_some()
     }
 
     fn confirm(&self, stale: &Entry, confirmation: &Response<Body>, arrival: Arrival) -> Fetched {
@@ -145,7 +163,7 @@ impl Fetch {
         self.pass_unshared(own.map(Body::from))
     }
 
-    async fn fill(&self, head: SharedHead, response: Response<Body>, mut asker: Asker) {
+    async fn fill(&self, head: SharedHead, response: Response<Body>, arrival: Arrival, mut asker: Asker) {
         let most_bytes = self.ticket.store().most_body_bytes();
         let length = headers::content_length(response.headers());
         let kept = match usize::try_from(length.unwrap_or(0)) {
@@ -162,10 +180,15 @@ impl Fetch {
         let mut fill = Fill::new(source, kept, most_bytes);
         let pass =
             |fill: &Fill| self.pass(Response::from_parts(parts.clone(), fill.reader(self.ticket.interest())));
-        let filled = match timeout(WHOLE_BODY_WAIT, fill.run()).await {
+        let wait = match self.extent {
+            Extent::Whole => WHOLE_BODY_WAIT,
+            Extent::IfChanged | Extent::Range => NARROWED_BODY_WAIT,
+        };
+        let time_left = self.route.rules.head_timeout().saturating_sub(arrival.delay);
+        let filled = match timeout(wait.min(time_left), fill.run()).await {
             Ok(filled) => filled,
             Err(_) => {
-                if self.extent == Extent::Whole && asker.is_waiting() {
+                if asker.is_waiting() {
                     asker.tell(Ok(pass(&fill)));
                 }
                 fill.run().await
@@ -198,26 +221,25 @@ impl Fetch {
 
     fn pass_unshared(&self, response: Response<Body>) -> Fetched {
         // Other errors are the backend's or this caller's, and say nothing of the resource.
-        if matches!(response.status().as_u16(), ..400 | 404 | 410) && !matches!(self.found, Found::Unshared) {
+        if matches!(response.status().as_u16(), ..400 | 404 | 410) {
             self.ticket.put_unshared();
         }
         self.pass(response)
     }
 
     fn pass(&self, response: Response<Body>) -> Fetched {
-        let lost_range = self.extent == Extent::Range && !matches!(self.found, Found::Unshared);
-        if lost_range && response.status() == StatusCode::OK {
-            return Fetched::Unfit;
-        }
+        let was_sent_as_it_came =
+            self.extent == Extent::Whole || matches!(self.ticket.found, Found::Unshared);
+        let fetched = if was_sent_as_it_came { Fetched::Passed } else { Fetched::Widened };
         if response.body().as_bytes().is_some() {
-            return Fetched::Passed(response);
+            return fetched(response);
         }
         let held = self.share.count(READ_AHEAD_BYTES);
         let hold = move |error| {
             let _until_the_body_is_dropped = &held;
             error
         };
-        Fetched::Passed(response.map(|body| Body::new(body.map_err(hold))))
+        fetched(response.map(|body| Body::new(body.map_err(hold))))
     }
 }
 

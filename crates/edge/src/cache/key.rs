@@ -1,4 +1,6 @@
-//! What a response is stored under.
+//! What a response is stored under, and the folded name by which it is removed.
+//!
+//! A backend may tell two spellings apart, so only the exact one is served. It may also not, so all are removed together.
 
 use http::HeaderName;
 use http::uri::Authority;
@@ -6,6 +8,7 @@ use http::uri::Authority;
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers::may_be_read_as;
+use crate::routes::loose_segments;
 
 /// No host, target or field holds it, so keys of different parts never read alike.
 const END: u8 = b'\n';
@@ -22,6 +25,13 @@ pub(super) struct Vary {
     /// Never used twice, so that its variants cannot be found once it has been removed.
     pub(super) id: u64,
     pub(super) names: Vec<HeaderName>,
+}
+
+/// What all spellings of a resource have in common, in every pool.
+#[derive(Hash)]
+pub(super) struct Name {
+    host: String,
+    target: Vec<u8>,
 }
 
 /// The responses that a purge is for.
@@ -63,16 +73,6 @@ impl Key {
         Self { text: self.text[..self.resource_bytes].to_vec(), resource_bytes: self.resource_bytes }
     }
 
-    pub(super) fn pool(&self) -> &[u8] {
-        self.text[..self.resource_bytes].splitn(3, |&byte| byte == END).last().unwrap_or_default()
-    }
-
-    /// The key of the same resource in another pool.
-    pub(super) fn in_pool(&self, pool: &[u8]) -> Self {
-        let text = [&self.text[..self.resource_bytes - self.pool().len()], pool].concat();
-        Self { resource_bytes: text.len(), text }
-    }
-
     pub(super) fn variant(mut self, vary: &Vary, head: &Head) -> Self {
         debug_assert_eq!(self.text.len(), self.resource_bytes);
         self.text.reserve(64);
@@ -91,16 +91,54 @@ impl Key {
         self.text.capacity()
     }
 
-    pub(super) fn is_in(&self, scope: &Scope) -> bool {
+    pub(super) fn name(&self) -> Name {
         let mut parts = self.text.split(|&byte| byte == END);
-        let host = parts.next().unwrap_or_default();
-        let Some(rest) = parts.next().unwrap_or_default().strip_prefix(&scope.prefix[..]) else {
-            return false;
-        };
-        let is_host = |name: &String| {
-            Authority::try_from(host).is_ok_and(|host| host_name(&host).eq_ignore_ascii_case(name))
-        };
-        (scope.prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..]))
-            && scope.host.as_ref().is_none_or(is_host)
+        let host = Authority::try_from(parts.next().unwrap_or_default());
+        Name {
+            host: host.map(|host| host_name(&host).to_ascii_lowercase()).unwrap_or_default(),
+            target: fold(parts.next().unwrap_or_default()),
+        }
     }
+}
+
+impl Scope {
+    /// Gives the test of whether a name is in it.
+    pub(super) fn matcher(&self) -> impl Fn(&Name) -> bool + Send + Sync + use<> {
+        let host = self.host.clone();
+        let prefix = fold(&self.prefix);
+        move |name| {
+            let Some(rest) = name.target.strip_prefix(&prefix[..]) else { return false };
+            (prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..]))
+                && host.as_ref().is_none_or(|host| host.eq_ignore_ascii_case(&name.host))
+        }
+    }
+}
+
+fn fold(target: &[u8]) -> Vec<u8> {
+    let mut plain = unescape(target);
+    plain.make_ascii_lowercase();
+    plain.iter_mut().filter(|byte| **byte == b'+').for_each(|byte| *byte = b' ');
+    let (path, query) = plain.split_at(memchr::memchr(b'?', &plain).unwrap_or(plain.len()));
+    let mut folded = Vec::with_capacity(plain.len());
+    folded.extend(loose_segments(path).flat_map(|name| b"/".iter().chain(name)));
+    if query != b"?" {
+        folded.extend_from_slice(query);
+    }
+    folded
+}
+
+/// Also decodes the escapes that decoding brings out, so it does not matter how often a purge's prefix was escaped.
+fn unescape(text: &[u8]) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(text.len());
+    for &byte in text {
+        plain.push(byte);
+        while let Some(escape @ [b'%', high, low]) = plain.last_chunk().copied()
+            && high.is_ascii_hexdigit()
+            && low.is_ascii_hexdigit()
+        {
+            plain.truncate(plain.len() - escape.len());
+            plain.extend(percent_encoding::percent_decode(&escape));
+        }
+    }
+    plain
 }

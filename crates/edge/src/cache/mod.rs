@@ -1,9 +1,10 @@
 //! A shared cache in memory (RFC 9111), for the routes that ask for one.
 //!
-//! Three rules keep one caller's response from another, and a cut one from all:
+//! Four rules keep one caller's response from another, and a cut or outdated one from all:
 //!
 //! - Nothing is stored without a `Policy`, which only a response that its backend marks as shareable has.
 //! - Nothing is stored before its framed end (`fetch`, `fill`).
+//! - Nothing is stored by a fetch that began before its resource's last change had ended (`rights`).
 //! - A response reaches a second request only through [`Cache::search`], whether or not that request waited for it.
 //!
 //! `journal/cache.md` has the reasons for the rest.
@@ -13,13 +14,17 @@ mod directives;
 mod entry;
 mod fetch;
 mod fill;
+mod index;
 mod key;
+mod narrow;
 mod outcome;
 mod policy;
 mod record;
+mod rights;
 mod room;
 mod store;
 mod wish;
+mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,18 +34,18 @@ use http::header::CACHE_STATUS;
 use http::{Method, Response};
 use http_body::Body as _;
 use larkwire::Body;
-use larkwire::payment::Verdict;
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
+use self::narrow::narrow;
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
-use self::record::Removed;
+use self::record::{Removal, Removed};
 use self::store::{Found, Store, Ticket, Turn};
-use self::wish::Wish;
+use self::wish::{Extent, Wish};
+pub(crate) use self::write::Write;
 use crate::head::Head;
 use crate::metrics::Snapshot;
 use crate::refusal::Answer;
@@ -67,11 +72,6 @@ pub(crate) enum Lookup {
 /// Shows that a request has been looked up. It has no wish if it must bypass the cache.
 pub(crate) struct Miss(Option<Wish>);
 
-/// Dropping it removes what is stored for the write's target (RFC 9111 section 4.4).
-pub(crate) struct Write {
-    target: Option<(Arc<Store>, Key)>,
-}
-
 /// A request that the cache may answer.
 #[derive(Clone, Copy)]
 struct Asked<'a> {
@@ -83,7 +83,7 @@ struct Asked<'a> {
 /// Where a request stands once it waits for others no more.
 enum Waited {
     Served(Response<Body>),
-    MustFetch(Ticket, Found),
+    MustFetch(Ticket),
 }
 
 impl Cache {
@@ -127,17 +127,18 @@ impl Cache {
         let asked = Asked { head, route, wish };
         let fetch = match self.wait_for_others(asked).await {
             Waited::Served(response) => return Ok(response),
-            Waited::MustFetch(ticket, found) => Fetch::new(ticket, head, wish.extent, route.clone(), found),
+            Waited::MustFetch(ticket) => Fetch::new(ticket, head, wish.extent, route.clone()),
         };
         let answer = match fetch.run(head).await {
             Ok(Fetched::Confirmed { entry, own_fields }) => {
                 let age = entry.policy().age_after(Duration::ZERO);
-                let mut response = entry.respond(head, wish.extent, Some(age));
+                let mut response = entry.respond(head, Extent::Whole, Some(age));
                 response.headers_mut().extend(own_fields);
-                return Ok(self.label(response, Outcome::Revalidated));
+                return Ok(self.label(narrow(head, response), Outcome::Revalidated));
             }
             Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
             Ok(Fetched::Passed(response)) => Ok(response),
+            Ok(Fetched::Widened(response)) => Ok(narrow(head, response)),
             Ok(Fetched::Unfit) => forward().await,
             Err(refusal) => Err(refusal),
         };
@@ -154,13 +155,17 @@ impl Cache {
 
     /// To be called before a write may reach a backend.
     pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Write {
-        Write { target: route.rules.cache.then(|| (self.store.clone(), Key::new(head, &route.pool.name))) }
+        Write::new(self.store.clone(), Key::new(head, &route.pool.name), route.rules.cache)
     }
 
     /// Removes the responses in `scope`, and returns how many there were.
     pub(crate) async fn purge(&self, scope: Scope) -> usize {
         let store = self.store.clone();
-        let purge = move || (store.purge(&scope), store.report(Removed::Prefix(scope.prefix), scope.host));
+        let purge = move || {
+            let count = store.purge(&scope);
+            let removed = Some(Removed::Prefix(scope.prefix));
+            (count, store.report(Removal { removed, host: scope.host, is_unsettled: false }))
+        };
         let (count, spreading) = tokio::task::spawn_blocking(purge).await.expect("a purge does not panic");
         OptionFuture::from(spreading).await;
         count
@@ -192,7 +197,7 @@ impl Cache {
         }
         let Some(response) = asked.answer(&found, Ground::Revalidating) else { return Err((key, found)) };
         if let Turn::Lead(ticket) = self.store.join(&key) {
-            Fetch::new(ticket, head, wish.extent, route.clone(), found).run_behind();
+            Fetch::new(ticket, head, wish.extent, route.clone()).run_behind();
         }
         Ok(self.label(response, Outcome::StaleWhileRevalidate))
     }
@@ -209,13 +214,13 @@ impl Cache {
                 Err(missed) => missed,
             };
             if let Some(ticket) = lead.take().filter(|ticket: &Ticket| ticket.is_for(&key)) {
-                return Waited::MustFetch(ticket, found);
+                return Waited::MustFetch(ticket);
             }
             if !asked.gains_by_waiting(&found)
                 || waited_for.as_ref() == Some(&key)
                 || Instant::now() >= deadline
             {
-                return Waited::MustFetch(self.store.begin_alone(&key), found);
+                return Waited::MustFetch(self.store.begin_alone(&key));
             }
             match self.store.join(&key) {
                 Turn::Lead(ticket) => lead = Some(ticket),
@@ -237,38 +242,6 @@ impl Cache {
         self.counts[self.worker].add(outcome);
         response.headers_mut().append(CACHE_STATUS, outcome.status());
         response
-    }
-}
-
-impl Write {
-    /// Leaves the stored responses only if the write was refused.
-    pub(crate) async fn end(mut self, answer: Answer) -> Answer {
-        let was_refused = match &answer {
-            Ok(response) => response.status().is_client_error(),
-            Err(refusal) => matches!(refusal.verdict, Verdict::Invalid | Verdict::Unavailable),
-        };
-        if was_refused {
-            self.target = None;
-        }
-        self.finish().await;
-        answer
-    }
-
-    /// As dropping it, but it also waits for any other edge that shares the port.
-    pub(crate) async fn finish(mut self) {
-        OptionFuture::from(self.invalidate()).await;
-    }
-
-    fn invalidate(&mut self) -> Option<JoinHandle<()>> {
-        let (store, target) = self.target.take()?;
-        store.invalidate(&target);
-        store.report(Removed::Resource(target.parts().0.into()), None)
-    }
-}
-
-impl Drop for Write {
-    fn drop(&mut self) {
-        self.invalidate();
     }
 }
 

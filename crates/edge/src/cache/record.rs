@@ -42,6 +42,9 @@ pub(super) struct Removal {
     pub(super) removed: Option<Removed>,
     #[prost(string, optional, tag = "3")]
     pub(super) host: Option<String>,
+    /// The write may yet take effect.
+    #[prost(bool, tag = "4")]
+    pub(super) is_unsettled: bool,
 }
 
 #[derive(Oneof)]

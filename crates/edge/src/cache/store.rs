@@ -1,9 +1,7 @@
 //! The responses that all workers share, and the fetches that may add to them.
 //!
-//! A hit takes only the read lock of one shard. Every change is made under the lock of the fetches, so none that began before
-//! a purge or a write can store what it brings afterwards.
+//! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
-use std::collections::{BTreeSet, HashMap};
 use std::hash::RandomState;
 use std::sync::{Arc, OnceLock};
 
@@ -14,8 +12,10 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::entry::Entry;
-use super::key::{Key, Scope, Vary};
-use super::record::{Removal, Removed};
+use super::index::{Index, Listing, Resource};
+use super::key::{Key, Name, Scope, Vary};
+use super::record::Removal;
+use super::rights::{Purge, Rights};
 use super::room::Room;
 use crate::head::Head;
 
@@ -25,17 +25,24 @@ const MOST_BODY_BYTES: usize = 16 << 20;
 const LEAST_SHARD_BYTES: usize = 128 << 20;
 const MOST_SHARDS: usize = 64;
 /// What the tables take for each slot, and each name in a [`Vary`], rounded up.
-const SLOT_BYTES: usize = 256;
+const SLOT_BYTES: usize = 416;
 const NAME_BYTES: usize = 64;
 
 pub(super) struct Store {
-    slots: Cache<Key, Slot, Scales, RandomState>,
-    fetches: Mutex<Fetches>,
+    slots: Cache<Key, Listed, Scales, RandomState>,
+    index: Arc<Index>,
+    rights: Mutex<Rights>,
     room: Arc<Room>,
     watcher: OnceLock<Watcher>,
 }
 
 pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
+
+#[derive(Clone)]
+struct Listed {
+    slot: Slot,
+    _listing: Arc<Listing>,
+}
 
 #[derive(Clone)]
 enum Slot {
@@ -54,28 +61,28 @@ pub(super) enum Found {
     Unshared,
 }
 
-#[derive(Default)]
-struct Fetches {
-    by_resource: HashMap<Key, Round>,
-    /// Every pool that has been fetched from. A route may have several, and a reload may bring an old one back.
-    pools: BTreeSet<Vec<u8>>,
-    last_id: u64,
+/// What is known of a write's effect.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Effect {
+    Over,
+    /// Its backend may yet act on it.
+    Unsettled,
 }
 
-/// The fetches of one resource that are under way, and began since it was last removed.
-struct Round {
-    id: u64,
-    tickets: usize,
-    /// Those that others may wait for.
-    led: HashMap<Key, watch::Sender<()>>,
+/// A write that is under way. While this lasts, no fetch of its resource that begins may store.
+pub(super) struct Writing {
+    store: Arc<Store>,
+    resource: Resource,
 }
 
-/// The right to store what one fetch brings. Dropping it wakes those who wait.
+/// One fetch's way to store what it brings, if it has the right. Dropping it wakes those who wait.
 pub(super) struct Ticket {
     store: Arc<Store>,
     key: Key,
-    resource: Key,
-    round: u64,
+    resource: Resource,
+    id: u64,
+    /// What was known as the right was given, so that a 304 can confirm nothing that had been removed by then.
+    pub(super) found: Found,
     end: watch::Sender<()>,
 }
 
@@ -100,7 +107,8 @@ impl Store {
         let options = options.build().expect("both capacities are given");
         Arc::new(Self {
             slots: Cache::with_options(options, Scales, RandomState::new(), DefaultLifecycle::default()),
-            fetches: Mutex::default(),
+            index: Arc::default(),
+            rights: Mutex::default(),
             room: Room::new(budget),
             watcher: OnceLock::new(),
         })
@@ -116,61 +124,68 @@ impl Store {
 
     /// How many requests lead a fetch that others may join, or have joined one.
     pub(super) fn waiting(&self) -> usize {
-        let fetches = self.fetches.lock();
-        fetches
-            .by_resource
-            .values()
-            .flat_map(|round| round.led.values())
-            .map(watch::Sender::receiver_count)
-            .sum()
+        self.rights.lock().leaders().map(watch::Sender::receiver_count).sum()
     }
 
     pub(super) fn find(&self, head: &Head, pool: &str) -> (Key, Found) {
         let mut key = Key::new(head, pool);
         loop {
-            match self.slots.get(&key) {
+            match self.slots.get(&key).map(|listed| listed.slot) {
                 Some(Slot::Varies(vary)) => key = key.variant(&vary, head),
-                Some(Slot::Response(entry)) => return (key, Found::Response(entry)),
-                Some(Slot::Unshared) => return (key, Found::Unshared),
-                None => return (key, Found::Nothing),
+                slot => return (key, Found::in_slot(slot)),
             }
         }
     }
 
     /// Joins the fetch for `key`, or begins one that others may join.
     pub(super) fn join(self: &Arc<Self>, key: &Key) -> Turn {
-        let resource = key.resource();
-        let mut fetches = self.fetches.lock();
-        let round = fetches.round(&resource);
-        if let Some(end) = round.led.get(key) {
+        let name = key.name();
+        let mut rights = self.rights.lock();
+        if let Some(end) = rights.leader(self.index.resource(&name), key) {
             return Turn::Wait(Interest(end.subscribe()));
         }
-        let ticket = self.ticket(round, key, resource);
-        round.led.insert(key.clone(), ticket.end.clone());
+        let ticket = self.ticket(&mut rights, name, key);
+        rights.lead(ticket.resource, ticket.id, &ticket.end);
         Turn::Lead(ticket)
     }
 
     /// Begins a fetch that no other request waits for.
     pub(super) fn begin_alone(self: &Arc<Self>, key: &Key) -> Ticket {
-        let resource = key.resource();
-        self.ticket(self.fetches.lock().round(&resource), key, resource)
+        let name = key.name();
+        self.ticket(&mut self.rights.lock(), name, key)
     }
 
-    /// Removes every variant of a resource, from every pool.
-    pub(super) fn invalidate(&self, resource: &Key) {
-        let fetches = &mut *self.fetches.lock();
-        for pool in &fetches.pools {
-            let key = resource.in_pool(pool);
-            fetches.by_resource.remove(&key);
-            self.slots.remove(&key);
+    pub(super) fn resource(&self, key: &Key) -> Resource {
+        self.index.resource(&key.name())
+    }
+
+    pub(super) fn begin_write(self: &Arc<Self>, resource: Resource) -> Writing {
+        self.rights.lock().begin_write(resource);
+        Writing { store: self.clone(), resource }
+    }
+
+    /// Removes all that is stored for a resource that has been written. Returns whether there was anything.
+    pub(super) fn invalidate(&self, resource: Resource, effect: Effect) -> bool {
+        let mut rights = self.rights.lock();
+        rights.void(resource);
+        if effect == Effect::Unsettled {
+            rights.unsettle(resource);
         }
+        self.index.keys_of(resource).iter().filter_map(|key| self.slots.remove(key)).count() > 0
     }
 
     /// Returns how many responses it removed. It reads every key, and holds no lock for long.
     pub(super) fn purge(&self, scope: &Scope) -> usize {
-        self.fetches.lock().by_resource.retain(|key, _| !key.is_in(scope));
-        let in_scope = self.slots.iter().filter(|(key, _)| key.is_in(scope));
-        in_scope.filter(|(key, _)| matches!(self.slots.remove(key), Some((_, Slot::Response(_))))).count()
+        self.remove_all(&(Arc::new(scope.matcher()) as Purge))
+    }
+
+    fn remove_all(&self, covers: &Purge) -> usize {
+        self.rights.lock().begin_purge(covers);
+        let in_scope = self.slots.iter().filter(|(key, _)| covers(&key.name()));
+        let removed = in_scope.filter_map(|(key, _)| self.slots.remove(&key));
+        let count = removed.filter(|(_, listed)| matches!(listed.slot, Slot::Response(_))).count();
+        self.rights.lock().end_purge(covers);
+        count
     }
 
     pub(super) fn watch(&self, watcher: Watcher) {
@@ -178,15 +193,17 @@ impl Store {
         debug_assert!(is_first);
     }
 
-    pub(super) fn report(&self, removed: Removed, host: Option<String>) -> Option<JoinHandle<()>> {
-        self.watcher.get()?(Removal { removed: Some(removed), host })
+    pub(super) fn report(&self, removal: Removal) -> Option<JoinHandle<()>> {
+        self.watcher.get()?(removal)
     }
 
-    /// All that a request could find. The variants of a resource that was removed stay in their slots, and are left out.
+    /// All that a request could find. Variants by fields that no longer choose stay in their slots, and are left out.
     pub(super) fn responses(&self) -> impl Iterator<Item = (Key, Arc<Entry>)> {
-        self.slots.iter().filter_map(|(key, slot)| {
-            let Slot::Response(entry) = slot else { return None };
-            let is_reachable = match self.slots.peek(&key.resource())? {
+        self.slots.iter().filter_map(|(key, listed)| {
+            let Slot::Response(entry) = listed.slot else { return None };
+            let is_reachable = match self.peek(&key.resource())? {
+                // Another edge would take a variant with no `vary` of its own for everyone's response.
+                Slot::Varies(_) if entry.policy().vary().is_empty() => false,
                 Slot::Varies(vary) => key.resource().with_choice(&vary, key.parts().1) == key,
                 _ => key.resource() == key,
             };
@@ -195,71 +212,40 @@ impl Store {
     }
 
     /// Stores one of another edge's [responses](Self::responses).
-    pub(super) fn adopt(&self, resource: Key, choice: &[u8], entry: Arc<Entry>) {
-        let mut fetches = self.fetches.lock();
-        fetches.note_pool(&resource);
-        self.insert(&mut fetches, resource, entry, |key, vary| key.with_choice(vary, choice));
+    pub(super) fn adopt(self: &Arc<Self>, resource: &Key, choice: &[u8], entry: Arc<Entry>) {
+        self.begin_alone(resource).put_variant(entry, |key, vary| key.with_choice(vary, choice));
     }
 
-    fn insert(
-        &self,
-        fetches: &mut Fetches,
-        mut key: Key,
-        entry: Arc<Entry>,
-        variant: impl FnOnce(Key, &Vary) -> Key,
-    ) {
-        let names = entry.policy().vary();
-        if !names.is_empty() {
-            let vary = match self.slots.peek(&key) {
-                Some(Slot::Varies(vary)) if vary.names == names => vary,
-                _ => {
-                    let vary = Arc::new(Vary { id: fetches.new_id(), names: names.to_vec() });
-                    self.slots.insert(key.clone(), Slot::Varies(vary.clone()));
-                    vary
-                }
-            };
-            key = variant(key, &vary);
-        }
-        self.slots.insert(key, Slot::Response(entry));
+    fn peek(&self, key: &Key) -> Option<Slot> {
+        self.slots.peek(key).map(|listed| listed.slot)
     }
 
-    fn ticket(self: &Arc<Self>, round: &mut Round, key: &Key, resource: Key) -> Ticket {
-        round.tickets += 1;
+    fn ticket(self: &Arc<Self>, rights: &mut Rights, name: Name, key: &Key) -> Ticket {
+        let resource = self.index.resource(&name);
         Ticket {
             store: self.clone(),
             key: key.clone(),
             resource,
-            round: round.id,
+            id: rights.begin_fetch(resource, name, key),
+            found: Found::in_slot(self.peek(key)),
             end: watch::Sender::new(()),
         }
     }
 }
 
-impl Fetches {
-    fn note_pool(&mut self, resource: &Key) {
-        if !self.pools.contains(resource.pool()) {
-            self.pools.insert(resource.pool().into());
+impl Found {
+    fn in_slot(slot: Option<Slot>) -> Self {
+        match slot {
+            Some(Slot::Response(entry)) => Self::Response(entry),
+            Some(Slot::Unshared) => Self::Unshared,
+            Some(Slot::Varies(_)) | None => Self::Nothing,
         }
     }
+}
 
-    fn round(&mut self, resource: &Key) -> &mut Round {
-        self.note_pool(resource);
-        let id = self.new_id();
-        self.by_resource.entry(resource.clone()).or_insert_with(|| Round {
-            id,
-            tickets: 0,
-            led: HashMap::new(),
-        })
-    }
-
-    /// `None` if the ticket's resource has been removed since it was given.
-    fn round_of(&mut self, ticket: &Ticket) -> Option<&mut Round> {
-        self.by_resource.get_mut(&ticket.resource).filter(|round| round.id == ticket.round)
-    }
-
-    fn new_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+impl Drop for Writing {
+    fn drop(&mut self) {
+        self.store.rights.lock().end_write(self.resource);
     }
 }
 
@@ -286,34 +272,54 @@ impl Ticket {
 
     /// Stores the response to `request`, which is the head that the backend was sent.
     pub(super) fn put(&self, request: &Head, entry: Arc<Entry>) {
-        let mut fetches = self.store.fetches.lock();
-        if fetches.round_of(self).is_some() {
-            self.store
-                .insert(&mut fetches, self.resource.clone(), entry, |key, vary| key.variant(vary, request));
-        }
+        self.put_variant(entry, |key, vary| key.variant(vary, request));
     }
 
     /// Notes that the response could not be stored, and drops the older one.
     pub(super) fn put_unshared(&self) {
-        let mut fetches = self.store.fetches.lock();
-        if fetches.round_of(self).is_some() {
-            self.store.slots.insert(self.key.clone(), Slot::Unshared);
+        let mut rights = self.store.rights.lock();
+        if rights.exercise(self.resource, self.id, &self.key) {
+            self.insert(&mut rights, self.key.clone(), Slot::Unshared);
         }
+    }
+
+    /// Has the next request fetch as if it were the first.
+    pub(super) fn forget(&self) {
+        let mut rights = self.store.rights.lock();
+        if rights.exercise(self.resource, self.id, &self.key) {
+            self.store.slots.remove(&self.key);
+        }
+    }
+
+    fn put_variant(&self, entry: Arc<Entry>, variant: impl FnOnce(Key, &Vary) -> Key) {
+        let spelling = self.key.resource();
+        let names = entry.policy().vary();
+        let mut rights = self.store.rights.lock();
+        let mut new_vary = None;
+        let key = match self.store.peek(&spelling) {
+            // Many backends leave `vary` out of their default response (RFC 9111 section 4.1).
+            Some(Slot::Varies(vary)) if names.is_empty() || vary.names == names => variant(spelling, &vary),
+            _ if names.is_empty() => spelling,
+            _ => variant(spelling, new_vary.insert(Vary { id: rights.new_id(), names: names.to_vec() })),
+        };
+        if !rights.exercise(self.resource, self.id, &key) {
+            return;
+        }
+        if let Some(vary) = new_vary {
+            self.insert(&mut rights, key.resource(), Slot::Varies(Arc::new(vary)));
+        }
+        self.insert(&mut rights, key, Slot::Response(entry));
+    }
+
+    fn insert(&self, rights: &mut Rights, key: Key, slot: Slot) {
+        let listing = self.store.index.list(self.resource, rights.new_id(), key.clone());
+        self.store.slots.insert(key, Listed { slot, _listing: Arc::new(listing) });
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let mut fetches = self.store.fetches.lock();
-        let Some(round) = fetches.round_of(self) else { return };
-        if round.led.get(&self.key).is_some_and(|end| end.same_channel(&self.end)) {
-            round.led.remove(&self.key);
-        }
-        round.tickets -= 1;
-        if round.tickets == 0 {
-            debug_assert!(round.led.is_empty());
-            fetches.by_resource.remove(&self.resource);
-        }
+        self.store.rights.lock().end_fetch(self.resource, self.id, &self.key, &self.end);
     }
 }
 
@@ -326,13 +332,76 @@ impl Interest {
 #[derive(Clone)]
 struct Scales;
 
-impl Weighter<Key, Slot> for Scales {
-    fn weight(&self, key: &Key, slot: &Slot) -> u64 {
-        let bytes = match slot {
+impl Weighter<Key, Listed> for Scales {
+    fn weight(&self, key: &Key, listed: &Listed) -> u64 {
+        let bytes = match &listed.slot {
             Slot::Response(entry) => entry.bytes(),
             Slot::Varies(vary) => vary.names.iter().map(|name| NAME_BYTES + name.as_str().len()).sum(),
             Slot::Unshared => 0,
         };
-        (SLOT_BYTES + key.bytes() + bytes) as u64
+        // The index has the key too.
+        (SLOT_BYTES + 2 * key.bytes() + bytes) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http::Method;
+
+    use super::super::rights::SETTLING;
+    use super::*;
+
+    fn key(path: &str) -> Key {
+        Key::new(&Head::bare(Method::GET, format!("https://a.test{path}").parse().unwrap()), "main")
+    }
+
+    fn can_store(store: &Arc<Store>, key: &Key) -> bool {
+        store.begin_alone(key).put_unshared();
+        store.peek(key).is_some()
+    }
+
+    #[test]
+    fn a_fetch_that_begins_during_a_purge_cannot_bring_back_what_it_found() {
+        let store = Store::new(1 << 20);
+        assert!(can_store(&store, &key("/t")));
+        let begun = Arc::new(OnceLock::new());
+        let fetch_meanwhile = {
+            let store = store.clone();
+            let begun = begun.clone();
+            move |_: &Name| {
+                if !store.rights.is_locked() {
+                    begun.get_or_init(|| store.begin_alone(&key("/t")));
+                }
+                true
+            }
+        };
+        store.remove_all(&(Arc::new(fetch_meanwhile) as Purge));
+        let ticket = begun.get().unwrap();
+        assert!(matches!(ticket.found, Found::Unshared));
+        ticket.put_unshared();
+        assert!(store.peek(&key("/t")).is_none());
+        assert!(can_store(&store, &key("/t")));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_of_unknown_outcome_bars_the_fetches_that_begin_within_a_minute() {
+        let store = Store::new(1 << 20);
+        let key = key("/t");
+        store.invalidate(store.resource(&key), Effect::Unsettled);
+        tokio::time::advance(SETTLING / 2).await;
+        let slow = store.begin_alone(&key);
+        tokio::time::advance(SETTLING / 2).await;
+        slow.put_unshared();
+        assert!(store.peek(&key).is_none());
+        assert!(can_store(&store, &key));
+    }
+
+    #[test]
+    fn the_index_forgets_what_is_evicted() {
+        let store = Store::new(1 << 20);
+        let keys: Vec<_> = (0..20_000).map(|tile| key(&format!("/{tile}"))).collect();
+        keys.iter().for_each(|key| store.begin_alone(key).put_unshared());
+        let listed: usize = keys.iter().map(|key| store.index.keys_of(store.resource(key)).len()).sum();
+        assert!(listed == store.slots.len() && listed < 5000, "{listed}");
     }
 }

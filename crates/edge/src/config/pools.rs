@@ -24,6 +24,9 @@ pub(crate) struct PoolSettings {
     pub(crate) connect_timeout: Span,
     pub(crate) idle_timeout: Span,
     pub(crate) expect_continue: bool,
+    /// Lets a stream with no length go to an HTTP/1.1 backend as it comes. It is off because some backends, such as Django,
+    /// take chunks for an empty body. Turn it on for live uploads to one that reads them. See `journal/framing.md`.
+    pub(crate) reads_chunks: bool,
     pub(crate) max_waiting: NonZeroUsize,
     pub(crate) max_open: NonZeroUsize,
 }
@@ -58,6 +61,7 @@ impl Default for PoolSettings {
             connect_timeout: Span::secs(2),
             idle_timeout: Span::secs(30),
             expect_continue: true,
+            reads_chunks: false,
             max_waiting: const { NonZeroUsize::new(1024).unwrap() },
             max_open: const { NonZeroUsize::new(16_384).unwrap() },
         }

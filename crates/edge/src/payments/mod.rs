@@ -127,7 +127,7 @@ impl Payments {
                 Ok(Decision::Claimed(claim)) => {
                     let mut reply = Reply::new(client, route.share(&head));
                     let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
-                    write.finish().await;
+                    write.finish(&answer).await;
                     reply.finish(answer);
                 }
                 Ok(Decision::Refused(status)) => {

@@ -1,4 +1,5 @@
-//! The second phase: takes all of a request's body before any backend hears of the request, unless it is a declared stream.
+//! The second phase: takes all of a request's body before any backend hears of the request, unless it is a declared stream
+//! that its backends can read.
 //!
 //! So a slow phone holds no backend's connection, a body that breaks off has not been processed, and every backend is
 //! given a length. Some, such as Django, take a body without one for empty.
@@ -30,7 +31,7 @@ pub(super) fn admit(head: &Head, route: &Route) -> Result<(), Refusal> {
     if length > most_bytes(head, route) {
         return Err(Refusal::TOO_LARGE);
     }
-    if head.flow == Flow::Whole && !route.share(head).has_room_for(length) {
+    if head.flow == Flow::Whole && !route.share(head).may_have_room_for(length) {
         return Err(Refusal::NO_ROOM);
     }
     Ok(())
@@ -40,7 +41,7 @@ pub(super) fn admit(head: &Head, route: &Route) -> Result<(), Refusal> {
 pub(super) async fn take(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
     // A short body holds no place at a backend until it has come, whatever is declared.
     let is_short = body.as_bytes().is_some() || head.length.is_some_and(|it| it <= SMALL_BODY_BYTES as u64);
-    if head.flow == Flow::Whole || is_short {
+    if !is_passed_on(head, route) || is_short {
         return take_whole(body, head, route).await.map(Upload::whole);
     }
     Box::pin(begin_stream(body, head, route)).await
@@ -57,12 +58,21 @@ pub(super) async fn take_whole(body: Body, head: &Head, route: &Route) -> Result
 async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole, Refusal> {
     let most = most_bytes(head, route);
     let limit = *route.rules.body_timeout;
-    let mut tape = Tape::new(route.share(head), head.length);
+    let share = route.share(head);
+    if let Some(length) = head.length
+        && !share.finds_room_for(length).await
+    {
+        return Err(Refusal::NO_ROOM);
+    }
+    // Its client may be waiting for the answer before it sends on.
+    let is_held_stream = head.flow == Flow::Stream && !is_passed_on(head, route);
+    let stalled = if is_held_stream { Refusal::NO_LENGTH } else { Refusal::SLOW_BODY };
+    let mut tape = Tape::new(share, head.length);
     let mut trailers = None;
     loop {
         let next = tokio::select! {
             biased;
-            next = unless_stalled(limit, || false, body.frame()) => next.ok_or(Refusal::SLOW_BODY)?,
+            next = unless_stalled(limit, || false, body.frame()) => next.ok_or(stalled)?,
             NoRoom = tape.crowded_out() => return Err(Refusal::NO_ROOM),
         };
         let Some(frame) = next else { break };
@@ -93,10 +103,16 @@ async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, 
     })
 }
 
+/// Whether a body goes to its backend as it comes.
+fn is_passed_on(head: &Head, route: &Route) -> bool {
+    head.flow == Flow::Stream && (head.length.is_some() || route.pool.reads_unsized_bodies())
+}
+
 fn most_bytes(head: &Head, route: &Route) -> u64 {
-    match head.flow {
-        Flow::Whole => route.rules.max_body().min(route.share(head).most_bytes()),
-        Flow::Stream => route.rules.max_stream(),
+    if is_passed_on(head, route) {
+        route.rules.max_stream()
+    } else {
+        route.rules.max_body().min(route.share(head).most_bytes())
     }
 }
 

@@ -171,16 +171,18 @@ impl Proxy {
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let body = body::take_whole(body, &head, &route).await?;
-        let write = self.cache.begin_write(&head, &route);
-        let at_backend = self.cache.begin_write(&head, &route);
-        write.end(self.payments.clone().pay((keyed, head, body), route, at_backend).await).await
+        self.cache
+            .begin_write(&head, &route)
+            .run(|write| self.payments.clone().pay((keyed, head, body), route, write))
+            .await
     }
 
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let upload = body::take(body, &head, &route).await?;
-        let write = self.cache.begin_write(&head, &route);
-        let at_backend = self.cache.begin_write(&head, &route);
-        write.end(upstream::send_write(head, upload, route, at_backend).await).await
+        self.cache
+            .begin_write(&head, &route)
+            .run(|write| upstream::send_write(head, upload, route, write))
+            .await
     }
 
     fn stamp(&self) -> Answer {

@@ -13,7 +13,7 @@ pub(super) async fn send(head: &Head, upload: Upload, route: &Route) -> Answer {
     Ok(route.send(head, upload, Delivery::of(head)).await?.response)
 }
 
-/// A write outlasts its client, unless it is a declared stream. So `write` ends only when its backend answers.
+/// A write outlasts its client, unless it is a declared stream. So `write` ends only with its backend's response.
 pub(super) async fn send_write(head: Head, mut upload: Upload, route: Arc<Route>, write: Write) -> Answer {
     let caretaker = match head.flow {
         Flow::Whole => Some(Caretaker::new(&route.pool, &head, &mut upload, *route.rules.body_timeout)),

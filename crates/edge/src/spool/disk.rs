@@ -32,7 +32,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// One for an edge.
 pub(crate) struct Disk {
     folder: PathBuf,
-    budget: u64,
+    pub(super) stated_budget: Option<u64>,
     room: Mutex<Room>,
     calls: Arc<Semaphore>,
     calls_begun: AtomicU64,
@@ -54,17 +54,21 @@ pub(crate) fn check_folder(folder: &Path) -> io::Result<()> {
     tempfile::tempfile_in(folder).map(drop)
 }
 
+fn free_space(folder: &Path) -> io::Result<u64> {
+    let space = statvfs(folder)?;
+    Ok(space.blocks_available().saturating_mul(space.fragment_size()))
+}
+
 impl Disk {
     /// Without a `budget` it takes half of what is free, since the ledger and the logs may share the disk.
     pub(crate) fn open(folder: &Path, budget: Option<u64>) -> io::Result<Self> {
         check_folder(folder)?;
-        let space = statvfs(folder)?;
-        let budget = budget.unwrap_or(space.blocks_available().saturating_mul(space.fragment_size()) / 2);
+        let bytes = budget.unwrap_or(free_space(folder)? / 2);
         let files = getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4;
         Ok(Self {
             folder: folder.into(),
-            budget,
-            room: Room::new(Amount { bytes: budget, files }).into(),
+            stated_budget: budget,
+            room: Room::new(Amount { bytes, files }).into(),
             calls: Semaphore::new(CALLS).into(),
             calls_begun: 0.into(),
             complained: Mutex::default(),
@@ -72,15 +76,30 @@ impl Disk {
     }
 
     pub(crate) fn budget(&self) -> u64 {
-        self.budget
+        self.room.lock().budget()
     }
 
     pub(crate) fn used(&self) -> u64 {
-        self.budget - self.room.lock().free().bytes
+        self.room.lock().used()
     }
 
+    /// Only a stated budget rules a length out for good.
     pub(super) fn largest_share(&self) -> u64 {
-        (self.budget / 2).saturating_sub(BLOCK_BYTES)
+        self.stated_budget.map_or(u64::MAX, |budget| (budget / 2).saturating_sub(BLOCK_BYTES))
+    }
+
+    /// Measures a default budget again if `more` bytes would take half of it, which is where refusals begin.
+    pub(super) async fn review_budget(self: &Arc<Self>, more: u64) {
+        if self.stated_budget.is_none() && more.saturating_add(self.used() + BLOCK_BYTES) > self.budget() / 2
+        {
+            let this = self.clone();
+            // If the disk does not answer, the last figure stands.
+            if let Ok(free) = Box::pin(self.call(move || free_space(&this.folder))).await {
+                let mut room = self.room.lock();
+                let budget = free.saturating_add(room.used()) / 2;
+                room.raise_budget(budget);
+            }
+        }
     }
 
     pub(super) fn has_room(&self, peer: SocketAddr, bytes: u64) -> bool {
@@ -92,6 +111,7 @@ impl Disk {
     }
 
     pub(super) async fn create(self: &Arc<Self>, peer: SocketAddr) -> io::Result<Arc<SpoolFile>> {
+        self.review_budget(0).await;
         self.take(peer, Amount { bytes: BLOCK_BYTES, files: 1 })?;
         let claim = Claim { disk: self.clone(), peer, bytes: BLOCK_BYTES.into() };
         self.call(move || Ok(Arc::new(SpoolFile(Some((tempfile::tempfile_in(&claim.disk.folder)?, claim))))))
@@ -149,6 +169,7 @@ impl SpoolFile {
         let claim = &self.open().1;
         let end = BLOCK_BYTES + offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
         let more = end.saturating_sub(claim.bytes.load(Relaxed));
+        claim.disk.review_budget(more).await;
         claim.disk.take(claim.peer, Amount { bytes: more, files: 0 })?;
         claim.bytes.fetch_add(more, Relaxed);
         let this = self.clone();
@@ -202,6 +223,15 @@ mod tests {
     use futures_util::future::join_all;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_budget_from_a_full_disk_is_measured_again_before_it_refuses() {
+        let mut disk = Disk::open(&std::env::temp_dir(), None).unwrap();
+        disk.room = Room::new(Amount { bytes: 0, files: 100 }).into();
+        let file = Arc::new(disk).create(([127, 0, 0, 1], 1).into()).await.unwrap();
+        file.write(0, [vec![7; 1 << 20].into(), Bytes::new()]).await.unwrap();
+        assert_eq!(file.read((1 << 20) - 1, 1).await.unwrap(), [7][..]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_hung_disk_fails_its_calls_and_their_queue_and_is_used_again_once_it_answers() {

@@ -32,14 +32,24 @@ impl Share {
         Self { spool, peer, allowance }
     }
 
-    /// The most that it could keep if the edge had nothing else to do.
+    /// The most that it could ever keep.
     pub(crate) fn most_bytes(&self) -> u64 {
         self.spool.0.largest_share().max(tape::MEMORY_BYTES as u64)
     }
 
     /// Whether a body of this length could be kept now. Nothing is set aside, since the body may never come.
-    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
-        bytes <= tape::MEMORY_BYTES as u64 || self.spool.0.has_room(self.peer, bytes)
+    pub(crate) async fn finds_room_for(&self, bytes: u64) -> bool {
+        if bytes <= tape::MEMORY_BYTES as u64 {
+            return true;
+        }
+        self.spool.0.review_budget(bytes).await;
+        self.spool.0.has_room(self.peer, bytes)
+    }
+
+    /// The same, as far as that is known without asking the disk.
+    pub(crate) fn may_have_room_for(&self, bytes: u64) -> bool {
+        let disk = &self.spool.0;
+        bytes <= tape::MEMORY_BYTES as u64 || disk.stated_budget.is_none() || disk.has_room(self.peer, bytes)
     }
 
     /// Counts memory that is held already.

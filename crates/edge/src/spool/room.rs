@@ -16,17 +16,28 @@ pub(super) struct Amount {
 }
 
 pub(super) struct Room {
+    budget_bytes: u64,
     free: Amount,
     held: HashMap<SocketAddr, Amount>,
 }
 
 impl Room {
     pub(super) fn new(budget: Amount) -> Self {
-        Self { free: budget, held: HashMap::new() }
+        Self { budget_bytes: budget.bytes, free: budget, held: HashMap::new() }
     }
 
-    pub(super) fn free(&self) -> Amount {
-        self.free
+    pub(super) fn budget(&self) -> u64 {
+        self.budget_bytes
+    }
+
+    pub(super) fn used(&self) -> u64 {
+        self.budget_bytes - self.free.bytes
+    }
+
+    pub(super) fn raise_budget(&mut self, bytes: u64) {
+        let more = bytes.saturating_sub(self.budget_bytes);
+        self.budget_bytes += more;
+        self.free.bytes += more;
     }
 
     pub(super) fn fits(&self, peer: SocketAddr, more: Amount) -> bool {

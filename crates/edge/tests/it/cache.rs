@@ -9,7 +9,7 @@ use crate::users::{claims, per_user, public_key, token};
 
 pub(crate) const CACHED: &str = "cache = true";
 pub(crate) const PUBLIC: &str = "cache-control: public, max-age=3600";
-const STALE: &str = "etag: \"1\"\r\nage: 7200\r\ncache-control: public, max-age=3600";
+pub(crate) const STALE: &str = "etag: \"1\"\r\nage: 7200\r\ncache-control: public, max-age=3600";
 
 pub(crate) fn response(status: u16, fields: &str, body: &str) -> String {
     format!("HTTP/1.1 {status} \r\n{fields}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
@@ -20,16 +20,16 @@ pub(crate) fn cache_status(answer: &Answer) -> &str {
 }
 
 /// An edge with one cached route, and its backend.
-struct Rig(Site, Mock);
+pub(crate) struct Rig(pub(crate) Site, pub(crate) Mock);
 
 impl Rig {
-    async fn start() -> Self {
+    pub(crate) async fn start() -> Self {
         let (site, backend) = Site::with_mock(CACHED).await;
         Self(site, backend)
     }
 
     /// A request that must reach the backend. Returns its answer, and the head that the backend saw.
-    async fn forward(
+    pub(crate) async fn forward(
         &mut self,
         request: http::Request<larkwire::Body>,
         reply: &str,
@@ -44,12 +44,12 @@ impl Rig {
         (answer.await.unwrap(), lines)
     }
 
-    async fn miss(&mut self, target: &str, asked: &[(&str, &str)], fields: &str, body: &str) {
+    pub(crate) async fn miss(&mut self, target: &str, asked: &[(&str, &str)], fields: &str, body: &str) {
         let (answer, _) = self.forward(request("GET", target, asked, ()), &response(200, fields, body)).await;
         assert_eq!((answer.status, &*answer.body), (200, body));
     }
 
-    async fn hit(&self, target: &str, asked: &[(&str, &str)]) -> Answer {
+    pub(crate) async fn hit(&self, target: &str, asked: &[(&str, &str)]) -> Answer {
         let answer = self.0.ask(request("GET", target, asked, ())).await;
         assert_eq!(cache_status(&answer), "hit");
         answer
@@ -213,10 +213,9 @@ async fn ranges_and_conditions_are_answered_from_the_whole_response() {
 async fn a_range_of_what_cannot_be_stored_is_the_backends_to_answer() {
     let mut rig = Rig::start().await;
     let range = || request("GET", "/t", &[("range", "bytes=1-2")], ());
-    let part = response(206, &format!("{PUBLIC}\r\ncontent-range: bytes 1-2/4"), "12");
+    let part = response(206, "content-range: bytes 1-2/4", "12");
     let answer = rig.0.send(range());
     rig.1.next().await.ok("0123").await;
-    rig.1.next().await.respond(&part).await;
     assert_eq!(answer.await.unwrap().body, "12");
     let (answer, sent) = rig.forward(range(), &part).await;
     assert!(has(&sent, "range: bytes=1-2") && answer.body == "12");
@@ -280,6 +279,9 @@ async fn a_write_that_may_have_run_removes_its_targets_response() {
     rig.forward(put(), &response(500, "x: y", "")).await;
     rig.miss("/t", &[], PUBLIC, "old").await;
     assert_eq!(rig.forward(put(), "not HTTP\r\n\r\n").await.0.gist(), (502, Some(Unknown)));
+    rig.miss("/t", &[], PUBLIC, "old").await;
+
+    let mut rig = Rig::start().await;
     rig.miss("/t", &[], PUBLIC, "old").await;
     let leaving = rig.0.open(put());
     let unanswered = rig.1.next().await;
@@ -409,4 +411,14 @@ async fn a_purge_removes_whole_segments_of_one_host_or_all_and_what_is_being_fet
     assert_eq!(rig.hit("/maple", &[]).await.body, "old");
     rig.0.admin_with("POST", "/purge?prefix=/").await;
     rig.0.metric("larkwire_cache_bytes 0").await;
+}
+
+#[tokio::test]
+async fn a_response_with_no_vary_is_one_more_variant_where_there_are_some() {
+    let mut rig = Rig::start().await;
+    let browser = [("origin", "https://maps.test")];
+    rig.miss("/t", &browser, &format!("{PUBLIC}\r\nvary: origin"), "for browsers").await;
+    rig.miss("/t", &[], PUBLIC, "for phones").await;
+    assert_eq!(rig.hit("/t", &browser).await.body, "for browsers");
+    assert_eq!(rig.hit("/t", &[]).await.body, "for phones");
 }

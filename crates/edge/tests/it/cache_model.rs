@@ -66,17 +66,40 @@ struct World {
     shared: AtomicUsize,
 }
 
+impl World {
+    /// Returns the new version.
+    fn change(&self, path: usize) -> usize {
+        self.versions[path].fetch_add(1, SeqCst) + 1
+    }
+}
+
+/// One of the ways to write a path.
+fn spelling(path: usize, random: &mut StdRng) -> String {
+    format!("{}{path}", ["/a@b/", "/a@b/", "/a%40b/", "/a@b//%3"].choose(random).unwrap())
+}
+
+fn url(path: usize, random: &mut StdRng) -> String {
+    format!(
+        "https://{}{}",
+        ["api.test", "api.test", "API.test:443"].choose(random).unwrap(),
+        spelling(path, random)
+    )
+}
+
 fn body(number: usize, length: usize) -> Vec<u8> {
     (0..).flat_map(|at| format!("{number}:{at} ").into_bytes()).take(length).collect()
 }
 
 async fn serve(mut exchange: Exchange, world: Arc<World>) {
     let lines = exchange.lines();
-    if lines[0].starts_with("PUT") {
-        return drop(exchange.ok("").await);
-    }
     let field = |name| lines.iter().find_map(|line| line.strip_prefix(name)?.parse().ok()).unwrap();
-    let path = lines[0].split(['/', ' ']).nth(2).unwrap().parse().unwrap();
+    let path = field("x-path: ");
+    if lines[0].starts_with("PUT") {
+        // Its head comes first, and it saves a while later.
+        exchange.try_write("HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n").await;
+        tokio::time::sleep(std::time::Duration::from_millis(field("x-pause: ") as u64)).await;
+        return drop(exchange.respond(format!("{:09}", world.change(path))).await);
+    }
     let read = Read { id: field("x-id: "), path, user: field("x-user: "), language: field("x-language: ") };
     let mut random = StdRng::seed_from_u64(read.id as u64);
     let (fields, audience) = *KINDS.choose(&mut random).unwrap();
@@ -102,11 +125,15 @@ async fn serve(mut exchange: Exchange, world: Arc<World>) {
 }
 
 async fn check(phone: &Connection, read: Read, wants_range: bool, world: &World) {
-    let [id, user, language] = [read.id, read.user, read.language].map(|number| number.to_string());
-    let mut fields = vec![("x-id", &*id), ("x-user", &user), ("x-language", &language)];
+    let [id, path, user, language] =
+        [read.id, read.path, read.user, read.language].map(|number| number.to_string());
+    let mut fields = vec![("x-id", &*id), ("x-path", &path), ("x-user", &user), ("x-language", &language)];
+    let mut random = StdRng::seed_from_u64(!read.id as u64);
+    // It overtakes a slow fetch.
+    fields.extend(random.random_bool(0.1).then_some(("cache-control", "no-cache")));
     fields.extend(wants_range.then_some(("range", "bytes=5-")));
     let oldest_version = world.announced[read.path].load(SeqCst);
-    let Ok(response) = phone.send(request("GET", &format!("/{}", read.path), &fields, ())).await else {
+    let Ok(response) = phone.send(request("GET", &url(read.path, &mut random), &fields, ())).await else {
         return;
     };
     let (head, content) = response.into_parts();
@@ -143,14 +170,17 @@ async fn act(site: &Site, user: usize, seed: u64, world: &World) {
     for _ in 0..100 {
         let path = random.random_range(0..PATHS).min(random.random_range(0..PATHS));
         if random.random_bool(0.1) {
-            let version = world.versions[path].fetch_add(1, SeqCst) + 1;
-            let is_done = match random.random() {
-                true => site.admin_with("POST", &format!("/purge?prefix=/{path}")).await.contains("purged"),
-                false => site.ask(request("PUT", &format!("/{path}"), &[], ())).await.status == 200,
+            let version = if random.random() {
+                let version = world.change(path);
+                let purge = format!("/purge?prefix={}", spelling(path, &mut random));
+                assert!(site.admin_with("POST", &purge).await.contains("purged"));
+                Some(version)
+            } else {
+                let fields =
+                    [("x-path", &*path.to_string()), ("x-pause", ["0", "20"].choose(&mut random).unwrap())];
+                site.ask(request("PUT", &url(path, &mut random), &fields, ())).await.body.parse().ok()
             };
-            if is_done {
-                world.announced[path].fetch_max(version, SeqCst);
-            }
+            world.announced[path].fetch_max(version.unwrap_or(0), SeqCst);
             continue;
         }
         let read =

@@ -204,7 +204,7 @@ async fn dropping_a_declared_stream_cancels_it() {
 
 #[tokio::test]
 async fn no_declaration_lets_a_close_cancel_a_payment() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     let flagged = || with(payment(), &[("larkwire-stream", "?1")]);
     let response = site.open(flagged());
     let exchange = backend.next().await;
@@ -246,7 +246,7 @@ async fn a_drain_waits_for_a_write_whose_phone_has_gone() {
 
 #[tokio::test]
 async fn a_phone_that_asks_to_be_told_is_taken_whole_and_answered_over() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     for kind in ["image/jpeg", "application/grpc"] {
         let (sender, body) = long_channel();
         let answer =

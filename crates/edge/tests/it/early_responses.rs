@@ -161,7 +161,8 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
     drop((declined, respond));
     assert_eq!(answer.await.unwrap().status, 200);
 
-    let (site, mut backend) = Site::with_mock("streaming = true\nbody_timeout = '1h'").await;
+    let (site, mut backend) =
+        Site::with_mock("pool.reads_chunks = true\nstreaming = true\nbody_timeout = '1h'").await;
     let (_upload, body) = long_channel();
     let (answer, mut exchange) = (site.send(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 413 \r\ncontent-length: 0\r\n\r\n").await;
@@ -171,7 +172,8 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
 
 #[tokio::test]
 async fn an_upload_that_moves_keeps_its_silent_response_alive() {
-    let (site, mut backend) = Site::with_mock("streaming = true\nbody_timeout = '2s'").await;
+    let (site, mut backend) =
+        Site::with_mock("pool.reads_chunks = true\nstreaming = true\nbody_timeout = '2s'").await;
     let (upload, body) = long_channel();
     let (response, mut exchange) = (site.open(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 200 \r\ncontent-length: 2\r\n\r\n").await;

@@ -87,15 +87,12 @@ async fn hop_by_hop_headers_stop_at_the_edge_both_ways() {
 }
 
 #[tokio::test]
-async fn a_head_response_keeps_its_length_and_its_connection() {
+async fn a_head_response_keeps_its_length() {
     let (site, mut backend) = Site::with_mock("").await;
     let answer = site.send(request("HEAD", "/tile", &[], ()));
     backend.next().await.respond("HTTP/1.1 200 \r\ncontent-length: 6000\r\n\r\n").await;
     let answer = answer.await.unwrap();
     assert_eq!((&answer.headers["content-length"], &*answer.body), (&HeaderValue::from(6000), ""));
-
-    let _answer = site.send(get("/tile"));
-    assert!(backend.next().await.reused);
 }
 
 #[tokio::test]
@@ -143,7 +140,7 @@ async fn trailers_of_which_nothing_is_left_are_not_sent() {
 
 #[tokio::test]
 async fn whitespace_around_a_value_is_no_part_of_it() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     let (upload, body) = channel();
     let headers = [("a", " 1 2\t"), ("cookie", " "), ("cookie", "b=1 "), ("cookie", ""), ("trailer", "sum")];
     let _answer = site.send(request("PUT", "/", &headers, body));

@@ -58,6 +58,10 @@ async fn with_tls_mock() -> (Site, Mock) {
 async fn where_handlers_need_the_body_a_payment_reuses_a_connection_and_survives_its_end() {
     for end in [Exchange::reset, drop] {
         let (site, mut backend) = taught(NEEDS_BODY).await;
+        // The mock closes after the probe that follows a body, so a read must leave the connection.
+        let read = site.send(request("GET", "/", &[], ()));
+        backend.next().await.ok("").await;
+        read.await.unwrap();
         let (answer, closing) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
         assert!(closing.reused);
         end(closing);

@@ -52,7 +52,8 @@ async fn a_request_has_one_framing_whatever_the_phone_declares() {
 
 #[tokio::test]
 async fn an_upload_goes_on_while_its_response_streams_and_an_unfinished_one_ends_the_connection() {
-    let (site, mut backend) = Site::with_mock("streaming = true\nbody_timeout = '15s'").await;
+    let (site, mut backend) =
+        Site::with_mock("pool.reads_chunks = true\nstreaming = true\nbody_timeout = '15s'").await;
     let (upload, body) = long_channel();
     let response = site.open(request("PUT", "/echo", &[], body));
     let mut exchange = backend.next().await;
@@ -69,7 +70,7 @@ async fn an_upload_goes_on_while_its_response_streams_and_an_unfinished_one_ends
 
 #[tokio::test]
 async fn an_upload_that_breaks_off_never_looks_whole_to_the_backend() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     let (upload, body) = long_channel();
     let response = site.open(request("PUT", "/log", &[], body));
     upload.send(Frame::data("one".into())).unwrap();

@@ -178,8 +178,10 @@ async fn a_drain_waits_until_an_http2_backend_has_closed_after_a_small_body() {
 
 #[tokio::test]
 async fn a_stalled_upload_ends_at_the_body_timeout_and_is_no_failure_of_the_backend() {
-    let (site, mut backend) =
-        Site::with_mock("streaming = true\nbody_timeout = '2s'\nhead_timeout = '1h'").await;
+    let (site, mut backend) = Site::with_mock(
+        "pool.reads_chunks = true\nstreaming = true\nbody_timeout = '2s'\nhead_timeout = '1h'",
+    )
+    .await;
     let (_upload, body) = long_channel();
     let answer = site.send(request("PUT", "/", &[("content-length", "100000")], body));
     let _exchange = backend.next().await;

@@ -3,8 +3,10 @@
 mod admission;
 mod backends;
 mod cache;
+mod cache_changes;
 mod cache_fetches;
 mod cache_model;
+mod cache_ranges;
 mod callers;
 mod canaries;
 mod codings;
@@ -14,6 +16,7 @@ mod discovery;
 mod dropped_answers;
 mod early_responses;
 mod forwarding;
+mod framing;
 mod front_door;
 mod hedging;
 mod held_bodies;

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 
 use crate::support::{Answer, Site, eventually, one_route, request};
 
-/// Answers with the request's target and its connection's number. It leaves the body unread under `/refuse` and `/login`
-/// and for a GET, and takes whatever comes next for a request. Under `/crash` it closes.
+/// Answers with the request's target and its connection's number. It leaves the body unread under `/refuse`, `/login`
+/// and `/repeated`, and for a GET, and takes whatever comes next for a request. Under `/crash` it closes.
 #[derive(Default)]
 struct Careless {
     skips_probes_bodies: bool,
@@ -63,7 +63,9 @@ impl Careless {
             if head.contains("expect: 100-continue") {
                 tcp.write_all(b"HTTP/1.1 100 \r\n\r\n").await.ok()?;
             }
-            let skips = line.starts_with("GET") || self.skips_probes_bodies && line.starts_with("OPTIONS");
+            let skips = line.starts_with("GET")
+                || target == "/repeated"
+                || self.skips_probes_bodies && line.starts_with("OPTIONS");
             if status == 200 && !skips {
                 let length =
                     head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
@@ -114,12 +116,14 @@ async fn they_share_none_at_one_that_fails_it_or_after_a_body_that_spells_a_requ
 }
 
 #[tokio::test]
-async fn a_route_whose_handlers_read_first_needs_no_probe() {
+async fn a_route_whose_handlers_read_first_shares_connections_only_after_the_same_check() {
     for rules in ["", "\npool.expect_continue = false"] {
-        let backend = Careless { skips_probes_bodies: true, ..Careless::default() };
-        let (site, backend) = backend.start(&format!("backend_reads_body_first = true{rules}")).await;
+        let rules = format!("backend_reads_body_first = true{rules}");
+        let (site, backend) = Careless::default().start(&rules).await;
         assert!(connections_for(&site, &backend, 100, "here").await < 25);
-        assert_eq!(backend.count("OPTIONS"), 0);
+        let (site, backend) =
+            Careless { skips_probes_bodies: true, ..Careless::default() }.start(&rules).await;
+        assert_eq!(connections_for(&site, &backend, 30, "here").await, 30);
     }
 }
 
@@ -156,7 +160,9 @@ async fn a_redirect_or_a_read_that_skips_its_body_spoils_no_request_where_handle
     for rules in ["", "\npool.expect_continue = false"] {
         let (site, _backend) =
             Careless::default().start(&format!("backend_reads_body_first = true{rules}")).await;
-        for (method, target) in [("PUT", "/login/302"), ("PUT", "/login/303"), ("GET", "/search")] {
+        for (method, target) in
+            [("PUT", "/login/302"), ("PUT", "/login/303"), ("GET", "/search"), ("PUT", "/repeated")]
+        {
             site.ask(request(method, target, &[], "{ \"at\": 1 }")).await;
             let answer = put(&site, "/ride", "here").await;
             assert_eq!(answer.body.split(' ').next(), Some("/ride"), "after {method} {target}");

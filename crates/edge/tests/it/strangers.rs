@@ -92,7 +92,8 @@ async fn large_trailers_never_reach_an_http2_backend() {
 
 #[tokio::test]
 async fn uploads_that_never_come_take_no_place_from_other_requests() {
-    let (site, mut backend) = Site::with_mock("pool.max_waiting = 4\npool.max_open = 32").await;
+    let (site, mut backend) =
+        Site::with_mock("pool.reads_chunks = true\npool.max_waiting = 4\npool.max_open = 32").await;
     let upload = || {
         let (sender, body) = long_channel();
         (sender, site.send(request("POST", "/", &[("content-type", "application/grpc")], body)))

@@ -54,7 +54,7 @@ async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
 
 #[tokio::test]
 async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     let (upload, body) = long_channel();
     let _answer = site.send(request("PUT", "/log", &[("trailer", "sum, x-real-ip")], body));
     upload.send(Frame::data("one".into())).unwrap();
@@ -70,7 +70,7 @@ async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
 
 #[tokio::test]
 async fn trailers_arrive_unannounced_too() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     let (upload, body) = channel();
     let _answer = site.send(request("PUT", "/log", &[], body));
     let trailers = [("sum", "1"), ("cookie", "late")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));

@@ -219,7 +219,7 @@ async fn the_trailers_of_a_writes_response_with_a_length_reach_an_http1_client()
 /// With a length, the client would have the whole of a success, and stop sending.
 #[tokio::test]
 async fn an_early_answer_in_chunks_ends_only_with_an_http1_clients_upload() {
-    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
     for chunks in ["2\r\nok\r\n", ""] {
         let mut client = dial(&site, b"http/1.1").await;
         client.write_all(b"PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: 5000\r\n\r\n").await.unwrap();

@@ -106,7 +106,7 @@ async fn a_body_past_a_limit_gets_413_before_it_is_invited_or_has_ended() {
 
 #[tokio::test]
 async fn a_phone_cannot_pass_max_body_by_declaring_a_stream() {
-    let (site, mut backend) = Site::with_mock("max_body = '10kB'").await;
+    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nmax_body = '10kB'").await;
     let flagged = |body| request("PUT", "/", &[("larkwire-stream", "?1")], body);
     assert_eq!(site.ask(flagged(counting(10_001).into())).await.gist(), (413, Some(Invalid)));
     let (sender, body) = long_channel();
@@ -218,7 +218,8 @@ async fn a_thousand_slow_uploads_hold_no_backend_and_pass_no_budget() {
 
 #[tokio::test]
 async fn streams_are_counted_for_each_connection_and_not_for_their_address() {
-    let (site, mut backend) = Site::with_mock("pool.max_open = 8\nstreaming = true").await;
+    let (site, mut backend) =
+        Site::with_mock("pool.max_open = 8\npool.reads_chunks = true\nstreaming = true").await;
     let mut open = Vec::new();
     for _ in 0..5 {
         let phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
@@ -253,4 +254,12 @@ async fn a_payment_that_memory_had_no_room_for_is_still_compared_by_its_meaning(
         let text = format!("{{{space}\"photo\":\"{}\"}}", "p".repeat(200_000));
         assert_eq!(site.ask(payment().map(|_| text.into())).await.gist(), (200, verdict));
     }
+}
+
+#[tokio::test]
+async fn a_body_past_the_disks_free_space_may_be_sent_again() {
+    let (site, _backend) = site_with("", "max_body = '900PB'").await;
+    let (_unsent, body) = channel();
+    let declared = request("PUT", "/", &[("content-length", "800000000000000000")], body);
+    assert_eq!(site.ask(declared).await.gist(), (503, Some(Unavailable)));
 }

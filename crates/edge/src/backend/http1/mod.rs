@@ -30,6 +30,9 @@ use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
 
+/// How often the end of an upload is looked for. No event tells of an acknowledgement.
+const ACK_LOOK: Duration = Duration::from_millis(10);
+
 thread_local! {
     /// Every read of a thread lands here, and is copied to memory of exactly its size.
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; MOST_READ_BYTES]);
@@ -55,6 +58,7 @@ pub(super) struct Http1 {
     /// Whether closing delivers what has been written. Otherwise it resets.
     is_gentle: bool,
     ack_limit: Option<Duration>,
+    next_look: Option<Pin<Box<Sleep>>>,
 }
 
 /// Proof that the backend cannot have acted: nothing was written, a body that it needs was still held, or it had
@@ -97,6 +101,7 @@ impl Http1 {
             is_large: false,
             is_gentle: false,
             ack_limit: None,
+            next_look: None,
         }
     }
 
@@ -160,21 +165,36 @@ impl Http1 {
         poll_fn(|cx| if self.is_quiet(cx) { Poll::Pending } else { Poll::Ready(()) }).await;
     }
 
+    /// A large body counts as sent only once it has left the edge's kernel, since a reset discards what is still there.
     pub(super) fn is_uploading(&self) -> bool {
         self.writer.is_some()
+            || self.is_large && self.io.tcp().is_some_and(|tcp| unread::unacknowledged(tcp) > 0)
     }
 
-    /// Writes the rest of a request whose response has begun.
+    /// Sends the rest of a request whose response has begun.
     pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         self.last = true;
         self.write_on(cx)?;
-        if self.is_uploading() { Poll::Pending } else { Poll::Ready(self.check_written()) }
+        if self.writer.is_some() {
+            return Poll::Pending;
+        }
+        loop {
+            // A socket that has been reset has no peer, and its count no longer moves.
+            let is_reset = self.io.tcp().is_some_and(|tcp| tcp.peer_addr().is_err());
+            let is_uploading = self.is_uploading();
+            self.is_cut |= is_reset && is_uploading;
+            if self.is_cut || !is_uploading {
+                return Poll::Ready(self.check_written());
+            }
+            ready!(self.next_look.get_or_insert_with(|| Box::pin(sleep(ACK_LOOK))).as_mut().poll(cx));
+            self.next_look = None;
+        }
     }
 
-    /// A large body may still be in the kernel, which a reset would discard. So after one the connection closes
+    /// A large body may lie unread in the backend's kernel, which a reset may make discard it. So the connection closes
     /// gently, until the backend shows that it has moved on.
     pub(super) fn close_gently(&mut self) {
-        self.set_gentle(self.is_large && !self.is_uploading());
+        self.set_gentle(self.is_large && self.writer.is_none());
     }
 
     /// The next part of the response's body. `room` says how much to read.
@@ -213,12 +233,12 @@ impl Http1 {
 
     /// Whether the last request and its response have both ended cleanly.
     pub(super) fn is_intact(&self) -> bool {
-        !self.last && self.is_at_rest()
+        !self.last && self.writer.is_none() && self.reader.is_reusable()
     }
 
     /// Whether the backend would read what is written next as a request.
     pub(super) fn is_at_rest(&self) -> bool {
-        self.writer.is_none() && self.reader.is_reusable()
+        self.writer.is_none() && self.reader.is_at_rest()
     }
 
     /// Whether the backend has neither closed this idle connection nor sent anything on it. If it has not,

@@ -7,7 +7,7 @@ use http::header::{CONNECTION, CONTENT_LENGTH, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use httparse::{Header, ParserConfig, Status};
-use larkwire::BoxError;
+use larkwire::{BoxError, semantics};
 
 use crate::headers;
 
@@ -27,6 +27,8 @@ pub(super) struct Reader {
     next: Part,
     /// Whether the connection must carry no further request.
     last: bool,
+    /// Whether the backend may yet send a body that the response must not have. It would pass for the next response.
+    may_stray: bool,
 }
 
 /// What comes next.
@@ -126,6 +128,11 @@ impl Reader {
 
     /// Whether the response has ended exactly where the backend's bytes do, and another may follow.
     pub(super) fn is_reusable(&self) -> bool {
+        self.is_at_rest() && !self.may_stray
+    }
+
+    /// The same, to judge only by the bytes that have come.
+    pub(super) fn is_at_rest(&self) -> bool {
         self.next == Part::Nothing && self.unread.is_empty() && !self.last
     }
 
@@ -136,11 +143,8 @@ impl Reader {
             |option: &[u8]| headers::list(headers, CONNECTION).any(|it| it.eq_ignore_ascii_case(option));
         let (has_coding, has_length) =
             (headers.contains_key(TRANSFER_ENCODING), headers.contains_key(CONTENT_LENGTH));
-        self.next = if bodiless || response.status() == StatusCode::NOT_MODIFIED {
-            Part::Nothing
-        } else if response.status() == StatusCode::NO_CONTENT {
-            // The body that it claims to have could pass for the next response.
-            self.last |= has_coding || has_length && headers::content_length(headers) != Some(0);
+        self.next = if semantics::is_bodiless(bodiless, response.status()) {
+            self.may_stray |= has_coding || headers::content_length(headers) != Some(0);
             Part::Nothing
         } else if has_coding {
             // The edge offers no other coding, and could not tell a client of one.

@@ -57,13 +57,15 @@ fn bodies_end_where_their_framing_says() {
         (ok("content-length: 2, 2\r\n\r\nab"), "ab", 0),
         (ok("x-a : 1\r\ncontent-length\t: 2\r\n\r\nab"), "ab", 0),
         ("HTTP/1.0 200\r\nconnection: Keep-Alive\r\ncontent-length: 2\r\n\r\nab".into(), "ab", 0),
-        ("HTTP/1.1 304 \r\ncontent-length: 2\r\n\r\n".into(), "", 0),
+        ("HTTP/1.1 304 \r\ncontent-length: 0\r\n\r\n".into(), "", 0),
         (chunked("1\r\na\r\n0A ;x=\"y\"\r\n0\r\n\r\n12345\r\n0\r\n\r\n"), "a0\r\n\r\n12345", 0),
         (chunked("2\r\nab\r\n000\r\nsum: 1\r\nempty:\r\n\r\n"), "ab", 2),
     ] {
         let outcome = read(&text).unwrap();
         assert_eq!((&*outcome.body, outcome.trailers, outcome.reusable), (body, trailers, true), "{text:?}");
     }
+    let outcome = read("HTTP/1.1 304 \r\ncontent-length: 2\r\n\r\n").unwrap();
+    assert_eq!((&*outcome.body, outcome.reusable), ("", false));
 }
 
 #[test]

@@ -1,0 +1,170 @@
+//! Applies a request's conditions and its range to a whole response, which is stored or still on its way.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use http::header::{
+    CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG,
+    LAST_MODIFIED,
+};
+use http::{HeaderName, HeaderValue, Method, Response, StatusCode};
+use http_body::{Body as HttpBody, Frame, SizeHint};
+use larkwire::{Body, BoxError, semantics};
+
+use super::policy::date;
+use crate::head::Head;
+use crate::headers;
+
+/// What a `range` selects.
+enum Part {
+    All,
+    /// The first and the last byte.
+    Bytes(u64, u64),
+    Nothing,
+}
+
+/// The response to a request with no condition and no range.
+struct Selected<'a>(&'a Response<Body>);
+
+/// Some bytes from within a body.
+struct Slice {
+    whole: Body,
+    to_skip: u64,
+    to_give: u64,
+}
+
+/// Goes by the order of RFC 9110 section 13.2.2. A body with no length is given whole, as any range allows.
+pub(super) fn narrow(request: &Head, mut response: Response<Body>) -> Response<Body> {
+    if response.status().is_success() && Selected(&response).is_known_to(request) {
+        *response.status_mut() = StatusCode::NOT_MODIFIED;
+        let of_content = [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE];
+        semantics::remove_in_order(response.headers_mut(), |name| of_content.contains(name));
+        return response.map(|_| Body::empty());
+    }
+    let Some(whole) = headers::content_length(response.headers()) else { return response };
+    let (range, length) = match Selected(&response).part(request, whole) {
+        Part::All => return response,
+        Part::Bytes(first, last) => {
+            let length = last - first + 1;
+            response = response.map(|body| match body.as_bytes() {
+                Some(bytes) if bytes.len() as u64 == whole => {
+                    bytes.slice(first as usize..=last as usize).into()
+                }
+                _ => Body::new(Slice { whole: body, to_skip: first, to_give: length }),
+            });
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+            let is_of_all = |name: &HeaderName| name == "content-digest" || name == "content-md5";
+            semantics::remove_in_order(response.headers_mut(), is_of_all);
+            (format!("bytes {first}-{last}/{whole}"), length)
+        }
+        Part::Nothing => {
+            // With the response's fields, a later cache might keep this in its place.
+            response = Response::new(Body::empty());
+            *response.status_mut() = StatusCode::RANGE_NOT_SATISFIABLE;
+            (format!("bytes */{whole}"), 0)
+        }
+    };
+    response.headers_mut().insert(CONTENT_LENGTH, length.into());
+    response.headers_mut().insert(CONTENT_RANGE, range.try_into().expect("it is ASCII"));
+    response
+}
+
+impl Selected<'_> {
+    /// RFC 9111 section 4.3.2.
+    fn is_known_to(&self, request: &Head) -> bool {
+        let lines = request.values(b"if-none-match");
+        let mut tags =
+            lines.flat_map(|line| line.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii).peekable();
+        if tags.peek().is_some() {
+            let own = self.field(ETAG).map(opaque_tag);
+            return tags.any(|tag| tag == b"*" || Some(opaque_tag(tag)) == own);
+        }
+        let since = only(request, b"if-modified-since").and_then(date);
+        let modified = self.field(LAST_MODIFIED).or_else(|| self.field(DATE)).and_then(date);
+        since.zip(modified).is_some_and(|(since, modified)| modified <= since)
+    }
+
+    /// A range that cannot be read, and a list of several, get the whole (RFC 9110 section 14.2).
+    fn part(&self, request: &Head, length: u64) -> Part {
+        if self.0.status() != StatusCode::OK || request.method != Method::GET || length == 0 {
+            return Part::All;
+        }
+        if !request.values(b"if-range").all(|validator| self.is_exactly(validator)) {
+            return Part::All;
+        }
+        let text = only(request, b"range").and_then(|value| str::from_utf8(value).ok());
+        match text.map(http_range_header::parse_range_header) {
+            Some(Ok(list)) if list.ranges.len() == 1 => {
+                match list.validate(length).as_deref() {
+                    Ok([range]) => Part::Bytes(*range.start(), *range.end()),
+                    // The library refuses a suffix that is longer than the body, which means all of it.
+                    _ if matches!(list.ranges[0].start, http_range_header::StartPosition::FromLast(_)) => {
+                        Part::Bytes(0, length - 1)
+                    }
+                    _ => Part::Nothing,
+                }
+            }
+            _ => Part::All,
+        }
+    }
+
+    /// Whether a validator proves that a client's part is of these very bytes (RFC 9110 sections 8.8.2.2 and 13.1.5).
+    fn is_exactly(&self, validator: &[u8]) -> bool {
+        if validator.starts_with(b"\"") {
+            return self.field(ETAG) == Some(validator);
+        }
+        let sent = self.field(DATE).and_then(date);
+        self.field(LAST_MODIFIED) == Some(validator)
+            && date(validator).zip(sent).is_some_and(|(modified, sent)| modified < sent)
+    }
+
+    fn field(&self, name: HeaderName) -> Option<&[u8]> {
+        headers::only(self.0.headers(), name).map(HeaderValue::as_bytes)
+    }
+}
+
+/// An entity tag as a weak comparison sees it (RFC 9110 section 8.8.3.2).
+pub(super) fn opaque_tag(tag: &[u8]) -> &[u8] {
+    tag.strip_prefix(b"W/").unwrap_or(tag)
+}
+
+fn only<'a>(request: &'a Head, name: &'a [u8]) -> Option<&'a [u8]> {
+    let mut values = request.values(name);
+    let first = values.next();
+    if values.next().is_none() { first } else { None }
+}
+
+impl HttpBody for Slice {
+    type Data = Bytes;
+    type Error = BoxError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        let Self { whole, to_skip, to_give } = self.get_mut();
+        while *to_give > 0 {
+            let frame = ready!(Pin::new(&mut *whole).poll_frame(cx)).transpose()?;
+            let mut data =
+                frame.and_then(|it| it.into_data().ok()).ok_or("the body is shorter than its length")?;
+            let skipped = (*to_skip).min(data.len() as u64);
+            *to_skip -= skipped;
+            data.advance(skipped as usize);
+            data.truncate((*to_give).min(data.len() as u64) as usize);
+            *to_give -= data.len() as u64;
+            if !data.is_empty() {
+                return Poll::Ready(Some(Ok(Frame::data(data))));
+            }
+        }
+        Poll::Ready(None)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.to_give == 0
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.to_give)
+    }
+}

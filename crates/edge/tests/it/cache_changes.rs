@@ -1,0 +1,107 @@
+//! Only a fetch that began after a resource's last change may store it.
+
+use crate::cache::{CACHED, PUBLIC, Rig, response};
+use crate::support::{Answer, config, get, one_route, payment, request};
+
+const DONE: &str = "HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n";
+
+#[tokio::test]
+async fn a_write_lasts_until_its_response_ends() {
+    let framings =
+        [("content-length: 2\r\n\r\na", "b"), ("transfer-encoding: chunked\r\n\r\n1\r\na\r\n", "0\r\n\r\n")];
+    for fields in [&[][..], &[("larkwire-stream", "?1")]] {
+        for (start, end) in framings {
+            let mut rig = Rig::start().await;
+            rig.miss("/t", &[], PUBLIC, "old").await;
+            let write = rig.0.open(request("PUT", "/t", fields, "new"));
+            let mut exchange = rig.1.next().await;
+            exchange.write(format!("HTTP/1.1 200 \r\n{start}")).await;
+            let write = write.await.unwrap().unwrap();
+            rig.miss("/t", &[], PUBLIC, "old").await;
+            exchange.respond(end).await;
+            Answer::read(write).await;
+            rig.miss("/t", &[], PUBLIC, "new").await;
+            assert_eq!(rig.hit("/t", &[]).await.body, "new");
+        }
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_stored_while_a_write_may_yet_take_effect() {
+    for reply in ["not HTTP\r\n\r\n".to_owned(), response(504, "x: y", ""), response(202, "x: y", "")] {
+        for write in [request("PUT", "/pay", &[], "new"), payment()] {
+            let mut rig = Rig::start().await;
+            rig.forward(write, &reply).await;
+            rig.miss("/pay", &[], PUBLIC, "old").await;
+            rig.miss("/pay", &[], PUBLIC, "new").await;
+            rig.miss("/other", &[], PUBLIC, "other").await;
+            rig.hit("/other", &[]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_removes_every_spelling_of_its_url() {
+    let spellings = ["/t/a@b", "https://API.test:443/t/a@b", "https://api.test./t/a%40b", "/t//a@b/?"];
+    let mut rig = Rig::start().await;
+    rig.miss("/t/a@b?other", &[], PUBLIC, "other").await;
+    for written in spellings {
+        for read in spellings {
+            rig.miss(read, &[], PUBLIC, read).await;
+        }
+        rig.forward(request("PUT", written, &[], "new"), DONE).await;
+    }
+    rig.hit("/t/a@b?other", &[]).await;
+}
+
+#[tokio::test]
+async fn a_purge_takes_a_prefix_as_it_stands_in_a_url_and_removes_every_spelling() {
+    let mut rig = Rig::start().await;
+    for (prefix, target) in [
+        ("/f/Open%20Sans", "/f/Open%20Sans/1"),
+        ("/f/z%C3%BCrich", "/f/z%c3%bcrich/1"),
+        ("/f/a@2x", "/f/a%402x/1"),
+        ("/f/100%2520", "/f/100%2520/1"),
+        ("/f/why%3F", "/f/why%3F/1"),
+        ("/f/v3", "/f//v3;x/1"),
+        ("/f?q=a+b", "/f?q=a%20b"),
+    ] {
+        rig.miss(target, &[], PUBLIC, "old").await;
+        let purged = rig.0.admin_with("POST", &format!("/purge?prefix={prefix}")).await;
+        assert!(purged.ends_with("purged 1\n"), "{prefix}: {purged}");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_fetch_undoes_nothing_that_a_later_one_has_brought() {
+    let private = "cache-control: private";
+    let varied = &*format!("{PUBLIC}\r\nvary: accept");
+    for (older, newer) in
+        [(PUBLIC, PUBLIC), (private, PUBLIC), (PUBLIC, private), (varied, PUBLIC), (PUBLIC, varied)]
+    {
+        let mut rig = Rig::start().await;
+        let slow = rig.0.send(get("/t"));
+        let exchange = rig.1.next().await;
+        rig.miss("/t", &[("cache-control", "no-cache")], newer, "new").await;
+        exchange.respond(response(200, older, "old")).await;
+        assert_eq!(slow.await.unwrap().body, "old");
+        if newer == private {
+            rig.miss("/t", &[], newer, "new").await;
+        } else {
+            tokio::select! {
+                hit = rig.0.ask(get("/t")) => assert_eq!(hit.body, "new", "{older}"),
+                _ = rig.1.next() => panic!("the newer response was dropped"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_counts_while_its_routes_cache_is_off() {
+    let mut rig = Rig::start().await;
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    rig.0.edge.reload(&config(rig.0.folder.path(), &one_route(&[&rig.1.url], ""))).unwrap();
+    rig.forward(request("PUT", "/t", &[], "new"), DONE).await;
+    rig.0.edge.reload(&config(rig.0.folder.path(), &one_route(&[&rig.1.url], CACHED))).unwrap();
+    rig.miss("/t", &[], PUBLIC, "new").await;
+}
