@@ -246,9 +246,18 @@ impl Head {
 
     /// The same fields, for a library that takes a map. The values are copies, since a header table keeps some for long.
     pub(crate) fn header_map(&self) -> HeaderMap {
+        self.map_with(|value| Bytes::copy_from_slice(value))
+    }
+
+    /// The same with no copies, for a use that ends with the request.
+    pub(crate) fn shared_header_map(&self) -> HeaderMap {
+        self.map_with(Bytes::clone)
+    }
+
+    fn map_with(&self, take: impl Fn(&Bytes) -> Bytes) -> HeaderMap {
         let entry = |field: &Field| {
             let name = message::header_name(&field.name).expect("names were checked");
-            let mut value = HeaderValue::from_bytes(&field.value).expect("values were checked");
+            let mut value = HeaderValue::from_maybe_shared(take(&field.value)).expect("values were checked");
             value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
             (name, value)
         };
