@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll};
@@ -23,6 +24,7 @@ use super::endpoint::Endpoint;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
+use super::pulse::is_retransmitting;
 use super::transport::{Ending, Io, SendError, Uploaded};
 use crate::config::{Address, PoolConfig};
 use crate::head::Head;
@@ -92,7 +94,8 @@ impl Dialer {
         *self.manner.lock() = Manner::new(&self.endpoint, pool);
     }
 
-    /// An HTTP/2 connection is closed if it ignores a ping for `silence_limit` while the backend takes new ones.
+    /// An HTTP/2 connection is closed if it ignores a ping for `silence_limit`, and so does its TCP, while the backend
+    /// takes new ones.
     pub(super) async fn dial(self: &Arc<Self>, silence_limit: Option<Duration>) -> io::Result<Connection> {
         let open = async {
             let io = self.open_io().await?;
@@ -101,7 +104,8 @@ impl Dialer {
             }
             let scheme = if self.endpoint.scheme.tls { Scheme::HTTPS } else { Scheme::HTTP };
             let dialer = self.clone();
-            let give_up = move || dialer.clone().outlive(silence_limit);
+            let watched = silence_limit.zip(io.tcp().map(AsRawFd::as_raw_fd));
+            let give_up = move || dialer.clone().outlive(watched);
             Ok(Connection::Http2(
                 Http2::open(io, scheme, self.minds_resets.clone(), give_up)
                     .await
@@ -112,13 +116,14 @@ impl Dialer {
         self.in_time(open).await?
     }
 
-    /// Returns once `limit` has passed and a new connection has opened. Until then the backend may only be paused.
-    fn outlive(self: Arc<Self>, limit: Option<Duration>) -> BoxFuture<'static, ()> {
+    /// Returns once a limit has passed, a socket is lost, and a new connection has opened. Until then the backend may only
+    /// be paused, or one of its workers busy.
+    fn outlive(self: Arc<Self>, watched: Option<(Duration, RawFd)>) -> BoxFuture<'static, ()> {
         Box::pin(async move {
-            let Some(mut pause) = limit else { return pending().await };
+            let Some((mut pause, socket)) = watched else { return pending().await };
             loop {
                 sleep(pause).await;
-                if self.dial(None).await.is_ok() {
+                if is_retransmitting(socket) && self.dial(None).await.is_ok() && is_retransmitting(socket) {
                     return;
                 }
                 pause *= 2;

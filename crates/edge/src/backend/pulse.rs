@@ -3,12 +3,14 @@
 //! Any frame shows life. A connection that owes one is pinged, and takes no request while the answer is overdue. gRPC
 //! servers end a connection at the third ping between two of their messages, so one that has had two takes none either.
 
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use larkwire::server::Http2Observer;
+use nix::libc;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -181,6 +183,20 @@ impl Pulse {
     fn quiet(&self) -> Duration {
         self.began.elapsed().saturating_sub(Duration::from_micros(self.heard_at.load(Relaxed)))
     }
+}
+
+/// Whether the peer's TCP has left a segment unacknowledged past its timeout. A busy process's kernel does not.
+#[expect(unsafe_code, reason = "no library offers this option")]
+pub(super) fn is_retransmitting(socket: RawFd) -> bool {
+    // The start of `tcp_info` in linux/tcp.h.
+    let mut info = [0u8; 3];
+    let mut length = info.len() as libc::socklen_t;
+    // SAFETY: the call writes no more than `length` bytes.
+    let result = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut length)
+    };
+    let [_state, _congestion_state, retransmits] = info;
+    result == 0 && retransmits > 0
 }
 
 impl Http2Observer for Ear {

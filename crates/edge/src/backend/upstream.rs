@@ -320,12 +320,16 @@ impl Slot {
     }
 
     /// An HTTP/2 connection that has just been heard is as good as a new one, since a close says what it left unprocessed.
-    pub(super) async fn connect(&self, takes: Takes, company: &Company) -> io::Result<Connection> {
+    pub(super) async fn connect(&self, mut takes: Takes, company: &Company) -> io::Result<Connection> {
         let apart =
             if self.backend().dialer.minds_resets.load(Relaxed) { company.kept_apart() } else { None };
         let company = apart.as_ref().unwrap_or(company);
         let mut rested = None;
         if self.upstream.backend.is_http2() {
+            // A relay may acknowledge what it drops, which looks like a busy backend. So even a read asks first.
+            if takes == Takes::Any {
+                takes = Takes::Recent;
+            }
             rested = self.upstream.share(company, Takes::Any);
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
                 return Ok(Connection::Http2(connection, None));

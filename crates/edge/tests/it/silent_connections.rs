@@ -11,8 +11,13 @@ use tokio::time::{sleep, timeout};
 use crate::http2::{Backend, ok};
 use crate::support::{Mock, Site, get, one_route, request, soon};
 
-/// Gives a URL that leads to `backend`, and what silences the connections that are then open.
+/// Gives a URL that leads to `backend`, and what silences the connections that are then open. TCP still answers on them.
 async fn nat(backend: &str) -> (String, Arc<Notify>) {
+    relay(backend, Duration::MAX, |_| {}).await
+}
+
+/// The same, but they are silent for `pause`, and `treat` is given the edge's side.
+async fn relay(backend: &str, pause: Duration, treat: fn(&TcpStream)) -> (String, Arc<Notify>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (scheme, address) = backend.split_once("://").unwrap();
     let url = format!("{scheme}://{}", listener.local_addr().unwrap());
@@ -26,9 +31,11 @@ async fn nat(backend: &str) -> (String, Arc<Notify>) {
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
-                    () = forgotten => std::future::pending().await,
-                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                    () = forgotten => treat(&near),
+                    _ = copy_bidirectional(&mut near, &mut far) => return,
                 }
+                sleep(pause).await;
+                _ = copy_bidirectional(&mut near, &mut far).await;
             });
         }
     });
@@ -81,4 +88,42 @@ async fn nor_one_that_a_relay_acknowledges() {
     sleep(Duration::from_secs(2)).await;
     forget.notify_waiters();
     timeout(Duration::from_secs(4), site.ask(get("/tile"))).await.expect("known bug F651");
+}
+
+/// Silences the connection under one read, and sends another on it. Gives how often the first has run.
+async fn runs_of_a_read_in_a_silence(pause: Duration, treat: fn(&TcpStream)) -> usize {
+    let mut backend = Backend::start(None, 100).await;
+    let (url, silence) = relay(&backend.url, pause, treat).await;
+    let site = Site::start(&one_route(&[&url], "head_timeout = '1h'")).await;
+    let (report, held) = (site.send(get("/report")), backend.next().await);
+    silence.notify_waiters();
+    ok(held);
+    let mut answers = std::pin::pin!(futures_util::future::join_all([report, site.send(get("/tile"))]));
+    let mut runs = 1;
+    loop {
+        tokio::select! {
+            answers = &mut answers => {
+                assert!(answers.into_iter().all(|answer| answer.unwrap().status == 200));
+                return runs;
+            }
+            stream = backend.next() => {
+                runs += usize::from(stream.0.uri().path() == "/report");
+                ok(stream);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_busy_workers_connection_is_not_closed_though_other_workers_take_new_ones() {
+    assert_eq!(runs_of_a_read_in_a_silence(Duration::from_secs(5), |_| {}).await, 1);
+}
+
+#[tokio::test]
+async fn one_that_tcp_has_lost_is_closed_and_its_reads_go_again() {
+    const RETURN: u16 = 0x06;
+    let deafen = |stream: &TcpStream| {
+        socket2::SockRef::from(stream).attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    };
+    assert_eq!(runs_of_a_read_in_a_silence(Duration::MAX, deafen).await, 2);
 }
