@@ -7,7 +7,7 @@ from pathlib import Path
 
 from aioquic.asyncio.protocol import QuicConnectionProtocol
 from aioquic.asyncio.server import QuicServer
-from aioquic.h3.connection import H3_ALPN, H3Connection
+from aioquic.h3.connection import H3_ALPN, ErrorCode, H3Connection
 from aioquic.h3.events import DataReceived, HeadersReceived
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
@@ -88,6 +88,9 @@ class Peer(QuicConnectionProtocol):
                 body += part.data
             if part.stream_ended and self._quic.configuration.is_client:
                 self.waiting[part.stream_id].set_result(message)
+            elif part.stream_ended and headers[b":path"] == b"/rejected":
+                print("ran", headers[b":method"].decode(), flush=True)
+                self._quic.reset_stream(part.stream_id, ErrorCode.H3_REQUEST_REJECTED)
             elif part.stream_ended:
                 path, whole = headers[b":path"].decode(), len(body) == int(headers.get(b"content-length", len(body)))
                 self.http.send_headers(part.stream_id, [(b":status", b"200" if whole else b"400")])

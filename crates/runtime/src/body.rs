@@ -39,7 +39,10 @@ impl Body {
         if let Some(ours) = (&mut slot as &mut dyn Any).downcast_mut::<Option<Self>>() {
             return ours.take().unwrap_or_default();
         }
-        let Some(body) = slot.filter(|body| !body.is_end_stream()) else { return Self::empty() };
+        // One that ends short of the length that it declares is not empty, but cut.
+        let Some(body) = slot.filter(|body| !body.is_end_stream() || body.size_hint().lower() > 0) else {
+            return Self::empty();
+        };
         Self(Source::Boxed(Box::pin(Adapted { body })))
     }
 

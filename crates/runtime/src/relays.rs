@@ -5,7 +5,7 @@
 
 use http::{HeaderMap, HeaderName, Request, Version};
 
-use crate::payment::{Drawn, SECRET, STAMP, VERDICT, Verdict};
+use crate::payment::{Drawn, QUERY, Query, SECRET, STAMP, VERDICT, Verdict};
 
 /// The ALPN name of HTTP/2 between Larkwire's own client and server. QUIC has transport parameters for the purpose.
 pub const DIRECT_H2: &[u8] = b"larkwire-h2";
@@ -13,7 +13,11 @@ pub const DIRECT_H2: &[u8] = b"larkwire-h2";
 /// Response header: this is the edge's answer, and its operator states that no proxy before it repeats a write.
 pub const ONCE: HeaderName = HeaderName::from_static("larkwire-once");
 
-/// A request extension: a phone's payment has come from a peer that has not named itself as Larkwire.
+/// Request header: this client takes no proxy's word that a payment did not run. Any other could be misled into drawing
+/// a second key, so where there may be a proxy it hears of no slots to avoid.
+pub const WARY: HeaderName = HeaderName::from_static("larkwire-wary");
+
+/// A request extension: a phone's payment or query has come from a peer that has not named itself as Larkwire.
 ///
 /// Phones up to 0.3.0 believe every refusal, and cannot name themselves over TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,12 +28,17 @@ pub enum Hearsay {
     Steerable,
     /// It may have. Its phone keeps its key, and must be free to leave this edge if it has no proxy.
     Possible,
+    /// It may have, and it runs nothing.
+    Query,
 }
 
 impl Hearsay {
     /// For a `request` from a peer that has not named itself.
     pub fn of<B>(request: &Request<B>) -> Option<Self> {
         let headers = request.headers();
+        if request.method() == Query::METHOD && headers.contains_key(QUERY) {
+            return Some(Self::Query);
+        }
         if request.method().is_safe() || !headers.contains_key(STAMP) || !headers.contains_key(SECRET) {
             return None;
         }
@@ -46,6 +55,7 @@ impl Hearsay {
     /// Has a refusal say that another attempt may have run, so that its phone keeps its key and stamp.
     pub fn qualify(self, answer: &mut HeaderMap) {
         let verdict = match Verdict::from_headers(answer) {
+            _ if self == Self::Query => return,
             Some(Verdict::Unavailable) if self != Self::Possible => Verdict::Running,
             Some(Verdict::Stale) => Verdict::Unknown,
             _ => return,

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
-use larkwire::payment::{STAMP, Verdict};
+use larkwire::payment::{SLOTS, STAMP, Slots, Verdict};
 use larkwire::relays::{Hearsay, ONCE};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
@@ -31,6 +31,8 @@ pub(super) struct Visit {
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
     pub(super) relay: Relay,
+    /// Its phone may be behind a proxy, and has not said that it is [wary](larkwire::relays::WARY) of one.
+    pub(super) is_credulous: bool,
 }
 
 /// What an HTTP proxy before the edge means for the answer.
@@ -58,7 +60,15 @@ impl Visit {
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self { started: Instant::now(), route, write: None, line: None, shelf, relay: Relay::Irrelevant }
+        Self {
+            started: Instant::now(),
+            route,
+            write: None,
+            line: None,
+            shelf,
+            relay: Relay::Irrelevant,
+            is_credulous: false,
+        }
     }
 
     /// Notes how the request will cross the edge.
@@ -93,6 +103,12 @@ impl Visit {
         }
         let status = response.status();
         let waited = self.started.elapsed();
+        // The list stays, since it makes such a phone wait for its shard.
+        if self.is_credulous
+            && let Some(slots) = response.headers_mut().get_mut(SLOTS)
+        {
+            *slots = Slots::matching(|_| true).into();
+        }
         match self.relay {
             Relay::Possible(hearsay) => hearsay.qualify(response.headers_mut()),
             Relay::Vouched if reason.is_some() || self.write.is_some() => {

@@ -29,7 +29,7 @@ use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::STAMP;
-use larkwire::relays::Hearsay;
+use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
 use parking_lot::Mutex;
 
@@ -114,6 +114,8 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
+        visit.is_credulous =
+            parts.extensions.get::<Hearsay>().is_some() && route::values(&parts, &WARY).next().is_none();
         let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {
             visit.relay = Relay::Vouched;
             None
@@ -127,11 +129,12 @@ impl Proxy {
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
-            if let Ok(Job::Pay(keyed, ..)) = &mut job
-                && hearsay != Hearsay::Possible
-            {
-                keyed.keep_key();
-            }
+        }
+        if let Ok(Job::Pay(keyed, ..)) = &mut job
+            && (matches!(hearsay, Some(Hearsay::Certain | Hearsay::Steerable))
+                || visit.is_credulous && hearsay.is_none())
+        {
+            keyed.keep_key();
         }
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
@@ -139,6 +142,7 @@ impl Proxy {
         match job {
             Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
             Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
+            Ok(Job::Padding) => Box::pin(ready(worker.finish(visit, Ok(padding())))),
             Ok(Job::Directory(question)) => {
                 Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))
             }
@@ -195,6 +199,10 @@ impl Worker {
     fn finish(&self, visit: Visit, answer: Answer) -> Result<Response<Body>, Infallible> {
         Ok(visit.finish(answer, &self.payments, &self.metrics))
     }
+}
+
+fn padding() -> Response<Body> {
+    Response::new(bytes::Bytes::from_static(&[0; 20_000]).into())
 }
 
 fn no_content() -> Response<Body> {

@@ -33,6 +33,8 @@ const HANDLE: HeaderName = HeaderName::from_static("larkwire-handle");
 pub(super) enum Job {
     /// The ledger's stamp, which belongs to no route.
     Stamp,
+    /// Nor does padding.
+    Padding,
     /// Nor does the directory.
     Directory(Question),
     /// To hear that its route takes a write with no key.
@@ -91,6 +93,9 @@ pub(super) fn job(
     let query = query(parts);
     if query == Some(Query::Stamp) {
         return Ok(Job::Stamp);
+    }
+    if query == Some(Query::Padding) {
+        return Ok(Job::Padding);
     }
     if let Some(question) = Question::from_head(parts) {
         return Ok(Job::Directory(question));

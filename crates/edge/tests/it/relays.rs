@@ -1,6 +1,8 @@
 //! Writes that reach an edge through an HTTP proxy, which may repeat them or answer in the edge's place.
 
 use std::convert::Infallible;
+use std::future::ready;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +29,10 @@ struct Write {
 }
 
 impl Write {
+    fn is_a_question(&self) -> bool {
+        self.request.method().is_safe()
+    }
+
     async fn forward(&self) -> Response<Body> {
         let request = with(self.request.clone().map(Body::from), &[("x-forwarded-for", "192.0.2.1")]);
         self.edge.send(request).await.unwrap()
@@ -43,8 +49,24 @@ async fn behind<F>(site: &Site, treat: impl Fn(Write) -> F + Clone + Send + Sync
 where
     F: Future<Output = Response<Body>> + Send + 'static,
 {
+    let address = proxy(site, move |write| {
+        let treat = treat.clone();
+        async move { if write.is_a_question() { write.forward().await } else { treat(write).await } }
+    });
+    phone(site).edge(address.await).build().unwrap()
+}
+
+fn phone(site: &Site) -> larkwire::client::Builder {
+    Client::builder().edge_host("api.test").server_name("localhost").tls(client_tls(site.folder.path()))
+}
+
+/// That proxy, with `treat` for questions too.
+async fn proxy<F>(site: &Site, treat: impl Fn(Write) -> F + Clone + Send + Sync + 'static) -> SocketAddr
+where
+    F: Future<Output = Response<Body>> + Send + 'static,
+{
     let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
-    let client = Client::builder().edge(listener.local_addr().unwrap()).edge_host("api.test");
+    let address = listener.local_addr().unwrap();
     let (tls, edge) = (acceptor(site.folder.path(), b"http/1.1"), site.phone.clone());
     let service = hyper::service::service_fn(move |request: Request<hyper::body::Incoming>| {
         let (treat, edge) = (treat.clone(), edge.clone());
@@ -52,10 +74,9 @@ where
             let (mut head, body) = request.into_parts();
             head.uri = format!("https://api.test{}", head.uri).parse().unwrap();
             head.headers.remove("host");
-            let is_read = head.method.is_safe();
             let request = Request::from_parts(head, Body::new(body).bytes(1024).await.unwrap());
             let write = Write { request, edge };
-            let mut response = if is_read { write.forward().await } else { treat(write).await };
+            let mut response = treat(write).await;
             *response.version_mut() = http::Version::HTTP_11;
             Ok::<_, Infallible>(response)
         }
@@ -69,7 +90,7 @@ where
             });
         }
     });
-    client.server_name("localhost").tls(client_tls(site.folder.path())).build().unwrap()
+    address
 }
 
 fn post() -> Request<Body> {
@@ -123,7 +144,9 @@ async fn nor_does_a_repeat_at_an_edge_that_lacks_the_route() {
 
 #[tokio::test]
 async fn a_proxys_own_error_is_not_taken_for_a_payments_result() {
-    for (own, failures) in [(502, 1), (302, 1), (504, 3), (429, 1), (403, 1), (403, usize::MAX)] {
+    for (own, failures) in
+        [(502, 1), (302, 1), (504, 3), (429, 1), (403, 1), (403, usize::MAX), (201, 1), (200, usize::MAX)]
+    {
         let (site, mut backend) = Site::with_mock("").await;
         backend.always("paid");
         let writes = Arc::new(AtomicUsize::new(0));
@@ -135,6 +158,53 @@ async fn a_proxys_own_error_is_not_taken_for_a_payments_result() {
         let expected = if failures == usize::MAX { Err(Outcome::OutcomeUnknown) } else { Ok(200) };
         assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected, "{own}");
         assert_eq!(backend.requests(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_gateways_error_settles_no_keyed_request_even_at_a_server_with_no_ledger() {
+    for own in [502, 503, 504, 201, 402, 500] {
+        let (site, _backend) = Site::with_mock("").await;
+        let address =
+            proxy(&site, move |write| ready(status(if write.is_a_question() { 204 } else { own }))).await;
+        let mut payment = keyed();
+        *payment.uri_mut() = format!("https://{address}/pay").parse().unwrap();
+        let result = phone(&site).build().unwrap().send(payment).await;
+        let expected = if own > 500 { Err(Outcome::OutcomeUnknown) } else { Ok(own) };
+        assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_fails_the_question_gets_a_keyed_request_once_but_gives_no_handle() {
+    let (site, _backend) = Site::with_mock("").await;
+    let address = proxy(&site, |write| ready(status(if write.is_a_question() { 500 } else { 201 }))).await;
+    let (client, mut payment) = (phone(&site).build().unwrap(), keyed());
+    *payment.uri_mut() = format!("https://{address}/pay").parse().unwrap();
+    assert_eq!(client.prepare(&mut payment).await.unwrap_err().outcome(), Outcome::NotProcessed);
+    assert_eq!(client.send(payment).await.unwrap().status(), 201);
+}
+
+#[tokio::test]
+async fn no_payment_leaves_for_a_named_edge_until_that_has_given_its_stamp() {
+    for (own, failures) in [(502, 2), (429, 2), (200, 2), (204, usize::MAX)] {
+        let (site, mut backend) = Site::with_mock("").await;
+        backend.always("paid");
+        for is_prepared in [true, false] {
+            let seen = Arc::new(AtomicUsize::new(0));
+            let address = proxy(&site, move |write| {
+                let fails = seen.fetch_add(1, Relaxed) < failures;
+                async move { if fails { status(own) } else { write.forward().await } }
+            });
+            let (client, mut payment) = (phone(&site).edge(address.await).build().unwrap(), keyed());
+            if is_prepared && let Ok(handle) = client.prepare(&mut payment).await {
+                assert!(handle.stamp().is_some(), "{own}");
+            }
+            match client.send(payment).await {
+                Ok(response) => assert_eq!(response.into_body().bytes(9).await.unwrap(), "paid", "{own}"),
+                Err(error) => assert_eq!((error.outcome(), failures), (Outcome::NotProcessed, usize::MAX)),
+            }
+        }
     }
 }
 
@@ -188,8 +258,13 @@ async fn a_shed_repeat_does_not_have_a_write_sent_again() {
 
 /// Sends on a connection of its own, as a peer that is not Larkwire.
 async fn as_a_stranger(site: &Site, alpn: &[u8], request: Request<Body>) -> (u16, Option<Verdict>) {
+    let head = head_for_a_stranger(site, alpn, request).await;
+    (head.status.as_u16(), Verdict::from_headers(&head.headers))
+}
+
+async fn head_for_a_stranger(site: &Site, alpn: &[u8], request: Request<Body>) -> http::response::Parts {
     let stream = crate::tcp_clients::dial(site, alpn).await;
-    let head = if alpn == b"h2" {
+    if alpn == b"h2" {
         let (mut sender, connection) = h2::client::handshake(stream).await.unwrap();
         tokio::spawn(connection);
         sender.send_request(request.map(drop), true).unwrap().0.await.unwrap().into_parts().0
@@ -198,8 +273,7 @@ async fn as_a_stranger(site: &Site, alpn: &[u8], request: Request<Body>) -> (u16
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.unwrap();
         tokio::spawn(connection);
         sender.send_request(with(request, &[("host", "api.test")])).await.unwrap().into_parts().0
-    };
-    (head.status.as_u16(), Verdict::from_headers(&head.headers))
+    }
 }
 
 /// Phones up to 0.3.0 believe any refusal, and may then take another key or stamp.
@@ -274,4 +348,35 @@ async fn it_also_keeps_its_key_at_an_edge_that_has_yet_to_reach_its_shards() {
     Handle::new(Some(Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 })).apply(request.headers_mut());
     let request = with(request, &[("larkwire-drawn", "steerable")]);
     assert_eq!(as_a_stranger(&site, b"h2", request).await, (503, Some(Verdict::Running)));
+}
+
+/// It believes a proxy's REFUSED_STREAM too, and would then draw a key that suits its next edge.
+#[tokio::test]
+async fn only_a_phone_that_doubts_proxies_hears_of_slots_to_avoid_through_one() {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    let ledger = Simulated::new(2);
+    ledger.place(0, "eu", "eu-a");
+    ledger.place(1, "us", "us-a");
+    let settings = "region = 'eu'\nforwarded_for_from = ['127.0.0.0/8']\nbalancers_send_writes_once = true\n";
+    let site = on(&ledger, &backend, settings).await;
+    let client = behind(&site, async |write| write.forward().await).await;
+    let mut stamp = None;
+    for _ in 0..20 {
+        let handle = client.prepare(&mut post()).await.unwrap();
+        assert!(Slots::of(handle.key().as_bytes()) < 512);
+        stamp = handle.stamp();
+    }
+
+    let every_slot = Some(Slots::matching(|_| true));
+    let question = request("OPTIONS", "/", &[("larkwire-query", "stamp")], ());
+    assert_eq!(Slots::from_headers(&head_for_a_stranger(&site, b"h2", question).await.headers), every_slot);
+    let abroad = || {
+        let mut request = request("POST", "/pay", &[("authorization", "Bearer ann")], ());
+        Handle::within(Some(Slots::matching(|slot| slot >= 512)), stamp).apply(request.headers_mut());
+        head_for_a_stranger(&site, b"h2", with(request, &[("larkwire-drawn", "steerable")]))
+    };
+    assert_eq!(abroad().await.status, 200);
+    let _cut = ledger.stall(1).await;
+    assert_eq!(Slots::from_headers(&abroad().await.headers), every_slot);
 }

@@ -329,7 +329,11 @@ impl Connection {
                 (code, Failure::unknown(Cause::Malformed(Malformed::NoHead)))
             }
             Stop::Halt(Halt::Reset(code)) => {
-                let vouched = code == Code::REQUEST_REJECTED && !server && before_head;
+                // nginx also rejects requests that it has passed on, against RFC 9114 section 4.1.1.
+                let vouched = code == Code::REQUEST_REJECTED
+                    && !server
+                    && before_head
+                    && self.quic().peer_is_larkwire();
                 let failure = if vouched { Failure::refused } else { Failure::unknown };
                 (self.giving_up_code(id), failure(Cause::Reset(code)))
             }

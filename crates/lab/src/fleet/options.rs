@@ -114,7 +114,7 @@ impl Options {
 
     /// On a map, a phone whose target names no edge starts from two of the map's.
     pub(super) fn client(&self, phone: u32) -> client::Builder {
-        let Some(map) = &self.map else { return self.target.client() };
+        let Some(map) = &self.map else { return self.target.client().may_name_plain_servers() };
         // TCP would pass by both the link and the distance.
         let builder = self.target.client().tcp_fallback(false);
         if self.target.edges.is_empty() {

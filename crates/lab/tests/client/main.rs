@@ -16,6 +16,7 @@ mod one_phone;
 mod order;
 mod payments;
 mod progress;
+mod refusals;
 mod rests;
 mod retries;
 mod scope;

@@ -1,14 +1,22 @@
 //! Which hosts an edge speaks for: those that its certificate names (RFC 9110 section 4.3.3), and those that the app lists.
 
+use std::time::Duration;
+
 use http::request::Parts;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use tokio::time::Instant;
 
+use super::backoff::doubled;
 use super::context::Context;
 use super::link::Link;
 use super::navigator::Target;
 use crate::{Error, ErrorKind, Outcome};
+
+/// How long a certificate is taken to be current. An app may ask for foreign hosts all the time, so this doubles with
+/// each handshake, from the first of these to the second.
+const CURRENT: [Duration; 2] = [Duration::from_secs(300), Duration::from_secs(3600)];
 
 /// A request extension that lists this request's host, as [`Builder::edge_host`](super::Builder::edge_host) does for all.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +42,22 @@ pub(super) fn name_of(host: &str) -> Option<ServerName<'static>> {
 /// Refuses a settled head whose host the server behind `link` has no right to answer for.
 pub(super) fn check(head: &Parts, link: &Link, context: &Context) -> Result<(), Error> {
     check_server(head, &link.target, || link.certificates(), context)
+}
+
+/// Whether to see if the edge has a newer certificate than `link` shows. A resumed session shows that of its first handshake.
+pub(super) fn is_worth_a_handshake(link: &Link, context: &Context) -> bool {
+    if context.stats.lock().connections <= 1 && link.connected_at.elapsed() < CURRENT[0] {
+        return false;
+    }
+    let mut renewed = context.certificates_renewed.lock();
+    let earlier = match *renewed {
+        // Another request may have begun that handshake just now.
+        Some((last, earlier)) if last.elapsed() < doubled(CURRENT, earlier) => return !link.takes_requests(),
+        Some((_, earlier)) => earlier + 1,
+        None => 0,
+    };
+    *renewed = Some((Instant::now(), earlier));
+    true
 }
 
 pub(super) fn check_server(

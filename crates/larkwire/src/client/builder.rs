@@ -24,6 +24,7 @@ use crate::{ConnectOptions, Timeouts};
 #[must_use]
 pub struct Builder {
     edges: Vec<String>,
+    may_name_plain_servers: bool,
     edge_hosts: Vec<String>,
     server_name: Option<String>,
     trust: Trust,
@@ -54,6 +55,14 @@ impl Builder {
     /// others of its zone are tried last. With none, each request goes to the host in its own URI.
     pub fn edge(mut self, edge: impl ToString) -> Self {
         self.edges.push(edge.to_string());
+        self
+    }
+
+    /// Lets a load generator name other people's servers as edges, and send them keyed requests. It is off because a
+    /// proxy's page can then pass for a payment's result. See `journal/true-outcomes.md`.
+    #[doc(hidden)]
+    pub fn may_name_plain_servers(mut self) -> Self {
+        self.may_name_plain_servers = true;
         self
     }
 
@@ -195,7 +204,9 @@ impl Builder {
             quic,
             tcp,
             has_edges: !edges.is_empty(),
+            may_name_plain_servers: self.may_name_plain_servers,
             edge_hosts,
+            certificates_renewed: Default::default(),
             server_name: self.server_name,
             proxy,
             timeouts: self.timeouts,

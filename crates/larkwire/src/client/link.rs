@@ -28,7 +28,6 @@ use super::repeat::Hop;
 use super::tcp::{FirstDial, Tcp};
 use crate::connection::EarlyRequest;
 use crate::directory::Edition;
-use crate::whole_writes::UPLOAD;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts, relays};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -126,7 +125,14 @@ impl Link {
                 let address = target.address;
                 let second = async move |options| Connection::connect(address, name, &options).await;
                 let connection = crate::connection::race(&options, first, second).await?;
-                let announcement = Announcement::from_settings(|id| connection.peer_setting(id));
+                // A proxy's settings say nothing of the edge behind it.
+                let announcement = if context.may_name_plain_servers
+                    || connection.inspect(|h3| h3.quic().peer_is_larkwire())
+                {
+                    Announcement::from_settings(|id| connection.peer_setting(id))
+                } else {
+                    None
+                };
                 (Wire::Quic(connection), announcement)
             }
         };
@@ -242,20 +248,17 @@ impl Link {
         Ok(self.on_response(response))
     }
 
-    /// How a response with these `headers` has come.
-    pub(super) fn hop_of(&self, headers: &HeaderMap) -> Hop {
-        let peer_is_larkwire = match &self.wire {
+    /// Whether the peer has named itself as Larkwire, and so is no proxy.
+    pub(super) fn peer_is_larkwire(&self) -> bool {
+        match &self.wire {
             Wire::Quic(connection) => connection.inspect(|h3| h3.quic().peer_is_larkwire()),
             Wire::Tcp(tcp) => tcp.peer_is_larkwire,
-        };
-        if peer_is_larkwire || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
+        }
     }
 
-    /// Whether a proxy may have made this answer to a write, which has no verdict. An edge marks those of its backends.
-    pub(super) fn may_be_a_proxys_own(&self, response: &Response<Body>) -> bool {
-        response.status().as_u16() >= 300
-            && !response.headers().contains_key(UPLOAD)
-            && self.hop_of(response.headers()) == Hop::Relayed
+    /// How a response with these `headers` has come.
+    pub(super) fn hop_of(&self, headers: &HeaderMap) -> Hop {
+        if self.peer_is_larkwire() || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
     }
 
     /// What a question for the edge itself is addressed to.
@@ -275,11 +278,6 @@ impl Link {
         reads.retain(|read| read.strong_count() > 0);
         reads.truncate(MAX_READS - 1);
         reads.push_front(Arc::downgrade(head));
-    }
-
-    /// The latest of those that are still open.
-    pub(super) fn open_reads(&self) -> Vec<Arc<Parts>> {
-        self.reads.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// The chain that the server presented.

@@ -26,6 +26,7 @@ mod builder;
 mod call;
 mod connectivity;
 mod context;
+mod declared;
 mod download;
 mod early;
 mod hedge;
@@ -52,12 +53,13 @@ mod success;
 mod tcp;
 mod timeouts;
 mod upload;
+mod worth;
 
 use std::fmt;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use http::{Request, Response};
 pub use larkwire_h3::qpack::Minter;
 pub use larkwire_h3::quic::SecondPath;
@@ -204,16 +206,7 @@ impl Client {
     ///
     /// A connection, and each that is resumed from it, keeps a certificate that its server has since replaced.
     pub fn forget_peer(&self, peer: &Peer) {
-        // Edges share certificates and tickets, and a ticket does not show which certificate it stands for.
-        let edges = self.routes.to_edges().map(|route| route.names()).unwrap_or_default();
-        for name in edges.iter().chain([&peer.name]) {
-            self.routes.context().quic.tls.forget_sessions(name);
-        }
-        self.routes
-            .links()
-            .iter()
-            .filter(|link| link.certificates() == peer.certificates)
-            .for_each(|link| link.retire());
+        self.routes.all().iter().for_each(|route| route.forget(peer));
     }
 
     /// Tells the client that the device is on another network, as when Wi-Fi gives way to cellular.
@@ -256,7 +249,7 @@ impl Client {
 
     /// Connections follow the list by themselves. Dials that wait, or that are under way on a lost network, do not.
     fn on_networks(&self, change: Change) {
-        let is_searching = self.is_offline() || self.routes.links().is_empty();
+        let is_searching = self.is_offline() || !self.routes.links().iter().any(|link| link.takes_requests());
         if change == Change::Complete || change == Change::Partial && is_searching {
             self.network_changed();
         }
@@ -318,9 +311,7 @@ impl Client {
     /// Closes the current connections and tells their servers, as a program should before it exits. Requests that are
     /// still open fail, or are sent again on a new connection.
     pub async fn close(&self) {
-        for link in self.routes.links() {
-            link.close().await;
-        }
+        join_all(self.routes.links().iter().map(|link| link.close())).await;
     }
 
     /// Counts since the client was built.

@@ -2,14 +2,15 @@
 
 use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
-use http::{Request, Response, StatusCode, Uri};
+use http::{HeaderMap, Request, Response, StatusCode, Uri};
 
 use super::announcement::Announcement;
 use super::link::Link;
 use super::prepared::Prepared;
-use super::retry::edge_error;
+use super::retry::{Failure, Remedy, edge_error, retry_after};
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
-use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
+use crate::whole_writes::FLAG;
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts, relays};
 
 /// A request extension that makes a request a payment, under an idempotency key that the client draws.
 ///
@@ -107,58 +108,103 @@ pub(super) fn hear(link: &Link, answer: &Response<Body>) {
     }
 }
 
-/// Like [`stamp_of`], for a handle that can never take another: the stamp is new, and so is the list of shards that work.
-pub(super) async fn stamp_and_slots_of(
-    link: &Link,
-    uri: &Uri,
-    timeouts: Timeouts,
-) -> Result<Option<Stamp>, Error> {
-    if link.announcement.lock().is_some_and(|announcement| announcement.may_be_outdated()) {
-        return Box::pin(ask(link.clone(), uri.clone(), timeouts)).await;
-    }
-    stamp_of(link, uri, timeouts).await
+/// What the question for a stamp has shown.
+pub(super) enum Ledger {
+    Kept(Stamp),
+    Absent,
+    /// The answer was about this one question, or may have been a proxy's.
+    NotKnown(Failure),
 }
 
-/// The stamp of the ledger behind `link`, or `None` if it has none. A failure says nothing of any payment.
-pub(super) async fn stamp_of(link: &Link, uri: &Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
-    let known = *link.announcement.lock();
-    let Some(known @ Announcement { stamp, heard, .. }) = known else {
-        return Box::pin(ask(link.clone(), uri.clone(), timeouts)).await;
-    };
-    if stamp.is_some() && heard.elapsed() >= Stamp::REFRESH_AFTER {
-        // An old stamp is safe, so this payment does not wait for the new one.
-        *link.announcement.lock() = Some(known.renewed());
-        tokio::spawn(ask(link.clone(), uri.clone(), timeouts));
-    }
-    Ok(stamp)
+/// The question for a stamp. Its failure says nothing of any payment.
+#[derive(Clone)]
+pub(super) struct Question {
+    pub(super) uri: Uri,
+    pub(super) timeouts: Timeouts,
+    /// The app has said that there is an edge, so a stranger cannot say otherwise.
+    pub(super) is_for_an_edge: bool,
 }
 
-async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
-    let (mut head, body) = Request::new(Body::empty()).into_parts();
-    head.method = Query::METHOD;
-    head.uri = uri;
-    head.headers.insert(payment::QUERY, Query::Stamp.into());
-    let answer =
-        link.send(&head, crate::semantics::profile(&head.method, &head.headers), body, timeouts).await;
-    let answer = answer.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
-    if Verdict::from_headers(answer.headers()).is_some() {
-        return Err(edge_error(Outcome::NotProcessed, answer).await);
-    }
-    // These speak of this one question, and an edge or a proxy in front of it can give them too.
-    match answer.status().as_u16() {
-        414 | 431 => {
-            let cause = "the request's URI is too long for its server";
-            return Err(
-                Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(answer.status())
-            );
+impl Question {
+    /// For a handle that can never take another stamp: that is new, and so is the list of shards that work.
+    pub(super) async fn new_answer(self, link: &Link) -> Result<Ledger, Failure> {
+        if link.announcement.lock().is_some_and(|announcement| announcement.may_be_outdated()) {
+            return Box::pin(self.ask(link.clone())).await;
         }
-        400 | 408 | 429 | 500 | 502..=504 => return Ok(None),
-        _ => {}
+        self.answer(link).await
     }
-    let stamp = Stamp::from_headers(answer.headers()).filter(|_| answer.status() == StatusCode::NO_CONTENT);
-    *link.announcement.lock() = Some(Announcement::new(stamp));
-    if stamp.is_some() {
-        hear(&link, &answer);
+
+    pub(super) async fn answer(self, link: &Link) -> Result<Ledger, Failure> {
+        let known = *link.announcement.lock();
+        let Some(known @ Announcement { stamp, heard, .. }) = known else {
+            return Box::pin(self.ask(link.clone())).await;
+        };
+        if stamp.is_some() && heard.elapsed() >= Stamp::REFRESH_AFTER {
+            // An old stamp is safe, so this payment does not wait for the new one.
+            *link.announcement.lock() = Some(known.renewed());
+            tokio::spawn(self.ask(link.clone()));
+        }
+        Ok(stamp.map_or(Ledger::Absent, Ledger::Kept))
     }
-    Ok(stamp)
+
+    async fn ask(self, link: Link) -> Result<Ledger, Failure> {
+        let (mut head, body) = Request::new(Body::empty()).into_parts();
+        head.method = Query::METHOD;
+        head.uri = self.uri;
+        head.headers.insert(payment::QUERY, Query::Stamp.into());
+        say_wary(&link, &mut head.headers);
+        let profile = crate::semantics::profile(&head.method, &head.headers);
+        let answer = link.send(&head, profile, body, self.timeouts).await;
+        let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
+        match Verdict::from_headers(answer.headers()) {
+            Some(Verdict::Unavailable) => return Err(Failure::unavailable(answer).await),
+            Some(_) => {
+                return Err(Failure {
+                    error: edge_error(Outcome::NotProcessed, answer).await,
+                    remedy: Remedy::None,
+                });
+            }
+            None => {}
+        }
+        let status = answer.status();
+        if status == StatusCode::NO_CONTENT
+            && let Some(stamp) = Stamp::from_headers(answer.headers())
+        {
+            *link.announcement.lock() = Some(Announcement::new(Some(stamp)));
+            hear(&link, &answer);
+            return Ok(Ledger::Kept(stamp));
+        }
+        let is_for_an_edge = self.is_for_an_edge || link.has_ledger();
+        let wait = retry_after(answer.headers());
+        let remedy = match status.as_u16() {
+            414 | 431 => {
+                let cause = "the request's URI is too long for its server";
+                let error = Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(status);
+                return Err(Failure { error, remedy: Remedy::None });
+            }
+            _ if link.peer_is_larkwire() => None,
+            429 | 502..=504 if is_for_an_edge => Some(Remedy::AwaitLedger(wait)),
+            400 | 408 | 429 | 500 | 502..=504 => Some(Remedy::BackOff(wait)),
+            _ if is_for_an_edge => Some(Remedy::BackOff(wait)),
+            _ => None,
+        };
+        let Some(remedy) = remedy else {
+            *link.announcement.lock() = Some(Announcement::new(None));
+            return Ok(Ledger::Absent);
+        };
+        let cause = format!(
+            "the question for the ledger's stamp was answered {status}: if {} is a proxy, its edge must be up, and \
+             must get each OPTIONS request that has a `larkwire-query` header",
+            link.target.address
+        );
+        let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause).with_status(status);
+        Ok(Ledger::NotKnown(Failure { error, remedy }))
+    }
+}
+
+/// Tells an edge that may be behind a proxy that it can name slots to this client.
+pub(super) fn say_wary(link: &Link, request: &mut HeaderMap) {
+    if !link.peer_is_larkwire() {
+        request.insert(relays::WARY, FLAG);
+    }
 }

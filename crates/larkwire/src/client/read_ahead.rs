@@ -24,9 +24,8 @@ pub(super) async fn read_ahead(mut body: Body, length: u64, deadline: Instant) -
         let has_trailers = collected.trailers().is_some();
         return Ok(if has_trailers { Body::new(collected) } else { collected.to_bytes().into() });
     }
-    let Some(first) = body.frame().now_or_never() else { return Ok(body) };
-    let short = || Error::new(Outcome::NotProcessed, ErrorKind::Body, "the body is shorter than it declared");
-    let first = first.ok_or_else(short)?.map_err(unsent)?;
+    let Some(Some(first)) = body.frame().now_or_never() else { return Ok(body) };
+    let first = first.map_err(unsent)?;
     Ok(match first.data_ref() {
         Some(data) if data.len() as u64 == length && body.is_end_stream() => data.clone().into(),
         _ => Body::new(Begun { first: Some(first), length, rest: body }),

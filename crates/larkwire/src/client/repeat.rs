@@ -5,6 +5,7 @@ use http::request::Parts;
 use larkwire_h3::Profile;
 
 use crate::payment::Handle;
+use crate::semantics::overrides_method;
 
 /// A request extension for a PUT or DELETE that does no harm if a copy of it runs late, after later requests.
 ///
@@ -14,10 +15,12 @@ use crate::payment::Handle;
 #[derive(Clone, Copy, Debug)]
 pub struct SafeToRunLate;
 
-/// What is proved about a call's attempts so far. It only ever rises.
+/// What is proved about a call's attempts so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Past {
     NoneRan,
+    /// None ran, unless one that was left open does. This alone can be taken back, once all of those are refused.
+    LeftOpen,
     /// A later "not processed" is about that attempt alone.
     MayHaveRun,
     /// The app has a response's head, and may have acted on it.
@@ -36,7 +39,7 @@ pub(super) enum Hop {
 /// What makes a second run of a request harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Safeguard {
-    /// It has no effect.
+    /// It has no effect: its method is safe, and neither a key nor another method in a header says otherwise.
     Read,
     /// A ledger holds its key to one run.
     Ledger,
@@ -50,7 +53,7 @@ impl Safeguard {
     pub(super) fn of(head: &Parts, profile: Profile, handle: Option<&Handle>) -> Self {
         if handle.is_some_and(|handle| handle.stamp().is_some()) {
             Self::Ledger
-        } else if profile.is_read() {
+        } else if profile.is_harmless() && !head.headers.keys().any(|name| overrides_method(name.as_ref())) {
             Self::Read
         } else if head.method.is_idempotent() && head.extensions.get::<SafeToRunLate>().is_some() {
             Self::Mark

@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Response, StatusCode};
+use http::header::RETRY_AFTER;
+use http::{HeaderMap, Response, StatusCode};
 
 use super::backoff::{doubled, jittered};
 use super::link::Link;
 use crate::deadline::Deadline;
+use crate::payment::SLOTS;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.
@@ -38,7 +40,9 @@ pub(super) enum Remedy {
     BackOff(Duration),
     /// The edge is overloaded. Back off, and only within the [`RetryBudget`].
     Shed,
-    /// An earlier attempt is still running. Ask for its result after so long.
+    /// Back off, for as long as the deadline allows. Only payments get this, and a failover ends within their deadline.
+    AwaitLedger(Duration),
+    /// Ask the same edge after so long: an earlier attempt is still running, or the client is over a rate limit.
     AskAgain(Duration),
 }
 
@@ -56,6 +60,21 @@ impl Failure {
         };
         Self { error, remedy }
     }
+
+    /// For an edge's word that it cannot take a request or a question now. The reason decides whether to wait or move.
+    pub(super) async fn unavailable(refusal: Response<Body>) -> Self {
+        let wait = retry_after(refusal.headers());
+        let names_slots = refusal.headers().contains_key(SLOTS);
+        let error = edge_error(Outcome::NotProcessed, refusal).await;
+        let is_ledger_down = error.refusal().is_some_and(|(_, reason)| reason.starts_with(b"ledger_down:"));
+        let remedy = match error.status() {
+            // Another edge would grant a new burst.
+            Some(StatusCode::TOO_MANY_REQUESTS) => Remedy::AskAgain(wait.max(Duration::from_secs(1))),
+            _ if is_ledger_down || names_slots => Remedy::AwaitLedger(wait),
+            _ => Remedy::BackOff(wait),
+        };
+        Self { error, remedy }
+    }
 }
 
 /// One request's failures so far.
@@ -65,6 +84,7 @@ pub(super) struct RetryPolicy {
     /// A bad network can silence any number of connections to these, through no fault of the request.
     silent_edges: Vec<SocketAddr>,
     pub(super) refusals: u32,
+    ledger_waits: u32,
 }
 
 impl RetryPolicy {
@@ -88,6 +108,10 @@ impl RetryPolicy {
                     .then_some(Duration::ZERO);
             }
             Remedy::AskAgain(at_least) => return Some(at_least + jittered(REFUSAL_PAUSES[0])),
+            Remedy::AwaitLedger(at_least) => {
+                self.ledger_waits += 1;
+                return Some(at_least + jittered(doubled(REFUSAL_PAUSES, self.ledger_waits - 1)));
+            }
             Remedy::BackOff(at_least) => at_least,
             Remedy::Shed => Duration::ZERO,
         };
@@ -147,4 +171,9 @@ pub(super) fn refused(outcome: Outcome, status: StatusCode, explanation: &[u8]) 
         words => format!("the edge answered {status}: {}", words.escape_ascii()),
     };
     Error::new(outcome, ErrorKind::Rejected, cause).with_status(status)
+}
+
+pub(super) fn retry_after(refusal: &HeaderMap) -> Duration {
+    let seconds = refusal.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    Duration::from_secs(seconds.map_or(0, |seconds: u32| seconds.into()))
 }

@@ -107,6 +107,15 @@ impl Upload {
         }
     }
 
+    /// Whether it can be sent again however much of it is read.
+    pub(super) fn is_sure_to_be_kept(&self) -> bool {
+        let Self::Stream(recording) = self else { return true };
+        let recording = recording.lock();
+        recording.kept.is_some()
+            && (recording.has_ended()
+                || recording.length.is_some_and(|length| length <= recording.limit as u64))
+    }
+
     /// Whether the source has given all that it has, so that two attempts need not share it.
     pub(super) fn has_ended(&self) -> bool {
         match self {

@@ -107,6 +107,32 @@ async fn each_edge_is_judged_by_its_own_certificate() {
     assert!(second.hosts_seen.lock().is_empty());
 }
 
+#[tokio::test]
+async fn a_host_that_is_added_to_the_certificate_is_served_and_a_foreign_one_costs_one_handshake() {
+    let key = rcgen::KeyPair::generate().unwrap();
+    let issue = |name: &str| {
+        let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned(), name.to_owned()]).unwrap();
+        let root = names.self_signed(&key).unwrap().pem();
+        (ServerTls::from_pem(root.as_bytes(), key.serialize_pem().as_bytes()).unwrap(), root)
+    };
+    let edge = Edge::named(&[]);
+    for builder in edge.clients() {
+        let [(old, old_root), (new, new_root)] = ["api.test", "new.test"].map(issue);
+        let client = builder.root_pem(old_root + &new_root).build().unwrap();
+        edge.server.set_tls(old);
+        client.send(get("api.test")).await.unwrap();
+        assert_foreign(client.send(get("new.test")).await, Outcome::NotProcessed);
+        assert_eq!(client.stats().connections, 1);
+        edge.server.set_tls(new);
+        client.close().await;
+        let (first, second) = tokio::join!(client.send(get("new.test")), client.send(get("new.test")));
+        first.and(second).unwrap();
+        let before = client.stats().connections;
+        assert_foreign(client.send(get("other.test")).await, Outcome::NotProcessed);
+        assert_eq!(client.stats().connections, before);
+    }
+}
+
 #[test]
 fn a_listed_host_is_one_name() {
     for bad in ["", "https://api.test", "api.test:443", "*.api.test", "a b"] {

@@ -1,15 +1,17 @@
 //! A network that lets UDP through at 200 kbit/s.
 
+use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use http::{Request, Response};
+use http::{Method, Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::net::{Datagram, Network, Socket, Transmit, Udp};
@@ -55,14 +57,13 @@ impl Socket for Policed {
     }
 }
 
-fn start(network: Arc<dyn Network>, body: fn() -> Body) -> (Server, Client) {
+fn start(network: Arc<dyn Network>, body: fn(&Method) -> Body) -> (Server, Client) {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let (root, key) = (made.cert.pem(), made.signing_key.serialize_pem());
     let server = Server::builder(ServerTls::from_pem(root.as_bytes(), key.as_bytes()).unwrap());
-    let service =
-        tower::service_fn(
-            move |_: Request<Body>| async move { Ok::<_, larkwire::Error>(Response::new(body())) },
-        );
+    let service = tower::service_fn(move |request: Request<Body>| {
+        ready(Ok::<_, larkwire::Error>(Response::new(body(request.method()))))
+    });
     let server =
         server.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap();
     let client = Client::builder()
@@ -81,7 +82,7 @@ async fn fetch(client: &Client) -> usize {
 
 #[tokio::test]
 async fn tiles_that_policed_udp_could_not_bring_in_time_come_over_tcp() {
-    let (_server, client) = start(Arc::new(Policer), || vec![7; TILE_BYTES].into());
+    let (_server, client) = start(Arc::new(Policer), |_| vec![7; TILE_BYTES].into());
     // They would take 80 s.
     assert_eq!(join_all((0..100).map(|_| fetch(&client))).await, [TILE_BYTES; 100]);
     tokio::time::sleep(Duration::from_secs(3)).await;
@@ -89,14 +90,32 @@ async fn tiles_that_policed_udp_could_not_bring_in_time_come_over_tcp() {
     assert!(client.connection().is_none(), "QUIC's handshake still works, and must not lure it back");
 }
 
+fn paced() -> Body {
+    Body::new(StreamBody::new(futures_util::stream::iter(0..80).then(async |_| {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        Ok::<_, io::Error>(Frame::data(Bytes::from(vec![7; 2500])))
+    })))
+}
+
+#[tokio::test]
+async fn a_read_that_its_backend_paces_runs_once_and_stays_on_quic() {
+    static RUNS: AtomicUsize = AtomicUsize::new(0);
+    let (_server, client) = start(Arc::new(Udp), |method| {
+        if method == Method::OPTIONS {
+            return vec![0; TILE_BYTES].into();
+        }
+        RUNS.fetch_add(1, SeqCst);
+        paced()
+    });
+    client.connect().await.unwrap();
+    let before = client.stats();
+    assert_eq!(fetch(&client).await, 200_000);
+    assert_eq!((RUNS.load(SeqCst), client.stats().tcp_connections), (1, before.tcp_connections));
+}
+
 #[tokio::test]
 async fn a_response_that_is_as_slow_over_tcp_stays_on_quic() {
-    let (_server, client) = start(Arc::new(Udp), || {
-        Body::new(StreamBody::new(futures_util::stream::iter(0..80).then(async |_| {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            Ok::<_, io::Error>(Frame::data(Bytes::from(vec![7; 2500])))
-        })))
-    });
+    let (_server, client) = start(Arc::new(Udp), |_| paced());
     client.connect().await.unwrap();
     let before = client.stats();
     assert_eq!(fetch(&client).await, 200_000);

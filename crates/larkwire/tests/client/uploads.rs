@@ -1,9 +1,13 @@
 //! An upload arrives as the app gave it, or the app is told.
 
+use std::future::pending;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
 use bytes::Bytes;
 use futures_util::stream;
 use http::{HeaderMap, Request, Response, Version};
-use http_body::Frame;
+use http_body::{Frame, SizeHint};
 use http_body_util::{BodyExt, Full, StreamBody};
 use larkwire::{Body, Client, Server};
 use tokio::net::TcpListener;
@@ -106,4 +110,56 @@ async fn trailers_arrive_over_http1_or_fail_their_request() {
     assert_eq!(sent(&[announced, sized]).await.unwrap(), "50 and 1");
     assert_eq!(sent(&[]).await, None);
     assert_eq!(sent(&[sized]).await, None);
+}
+
+/// Declares one length, and gives so many pieces of 10,000 bytes.
+struct File {
+    declared: u64,
+    pieces: u64,
+}
+
+impl http_body::Body for File {
+    type Data = Bytes;
+    type Error = std::io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<std::io::Result<Frame<Bytes>>>> {
+        let Some(left) = self.pieces.checked_sub(1) else { return Poll::Ready(None) };
+        self.pieces = left;
+        Poll::Ready(Some(Ok(Frame::data(vec![7; 10_000].into()))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.pieces == 0
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.declared)
+    }
+}
+
+#[tokio::test]
+async fn a_source_that_gives_more_or_less_than_it_declared_never_arrives_whole() {
+    for wire in WIRES {
+        let (lengths, mut stored) = mpsc::unbounded_channel();
+        let (client, _server) = client_of(wire, move |request| {
+            let lengths = lengths.clone();
+            async move {
+                let Ok(body) = request.into_body().bytes(usize::MAX).await else { return pending().await };
+                lengths.send(body.len() as u64).unwrap();
+                Response::default()
+            }
+        })
+        .await;
+        for declared in [0, 10, 60] {
+            for pieces in [0, 5, 10, 11, 60, 61] {
+                let file = File { declared: declared * 10_000, pieces };
+                let sent = client.send(post("/", Body::new(file))).await;
+                assert_eq!(sent.is_ok(), pieces == declared, "{wire:?}: {pieces} of {declared}");
+                assert_eq!(stored.try_recv().ok(), (pieces == declared).then_some(declared * 10_000));
+            }
+        }
+    }
 }

@@ -150,7 +150,8 @@ async fn seen_on_each_wire(adjust: impl Fn(&mut Request<Body>)) -> Vec<Bytes> {
         let authority = request.uri().authority().map(|authority| authority.as_str()).or(host).unwrap();
         let names = [payment::KEY, payment::SECRET, payment::STAMP, HeaderName::from_static("connection")];
         let present = names.map(|name| request.headers().contains_key(name));
-        Response::new(format!("{authority} {present:?}").into())
+        let marked = Response::builder().header("larkwire-upload", "over");
+        marked.body(format!("{authority} {present:?}").into()).unwrap()
     };
     let site = Site::new();
     let server = site.serve_with(describe);

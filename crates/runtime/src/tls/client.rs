@@ -98,8 +98,7 @@ impl ClientTls {
 
     fn with_sessions(mut self, count: usize) -> Self {
         let sessions = Arc::new(Sessions::new(count));
-        Arc::make_mut(&mut self.config).resumption =
-            rustls::client::Resumption::store(sessions.general.clone());
+        Arc::make_mut(&mut self.config).resumption = rustls::client::Resumption::store(sessions.clone());
         Self { sessions: Some(sessions), ..self }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkwire_h3::EarlySettings;
 use larkwire_h3::quic::EarlyData;
@@ -15,20 +16,24 @@ use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, Tls12ClientSessionValue, Tls13ClientSessionValue,
 };
 use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::time::Instant;
 
 /// An address that turns early data down this often in a row is most likely several edges behind a balancer...
 const MISSES: u32 = 2;
 /// ...where each try costs a full handshake, so only one dial in so many tries again.
 const DIALS_PER_TRY: u32 = 16;
+/// How long after its handshake a connection's ticket may come.
+const LATEST_TICKET: Duration = Duration::from_secs(5);
 
 /// A client's tickets.
 #[derive(Debug)]
 pub(super) struct Sessions {
     /// Those that admit no early data, and all that come over TCP.
-    pub(super) general: Arc<ClientSessionMemoryCache>,
+    general: ClientSessionMemoryCache,
     /// The newest first.
     early: Mutex<VecDeque<EarlyTicket>>,
     most_early: usize,
+    last_forgot: Mutex<Option<Instant>>,
 }
 
 #[derive(Debug)]
@@ -71,22 +76,63 @@ pub struct Resumption {
 impl Sessions {
     pub(super) fn new(count: usize) -> Self {
         Self {
-            general: Arc::new(ClientSessionMemoryCache::new(count)),
+            general: ClientSessionMemoryCache::new(count),
             early: Mutex::default(),
             most_early: count / 8,
+            last_forgot: Mutex::default(),
         }
     }
 
     pub(super) fn forget(&self, name: &ServerName<'static>) {
+        *self.last_forgot.lock() = Some(Instant::now());
         while self.general.take_tls13_ticket(name).is_some() {}
         self.general.remove_tls12_session(name);
         self.early.lock().retain(|early| early.name != *name);
+    }
+
+    /// A connection that is forgotten may have tickets on their way, which would bring its certificate back.
+    fn takes_tickets(&self) -> bool {
+        self.last_forgot.lock().is_none_or(|forgot| forgot.elapsed() > LATEST_TICKET)
     }
 
     fn take_early(&self, is_wanted: impl Fn(&EarlyTicket) -> bool) -> Option<EarlyTicket> {
         let mut early = self.early.lock();
         let at = early.iter().position(is_wanted)?;
         early.remove(at)
+    }
+}
+
+/// The view of TCP connections.
+impl ClientSessionStore for Sessions {
+    fn insert_tls13_ticket(&self, name: ServerName<'static>, ticket: Tls13ClientSessionValue) {
+        if self.takes_tickets() {
+            self.general.insert_tls13_ticket(name, ticket);
+        }
+    }
+
+    fn take_tls13_ticket(&self, name: &ServerName<'static>) -> Option<Tls13ClientSessionValue> {
+        self.general.take_tls13_ticket(name)
+    }
+
+    fn set_kx_hint(&self, name: ServerName<'static>, group: NamedGroup) {
+        self.general.set_kx_hint(name, group);
+    }
+
+    fn kx_hint(&self, name: &ServerName<'_>) -> Option<NamedGroup> {
+        self.general.kx_hint(name)
+    }
+
+    // These come within the handshake.
+    fn set_tls12_session(&self, name: ServerName<'static>, session: Tls12ClientSessionValue) {
+        self.general.set_tls12_session(name, session);
+    }
+
+    fn tls12_session(&self, name: &ServerName<'_>) -> Option<Tls12ClientSessionValue> {
+        self.general.tls12_session(name)
+    }
+
+    fn remove_tls12_session(&self, name: &ServerName<'static>) {
+        self.general.remove_tls12_session(name);
     }
 }
 
@@ -123,6 +169,9 @@ impl Resumption {
 
 impl ClientSessionStore for Resumption {
     fn insert_tls13_ticket(&self, name: ServerName<'static>, ticket: Tls13ClientSessionValue) {
+        if !self.sessions.takes_tickets() {
+            return;
+        }
         if ticket.max_early_data_size() == 0 {
             return self.sessions.general.insert_tls13_ticket(name, ticket);
         }

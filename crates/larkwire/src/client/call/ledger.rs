@@ -4,15 +4,21 @@ use std::time::Duration;
 
 use super::Call;
 use crate::client::link::Link;
-use crate::client::payments;
+use crate::client::payments::{self, Ledger, Question};
 use crate::client::retry::{Failure, Remedy, left_behind};
-use crate::payment::{Handle, Stamp};
+use crate::client::worth::Keeper;
+use crate::payment::Handle;
 use crate::{Error, ErrorKind, Outcome};
 
 impl Call {
     /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
     pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        let stamp = self.stamp_of(link, false).await?;
+        let stamp = match self.ledger_of(link, false).await? {
+            Ledger::Kept(stamp) => Some(stamp),
+            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge => return Err(failure),
+            // It goes once, with only its key.
+            Ledger::NotKnown(_) | Ledger::Absent => None,
+        };
         if self.should_redraw(link) {
             self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
         } else if self.may_restamp() {
@@ -36,27 +42,30 @@ impl Call {
         self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
     }
 
-    pub(super) async fn stamp_of(
-        &mut self,
-        link: &Link,
-        must_be_new: bool,
-    ) -> Result<Option<Stamp>, Failure> {
-        let (uri, timeouts) = (&self.head.uri, self.remaining());
-        let ask = async {
-            match must_be_new {
-                true => payments::stamp_and_slots_of(link, uri, timeouts).await,
-                false => payments::stamp_of(link, uri, timeouts).await,
-            }
-        };
-        unless_abandoned(link, ask).await
+    pub(super) fn keeper(&self) -> Keeper {
+        match &self.handle {
+            None => Keeper::Nobody,
+            Some(handle) if handle.stamp().is_some() || self.is_for_an_edge() => Keeper::Edge,
+            Some(_) => Keeper::AnyServer,
+        }
     }
-}
 
-async fn unless_abandoned<T>(link: &Link, ask: impl Future<Output = Result<T, Error>>) -> Result<T, Failure> {
-    let answer = tokio::select! {
-        biased;
-        answer = ask => answer,
-        () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
-    };
-    answer.map_err(|error| Failure::on(link, error))
+    fn is_for_an_edge(&self) -> bool {
+        self.route.context.has_edges && !self.route.context.may_name_plain_servers
+    }
+
+    pub(super) async fn ledger_of(&mut self, link: &Link, must_be_new: bool) -> Result<Ledger, Failure> {
+        let question = Question {
+            uri: self.head.uri.clone(),
+            timeouts: self.remaining(),
+            is_for_an_edge: self.is_for_an_edge(),
+        };
+        let answer =
+            async { if must_be_new { question.new_answer(link).await } else { question.answer(link).await } };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = link.abandoned() => Err(Failure::on(link, left_behind().with_outcome(Outcome::NotProcessed))),
+        }
+    }
 }

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Body as _;
@@ -18,13 +19,14 @@ use larkwire_h3::Profile;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::authority;
-use super::hedge::{Answer, Hedges};
+use super::declared::held_to_its_length;
+use super::hedge::{Answer, End, Hedges};
 use super::latest::{Departure, Latest};
 use super::link::Link;
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
-use super::oversight::{self, SentHandle};
-use super::payments;
+use super::oversight::{self, Peer, SentHandle};
+use super::payments::{self, Ledger};
 use super::prepared::Prepared;
 use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
@@ -55,8 +57,6 @@ pub(super) struct Call {
     prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
     key_is_drawn: bool,
-    /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
-    awaits_shard: bool,
     past: Past,
     /// The status of the last refusal with no verdict, which has been asked about.
     doubted: Option<StatusCode>,
@@ -98,6 +98,7 @@ impl Call {
         }
         let mut call = Self::start(routes, head).map_err(fail)?;
         handle.iter().try_for_each(|handle| head::check_against(&call.head, handle)).map_err(fail)?;
+        body = held_to_its_length(body, &call.head.headers);
         if let (None, Some(length)) = (body.as_bytes(), body.size_hint().exact()) {
             body = Box::pin(read_ahead(body, length, call.deadline)).await.map_err(fail)?;
         }
@@ -150,7 +151,6 @@ impl Call {
             write: None,
             prepared: None,
             key_is_drawn: false,
-            awaits_shard: false,
             past: Past::NoneRan,
             doubted: None,
             timeouts,
@@ -182,7 +182,13 @@ impl Call {
         self.detour = None;
         let (mut response, link) = match answer {
             Ok(answer) => answer,
-            Err(error) => hedges.last_chance().await.ok_or(error)?,
+            Err(error) => match hedges.last_chance().await {
+                End::Answered(answer) => answer,
+                End::Refused(refusal) if self.past() == Past::LeftOpen => {
+                    refusal.ok_or(error.with_outcome(Outcome::NotProcessed))?
+                }
+                End::Refused(_) | End::Unknown => return Err(error),
+            },
         };
         self.past = Past::Answered;
         // A later attempt begins only when the response is read, and the writer of an open upload cannot wait for that.
@@ -242,18 +248,21 @@ impl Call {
     pub(super) async fn prepare(mut self, key: Option<HeaderValue>) -> Result<Prepared, Error> {
         loop {
             let link = self.link().await?;
-            match self.stamp_of(&link, true).await {
-                Ok(stamp) => {
-                    self.keep_detour(&link);
-                    let key_is_drawn = key.is_none();
-                    let handle = match key {
-                        Some(key) => Handle::with_key(key, stamp),
-                        None => Handle::within(payments::open_slots(&link), stamp),
-                    };
-                    return Ok(self.route.context.prepared.add(handle.at(&self.head.uri), key_is_drawn));
+            let stamp = match self.ledger_of(&link, true).await {
+                Ok(Ledger::Kept(stamp)) => Some(stamp),
+                Ok(Ledger::Absent) => None,
+                Ok(Ledger::NotKnown(failure)) | Err(failure) => {
+                    self.recover(&link, failure).await?;
+                    continue;
                 }
-                Err(failure) => self.recover(&link, failure).await?,
-            }
+            };
+            self.keep_detour(&link);
+            let key_is_drawn = key.is_none();
+            let handle = match key {
+                Some(key) => Handle::with_key(key, stamp),
+                None => Handle::within(payments::open_slots(&link), stamp),
+            };
+            return Ok(self.route.context.prepared.add(handle.at(&self.head.uri), key_is_drawn));
         }
     }
 
@@ -264,7 +273,7 @@ impl Call {
     }
 
     fn may_have_run(&self) -> bool {
-        self.past() >= Past::MayHaveRun
+        self.past() != Past::NoneRan
     }
 
     /// A stream's head says nothing of its upload.
@@ -319,6 +328,12 @@ impl Call {
     /// A link to a server that speaks for the request's host.
     pub(super) async fn link(&mut self) -> Result<Link, Error> {
         let link = self.any_link().await?;
+        let Err(foreign) = authority::check(&self.head, &link, &self.route.context) else { return Ok(link) };
+        if !authority::is_worth_a_handshake(&link, &self.route.context) {
+            return Err(self.fail(foreign));
+        }
+        self.route.forget(&Peer::of(&link, &self.route.context));
+        let link = Box::pin(self.any_link()).await?;
         authority::check(&self.head, &link, &self.route.context).map_err(|error| self.fail(error))?;
         Ok(link)
     }
@@ -385,8 +400,12 @@ impl Call {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
+            if handle.stamp().is_some() {
+                payments::say_wary(link, headers);
+            }
             if self.key_is_drawn && !self.may_have_run() && handle.stamp().is_some() {
-                let drawn = if self.prepared.is_some() { Drawn::Fixed } else { Drawn::Steerable };
+                let can_draw_again = self.prepared.is_none() && self.body.is_sure_to_be_kept();
+                let drawn = if can_draw_again { Drawn::Steerable } else { Drawn::Fixed };
                 headers.insert(payment::DRAWN, drawn.into());
             }
         }
@@ -431,15 +450,26 @@ impl Call {
                 return Err(Failure { error: left_behind(), remedy: Remedy::None });
             }
             way = this.way_round_sickness(link) => {
-                hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
+                self.leave_open(attempt, link, hedges);
                 return Err(self.go_round(link, way));
             }
             () = leave => {
-                hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
-                Err(left_behind())
+                self.leave_open(attempt, link, hedges);
+                // Whether it has run is now for `hedges` to say.
+                Err(left_behind().with_outcome(Outcome::NotProcessed))
             }
         };
         self.judge(link, sent.map_err(|error| Failure::on(link, error))?).await
+    }
+
+    fn leave_open(
+        &mut self,
+        attempt: BoxFuture<'static, Result<Response<Body>, Error>>,
+        link: &Link,
+        hedges: &Hedges,
+    ) {
+        self.past = self.past.max(Past::LeftOpen);
+        hedges.keep(attempt, link.clone(), self.terms(true), self.deadline);
     }
 
     async fn outlasts_a_silence(&self, link: &Link) {
@@ -468,7 +498,7 @@ impl Call {
         self.set_departure(self.may_have_run());
         let is_safe = self.may_send_after(self.past());
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
-        let is_patient = self.handle.is_some() && (self.may_have_run() || self.awaits_shard);
+        let is_patient = self.handle.is_some() && self.may_have_run();
         let pause = self.policy.pause_for(link.target.address, error.kind(), remedy, is_patient);
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));
@@ -477,7 +507,7 @@ impl Call {
             return self.follow_the_others(link).await.then_some(()).ok_or_else(|| self.fail(error));
         }
         tracing::debug!(%error, ?pause, "sending a request again");
-        if matches!(remedy, Remedy::BackOff(_) | Remedy::Shed) {
+        if matches!(remedy, Remedy::BackOff(_) | Remedy::AwaitLedger(_) | Remedy::Shed) {
             // Turns are taken, since the fault may be in either edge.
             let was_on_detour = self.detour.take().is_some();
             if !was_on_detour {
@@ -493,7 +523,9 @@ impl Call {
             sleep(pause).await;
         }
         self.waiting_since = (resumes.elapsed() < SUSPENSION).then(|| match remedy {
-            Remedy::BackOff(asked_for) | Remedy::AskAgain(asked_for) => failed + asked_for,
+            Remedy::BackOff(asked_for) | Remedy::AwaitLedger(asked_for) | Remedy::AskAgain(asked_for) => {
+                failed + asked_for
+            }
             Remedy::Resend => link.quiet_since(),
             Remedy::Shed | Remedy::None => failed,
         });

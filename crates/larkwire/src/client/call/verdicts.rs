@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use http::header::RETRY_AFTER;
 use http::{Response, StatusCode};
 
 use super::Call;
 use super::head::is_query;
 use crate::client::link::Link;
-use crate::client::payments;
+use crate::client::payments::{self, Ledger};
 use crate::client::repeat::{Hop, Past, Safeguard};
-use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused};
+use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused, retry_after};
+use crate::client::worth::{Terms, Worth};
 use crate::payment::{self, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -23,23 +23,28 @@ impl Call {
     ) -> Result<Response<Body>, Failure> {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
-        let verdict = match Verdict::from_headers(response.headers()) {
-            Some(verdict) if Box::pin(self.is_an_edge(link)).await => verdict,
-            _ => return self.unless_it_hides_a_run(link, response),
+        let heeds_verdicts =
+            response.headers().contains_key(payment::VERDICT) && Box::pin(self.is_an_edge(link)).await;
+        let (verdict, hop) = match self.terms(heeds_verdicts).weigh(link, &response) {
+            Worth::Verdict(verdict, hop) => (verdict, hop),
+            Worth::Result => return Ok(response),
+            Worth::MayHideARun | Worth::Nothing if is_query(&self.head) => return Ok(response),
+            worth @ (Worth::MayHideARun | Worth::Nothing) => return Err(self.doubt(worth, &response)),
         };
         // A refusal speaks for one copy, and a proxy may have sent another.
-        if link.hop_of(response.headers()) == Hop::Relayed {
+        if hop == Hop::Relayed {
             self.past = self.past.max(Past::MayHaveRun);
         }
-        let retry_after = retry_after(&response);
+        let retry_after = retry_after(response.headers());
         payments::hear(link, &response);
         let status = response.status();
-        self.awaits_shard = response.headers().contains_key(payment::SLOTS);
         let (outcome, remedy) = match verdict {
-            Verdict::Unavailable if self.awaits_shard && self.should_redraw(link) => {
+            Verdict::Unavailable
+                if response.headers().contains_key(payment::SLOTS) && self.should_redraw(link) =>
+            {
                 (NotProcessed, Remedy::Resend)
             }
-            Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
+            Verdict::Unavailable => return Err(Box::pin(Failure::unavailable(response)).await),
             _ if is_query(&self.head) => return Ok(response),
             Verdict::Stale => return Err(Box::pin(self.stale(response)).await),
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
@@ -70,13 +75,21 @@ impl Call {
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
-    /// Another server can pass on the verdict of a call of its own, which says nothing of this request.
+    pub(super) fn terms(&self, heeds_verdicts: bool) -> Terms {
+        Terms {
+            safeguard: self.safeguard(),
+            keeper: self.keeper(),
+            another_may_have_run: self.may_have_run(),
+            heeds_verdicts,
+        }
+    }
+
     async fn is_an_edge(&mut self, link: &Link) -> bool {
         self.route.context.has_edges
             || is_query(&self.head)
-            // Its settings have said that it has yet to reach its ledger.
-            || link.quic().is_some() && link.announcement.lock().is_none()
-            || self.stamp_of(link, false).await.is_ok_and(|stamp| stamp.is_some())
+            // It says so even before it has reached its ledger.
+            || link.quic().is_some_and(|it| it.peer_setting(payment::SETTING_LEDGER_ID).is_some())
+            || matches!(self.ledger_of(link, false).await, Ok(Ledger::Kept(_)))
     }
 
     async fn stale(&self, refusal: Response<Body>) -> Failure {
@@ -94,36 +107,20 @@ impl Call {
         Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
     }
 
-    /// A response with no verdict is the outcome, unless it is a refusal and another copy may have run.
-    fn unless_it_hides_a_run(
-        &mut self,
-        link: &Link,
-        response: Response<Body>,
-    ) -> Result<Response<Body>, Failure> {
-        let (status, safeguard) = (response.status(), self.safeguard());
-        // A payment has no stamp if a proxy has answered the question for one.
-        let is_for_an_edge = self.handle.is_some() && self.route.context.has_edges;
-        let may_be_a_proxys = (safeguard == Safeguard::Ledger || is_for_an_edge && status.is_server_error())
-            && link.may_be_a_proxys_own(&response);
-        let may_hide_a_run = may_be_a_proxys || self.may_have_run() && safeguard.may_hide_a_run(status);
-        if is_query(&self.head) || !may_hide_a_run {
-            return Ok(response);
-        }
-        let remedy = if self.doubted.replace(status) != Some(status) && safeguard == Safeguard::Ledger {
+    /// For a response with no verdict that is not the result.
+    fn doubt(&mut self, worth: Worth, response: &Response<Body>) -> Failure {
+        let status = response.status();
+        let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
+        {
             // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
             Remedy::Resend
-        } else if may_be_a_proxys && status.is_server_error() {
-            Remedy::BackOff(retry_after(&response))
+        } else if worth == Worth::Nothing && status.is_server_error() {
+            Remedy::BackOff(retry_after(response.headers()))
         } else {
             Remedy::None
         };
         let cause = format!("this attempt was answered {status}, but the request may have run");
         let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
-        Err(Failure { error, remedy })
+        Failure { error, remedy }
     }
-}
-
-fn retry_after(response: &Response<Body>) -> Duration {
-    let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-    Duration::from_secs(seconds.map_or(0, |seconds: u32| seconds.into()))
 }

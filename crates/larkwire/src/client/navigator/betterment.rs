@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use super::action::{Action, Direction, Haste, LinkId, Transport};
 use super::board::{Board, Stage};
-use super::progress::{Finding, Watch};
+use super::event::Measurement;
+use super::progress::{Finding, MOST_SCRAPS, Watch};
 use super::search::{Found, Search};
 use super::survey::Survey;
 use super::suspicion::PING_INTERVAL;
-use super::vitals::Traffic;
 use crate::client::backoff::doubled;
 
 /// How long each try at returning from TCP to QUIC waits for a handshake.
@@ -50,26 +50,34 @@ enum Redial {
 }
 
 enum Attempt {
-    SeekingQuic {
-        search: Box<Search>,
-        until: Instant,
-    },
-    QuicOnProbation {
-        link: LinkId,
-        next_ping: Instant,
-        until: Instant,
-    },
-    /// With the direction in which QUIC is slow and its best rate, if TCP has to beat that.
-    DiallingTcp {
-        link: LinkId,
-        to_beat: Option<(Direction, f64)>,
-    },
-    MeasuringTcp {
-        link: LinkId,
-        direction: Direction,
-        to_beat: f64,
-        before: Traffic,
-    },
+    SeekingQuic { search: Box<Search>, until: Instant },
+    QuicOnProbation { link: LinkId, next_ping: Instant, until: Instant },
+    DiallingTcp { link: LinkId, trial: Option<Trial> },
+    MeasuringTcp { link: LinkId, trial: Trial },
+}
+
+/// What a measurement must show before TCP is taken.
+#[derive(Clone, Copy)]
+enum Trial {
+    /// TCP is much faster in this direction than QUIC, whose best rate this was.
+    Outruns(Direction, f64),
+    /// QUIC brings only scraps, even when it is asked for more.
+    StaysStarved,
+}
+
+impl Trial {
+    fn direction(self) -> Direction {
+        match self {
+            Self::Outruns(direction, _) => direction,
+            Self::StaysStarved => Direction::Down,
+        }
+    }
+
+    fn is_passed_by(self, Measurement { tcp_bytes, quic_bytes, took }: Measurement) -> bool {
+        let Self::Outruns(_, best) = self else { return quic_bytes < 4 * MOST_SCRAPS };
+        let rate = if took < BURST { best } else { best.max(quic_bytes as f64 / took.as_secs_f64()) };
+        tcp_bytes as f64 > MARGIN * rate * took.max(BURST).as_secs_f64()
+    }
 }
 
 impl Betterment {
@@ -173,19 +181,20 @@ impl Betterment {
     }
 
     fn try_tcp(&mut self, board: &mut Board, own: LinkId) -> Option<Attempt> {
-        let to_beat = match self.watch.advance(board, own) {
+        let trial = match self.watch.advance(board, own) {
             _ if board.network.shuns_udp(board.now) => None,
-            Some(Finding::Stuck) => {
+            Some(Finding::Starved) if board.settings.has_edges => Some(Trial::StaysStarved),
+            Some(Finding::Stuck | Finding::Starved) => {
                 board.network.on_no_progress(board.now);
                 None
             }
-            // Only an edge can be asked to take bytes that run nothing.
-            Some(Finding::Slow(Direction::Up, _)) if !board.settings.has_edges => return None,
-            Some(Finding::Slow(direction, rate)) => Some((direction, rate)),
+            // Only an edge can be asked to carry bytes that run nothing.
+            Some(Finding::Slow(..)) if !board.settings.has_edges => return None,
+            Some(Finding::Slow(direction, rate)) => Some(Trial::Outruns(direction, rate)),
             None => return None,
         };
         let link = board.dial(board.target(own).clone(), Transport::Tcp, Haste::Usual);
-        Some(Attempt::DiallingTcp { link, to_beat })
+        Some(Attempt::DiallingTcp { link, trial })
     }
 }
 
@@ -214,26 +223,18 @@ impl Attempt {
                     board.wake(*next_ping);
                 }
             }
-            &mut Self::DiallingTcp { link, to_beat } => match (board.stage(link), to_beat) {
+            &mut Self::DiallingTcp { link, trial } => match (board.stage(link), trial) {
                 (Stage::Dialling { .. } | Stage::Reached, _) => {}
                 (Stage::Failed(_), _) => return Poll::Ready(None),
                 (Stage::Open(_), None) => return Poll::Ready(Some(link)),
-                (Stage::Open(_), Some((direction, to_beat))) => {
-                    board.act(Action::Measure { link, beside: own, direction });
-                    *self =
-                        Self::MeasuringTcp { link, direction, to_beat, before: board.vitals(own).traffic };
+                (Stage::Open(_), Some(trial)) => {
+                    board.act(Action::Measure { link, beside: own, direction: trial.direction() });
+                    *self = Self::MeasuringTcp { link, trial };
                 }
             },
-            &mut Self::MeasuringTcp { link, direction, to_beat, before } => {
-                let Some((bytes, took)) = board.measured(link) else { return Poll::Pending };
-                let after = board.vitals(own).traffic;
-                let meanwhile = match direction {
-                    Direction::Up => after.acknowledged_bytes - before.acknowledged_bytes,
-                    Direction::Down => after.received_bytes - before.received_bytes,
-                };
-                let rate =
-                    if took < BURST { to_beat } else { to_beat.max(meanwhile as f64 / took.as_secs_f64()) };
-                if bytes as f64 <= MARGIN * rate * took.max(BURST).as_secs_f64() {
+            &mut Self::MeasuringTcp { link, trial } => {
+                let Some(measurement) = board.measured(link) else { return Poll::Pending };
+                if !trial.is_passed_by(measurement) {
                     return Poll::Ready(None);
                 }
                 let until = board.after_about(POLICED_SPELL);

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use super::action::{Action, Candidate, Haste, LinkId, Transport};
 use super::echo::Echo;
 use super::edges::{Edge, Edges, Lookup, LookupFailure, Target};
-use super::event::DialFailure;
+use super::event::{DialFailure, Measurement};
 use super::network::Network;
 use super::vitals::Vitals;
 use crate::client::backoff::jittered_by;
@@ -69,7 +69,7 @@ pub(super) struct DirectoryNews {
 struct Known {
     candidate: Candidate,
     stage: Stage,
-    measured: Option<(u64, Duration)>,
+    measured: Option<Measurement>,
     directory: Option<DirectoryNews>,
 }
 
@@ -169,7 +169,7 @@ impl Board {
         self.news.echoes.push(echo);
     }
 
-    pub(super) fn on_measured(&mut self, link: LinkId, measured: (u64, Duration)) {
+    pub(super) fn on_measured(&mut self, link: LinkId, measured: Measurement) {
         if let Some(known) = self.links.get_mut(&link) {
             known.measured = Some(measured);
         }
@@ -348,7 +348,7 @@ impl Board {
         self.links[&link].directory
     }
 
-    pub(super) fn measured(&self, link: LinkId) -> Option<(u64, Duration)> {
+    pub(super) fn measured(&self, link: LinkId) -> Option<Measurement> {
         self.links[&link].measured
     }
 

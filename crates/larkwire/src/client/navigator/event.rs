@@ -16,8 +16,7 @@ pub(in crate::client) enum Event {
     Dialled(LinkId, Result<Vitals, DialFailure>),
     LookedUp(Host, Result<Vec<SocketAddr>, LookupFailure>),
     Echo(Echo),
-    /// How many bytes a link carried when it was measured, and in what time.
-    Measured(LinkId, (u64, Duration)),
+    Measured(LinkId, Measurement),
     /// What came of asking a link for the directory.
     Answered(LinkId, Option<Excerpt>),
     /// The app has replaced its edges.
@@ -40,4 +39,12 @@ pub(in crate::client) enum DialFailure {
     /// The edge is overloaded or draining, and more dials would add to its load.
     Refused,
     Untrusted,
+}
+
+/// What a TCP link and the QUIC link beside it carried in the same time.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::client) struct Measurement {
+    pub(in crate::client) tcp_bytes: u64,
+    pub(in crate::client) quic_bytes: u64,
+    pub(in crate::client) took: Duration,
 }

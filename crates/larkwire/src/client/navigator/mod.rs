@@ -46,7 +46,7 @@ use self::board::Board;
 pub(super) use self::board::Settings;
 pub(super) use self::echo::Echo;
 pub(super) use self::edges::{Edge, Edges, LookupFailure, Target};
-pub(super) use self::event::{DialFailure, Event};
+pub(super) use self::event::{DialFailure, Event, Measurement};
 use self::health::Fault;
 use self::lane::Lane;
 use self::parting::Parting;

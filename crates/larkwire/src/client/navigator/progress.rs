@@ -16,13 +16,15 @@ const PERIODS: usize = 6;
 const SLOW: std::ops::Range<f64> = 4_000.0..80_000.0;
 /// A period in which fewer bytes arrive has had no full packet.
 const FULL_PACKET: u64 = 1000;
-const MOST_SCRAPS: u64 = 6 * FULL_PACKET;
+pub(super) const MOST_SCRAPS: u64 = 6 * FULL_PACKET;
 
 pub(super) enum Finding {
     /// Full packets of ours are lost again and again, and only short ones arrive.
     Stuck,
-    /// Bytes have trickled steadily, at best so many a second, or the edge's packets are lost with no progress.
+    /// Bytes have trickled steadily, at best so many a second.
     Slow(Direction, f64),
+    /// The server's packets are lost with no progress. Their size is not known, so chance could explain it.
+    Starved,
 }
 
 /// Runs from a request until the link has been quiet for a while, so an open stream keeps no timer going.
@@ -115,12 +117,7 @@ impl Flow {
 
     fn finding(&self, direction: Direction) -> Option<Finding> {
         if self.starved >= PERIODS {
-            // The size of what the edge has lost is not known, so chance could explain it.
-            return Some(if direction == Direction::Up {
-                Finding::Stuck
-            } else {
-                Finding::Slow(direction, SLOW.start)
-            });
+            return Some(if direction == Direction::Up { Finding::Stuck } else { Finding::Starved });
         }
         // The first may hold a policer's burst.
         let best = self.slow.iter().skip(1).copied().fold(0.0, f64::max);

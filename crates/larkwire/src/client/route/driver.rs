@@ -5,7 +5,6 @@ use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use dns_lookup::LookupError;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
@@ -20,7 +19,7 @@ use super::prober::Prober;
 use super::state::{Job, Shared};
 use crate::client::host::{Host, is_wrong_name};
 use crate::client::link::Link;
-use crate::client::navigator::{DialFailure, Event, LinkId, LookupFailure, Transport};
+use crate::client::navigator::{DialFailure, Event, LinkId, LookupFailure, Measurement, Transport};
 use crate::directory::Excerpt;
 use crate::{Error, ErrorKind, Outcome};
 
@@ -36,7 +35,7 @@ enum Done {
     Reached(LinkId),
     Dialled(LinkId, Transport, Result<Link, Error>),
     LookedUp(Host, Result<Vec<SocketAddr>, LookupError>),
-    Measured(LinkId, (u64, Duration)),
+    Measured(LinkId, Measurement),
     Answered(LinkId, Option<Excerpt>),
 }
 

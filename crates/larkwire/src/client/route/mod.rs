@@ -32,6 +32,7 @@ use super::early::EarlyDial;
 use super::host::Host;
 use super::link::Link;
 use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
+use super::oversight::Peer;
 use super::retry::RetryBudget;
 use super::saved_state::SavedState;
 use crate::{Error, ErrorKind, Outcome};
@@ -111,7 +112,7 @@ impl Routes {
         self.all().iter().flat_map(|route| route.links()).collect()
     }
 
-    fn all(&self) -> Vec<Arc<Route>> {
+    pub(super) fn all(&self) -> Vec<Arc<Route>> {
         let direct = self.direct.lock();
         self.to_edges.iter().chain(direct.iter().map(|(_, route)| route)).cloned().collect()
     }
@@ -207,9 +208,19 @@ impl Route {
         }
     }
 
-    /// Those that take requests, or stand by to.
+    /// See [`Client::forget_peer`](crate::Client::forget_peer).
+    pub(super) fn forget(&self, peer: &Peer) {
+        // Edges share certificates and tickets, and a ticket does not show which certificate it stands for.
+        let edges = if self.context.has_edges { self.names() } else { Default::default() };
+        for name in edges.iter().chain([&peer.name]) {
+            self.context.quic.tls.forget_sessions(name);
+        }
+        self.links().iter().filter(|link| link.certificates() == peer.certificates).for_each(Link::retire);
+    }
+
+    /// All that are open, whether or not they take requests.
     fn links(&self) -> Vec<Link> {
-        self.shared.state.lock().links.values().filter(|link| link.takes_requests()).cloned().collect()
+        self.shared.state.lock().links.values().cloned().collect()
     }
 
     fn tell(&self, event: Event) {

@@ -1,6 +1,7 @@
 //! Frames an HTTP/1.1 upload so that its server never takes less than the app gave for the whole.
 //!
-//! hyper cuts a body to its declared length, and drops the trailers that the head has not named.
+//! hyper cuts a body to its declared length, and drops the trailers that the head has not named. The call has already
+//! made a source of the wrong length fail.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -46,25 +47,17 @@ struct Checked {
 
 impl Checked {
     fn poll_checked(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Frame<Bytes>>, Error>> {
-        let refuse = |cause| Poll::Ready(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Body, cause)));
-        let differs = "the body's length differs from the declared one";
         while let Some(frame) = ready!(Pin::new(&mut self.body).poll_frame(cx)?) {
             let length = frame.data_ref().map_or(0, |data| data.len() as u64);
-            let is_short = frame.is_trailers() && self.left > Some(0);
-            if is_short || self.left.is_some_and(|left| length > left) {
-                return refuse(differs);
-            }
             if frame.trailers_ref().is_some_and(|it| it.keys().any(|name| !self.announced.contains(name))) {
-                return refuse("over HTTP/1.1 the request's `trailer` header must name each of its trailers");
+                let cause = "over HTTP/1.1 the request's `trailer` header must name each of its trailers";
+                return Poll::Ready(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Body, cause)));
             }
-            self.left = self.left.map(|left| left - length);
+            self.left = self.left.map(|left| left.saturating_sub(length));
             if self.is_chunked || self.left > Some(0) {
                 return Poll::Ready(Ok(Some(frame)));
             }
             self.last = self.last.take().or(frame.into_data().ok().filter(|data| !data.is_empty()));
-        }
-        if self.left > Some(0) {
-            return refuse(differs);
         }
         self.body = Body::empty();
         Poll::Ready(Ok(self.last.take().map(Frame::data)))

@@ -1,0 +1,132 @@
+//! Whether a refusal has the client wait, move or stop.
+
+use std::time::Duration;
+
+use http::Response;
+use larkwire::payment::{Drawn, QUERY, STAMP, Stamp, VERDICT, Verdict};
+use larkwire::{Body, Outcome};
+use tokio::time::Instant;
+
+use crate::world::{Visit, World, address, get, ok, pass, post, slowly, stamp, trickle, unkeyed_post};
+
+const OUTAGE: Duration = Duration::from_secs(30);
+
+fn refusal(status: u16, verdict: Verdict, reason: &str) -> Response<Body> {
+    let head = Response::builder().status(status).header(VERDICT, verdict).header("retry-after", "1");
+    head.body(format!("{reason}: as the test wants.").into()).unwrap()
+}
+
+/// Two edges that refuse everything until the outage is over.
+fn unavailable(status: u16, reason: &'static str) -> World {
+    let began = Instant::now();
+    World::new(2, move |_, request| async move {
+        if began.elapsed() < OUTAGE {
+            refusal(status, Verdict::Unavailable, reason)
+        } else if request.headers().contains_key(QUERY) {
+            Response::builder().status(204).header(STAMP, stamp(1)).body(Body::empty()).unwrap()
+        } else {
+            ok()
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rate_limit_is_waited_out_at_the_same_edge() {
+    for request in [get(), post(), unkeyed_post()] {
+        let world = unavailable(429, "rate_limited");
+        let phone = world.connected_phone().await;
+        let edge = phone.edge();
+        assert_eq!(phone.fetch(request).await.unwrap().unwrap(), "ok");
+        assert!(world.seen().len() <= 31 && world.seen().iter().all(|(at, _)| *at == edge));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_waits_for_a_ledger_of_one_shard_and_tries_other_edges_meanwhile() {
+    let world = unavailable(503, "ledger_down");
+    assert_eq!(world.phone().fetch(post()).await.unwrap().unwrap(), "ok");
+    assert_ne!(world.seen()[0].0, world.seen()[1].0);
+    assert!(world.seen().len() < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_the_question_for_a_stamp() {
+    for is_prepared in [false, true] {
+        let world = unavailable(503, "ledger_down");
+        (0..2).for_each(|edge| world.server(edge).set_extra_settings(Stamp::to_settings(None)));
+        let (phone, mut payment) = (world.phone(), post());
+        if is_prepared {
+            assert_eq!(phone.client.prepare(&mut payment).await.unwrap().stamp(), Some(stamp(1)));
+        }
+        assert_eq!(phone.fetch(payment).await.unwrap().unwrap(), "ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_backends_are_not_polled() {
+    for request in [get(), post()] {
+        let world = unavailable(503, "backend_down");
+        let error = world.phone().fetch(request).await.unwrap().unwrap_err();
+        assert_eq!((error.outcome(), world.seen().len()), (Outcome::NotProcessed, 5));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_whose_body_may_be_too_long_to_send_again_is_not_steerable() {
+    let world = World::new(1, slowly);
+    world.phone().fetch(post().map(|_| trickle(["12", ".50"], 10))).await.unwrap().unwrap();
+    assert_eq!(Drawn::from_headers(&world.seen()[0].1.headers), Some(Drawn::Fixed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_with_a_key_or_another_method_is_not_sent_again_once_it_may_have_run() {
+    for (name, runs) in
+        [("idempotency-key", 1), ("x-http-method-override", 1), ("x_http_method", 1), ("x-payment-method", 5)]
+    {
+        let world = World::new(2, async |_, _| refusal(502, Verdict::Unknown, "backend_failed"));
+        let read = http::Request::get("https://api.test/").header(name, "DELETE").body(Body::empty());
+        let error = world.phone().fetch(read.unwrap()).await.unwrap().unwrap_err();
+        assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, runs), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_stands_once_the_attempt_that_was_left_open_is_refused_too() {
+    for (status, verdict, expected) in [
+        (401, Verdict::Invalid, Ok(401)),
+        (503, Verdict::Unavailable, Err(Outcome::NotProcessed)),
+        (502, Verdict::Unknown, Err(Outcome::OutcomeUnknown)),
+        (409, Verdict::Running, Err(Outcome::OutcomeUnknown)),
+    ] {
+        let world = World::new(2, move |visit: Visit, _| async move {
+            if visit.edge == 0 {
+                refusal(status, verdict, "late")
+            } else {
+                refusal(401, Verdict::Invalid, "bad_token")
+            }
+        });
+        let phone = world.phone_at(0).await;
+        world.internet.pause(address(0));
+        let (result, ()) = tokio::join!(phone.client.send(post()), async {
+            pass(4000).await;
+            world.internet.resume(address(0));
+        });
+        assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected);
+        assert_eq!(world.seen().len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_also_ends_a_connection_that_takes_no_new_requests() {
+    let world = World::new(2, async |_, _| {
+        pass(60_000).await;
+        ok()
+    });
+    let phone = world.phone_at(0).await;
+    let open = phone.fetch(unkeyed_post());
+    pass(1000).await;
+    phone.client.set_edges([address(1)]).unwrap();
+    pass(3000).await;
+    phone.client.close().await;
+    assert_eq!(open.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
+}

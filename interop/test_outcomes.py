@@ -1,0 +1,25 @@
+"""What the client believes of an HTTP/3 server that is not Larkwire."""
+
+import subprocess
+
+from peers import Stage
+from rig import PATIENCE_S, Rig
+
+NOT_PROCESSED, OUTCOME_UNKNOWN = 3, 4
+
+
+def post(rig: Rig, path: str, *flags: str) -> int:
+    """Gives the exit code of a write whose edge is aioquic."""
+    stage = Stage(rig, "larkwire", "aioquic")
+    edge = [f"--edge={stage.address(stage.serve([]).port)}", f"--ca={rig.cert}", "--server-name=localhost"]
+    command = ["larkwire", "request", *edge, "--http3-only", "--data=1", *flags, f"https://localhost{path}"]
+    return subprocess.run(command, timeout=PATIENCE_S, check=False).returncode
+
+
+def test_a_strangers_rejection_does_not_have_a_write_sent_again(rig: Rig) -> None:
+    """nginx rejects even the requests that it has passed on, once `worker_shutdown_timeout` is over."""
+    assert (post(rig, "/rejected"), rig.log("server").count("ran POST")) == (OUTCOME_UNKNOWN, 1)
+
+
+def test_a_strangers_settings_do_not_show_that_a_named_edge_has_no_ledger(rig: Rig) -> None:
+    assert post(rig, "/page-9", "--keyed") == NOT_PROCESSED
