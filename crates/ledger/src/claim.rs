@@ -1,18 +1,26 @@
 //! The right to forward one payment once.
 
 use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
-use crate::seal::{Fingerprint, Lock, RecordKey};
+use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Settled};
 use crate::token::Token;
 use crate::{Attempt, Error, Key, Payment, Response, clock};
+
+/// Nobody can end a claim until its holder has been [silent](clock::SILENCE), by a clock that may be a step behind.
+const UNCONTESTED: Duration = Duration::from_secs(4);
+/// How often a claim is read again, if each answer is too old by the time that it comes.
+const READINGS: usize = 3;
 
 /// A durable claim on a key. Its holder may forward the request once.
 ///
@@ -23,7 +31,7 @@ use crate::{Attempt, Error, Key, Payment, Response, clock};
 /// ledger is back.
 #[must_use = "dropping a claim leaves its key in doubt"]
 pub struct Claim {
-    driver: Driver,
+    driver: Arc<Driver>,
     id: KeyId,
     token: Token,
     terms: Box<Terms>,
@@ -31,6 +39,27 @@ pub struct Claim {
     /// The key as the first attempt wrote it, if this claim took over from that one.
     taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
+    drafted: Moment,
+}
+
+/// Tells whether a claim still stands, at the last moment before its request leaves.
+pub struct Tenure {
+    driver: Arc<Driver>,
+    id: KeyId,
+    token: Token,
+    confirmed: Moment,
+}
+
+/// By two clocks, since one stands still while its machine is suspended, and the other can be set back.
+#[derive(Clone, Copy)]
+struct Moment(Instant, SystemTime);
+
+/// The write that turns a claim into its result.
+#[must_use = "dropping it leaves its key in doubt"]
+#[derive(Debug)]
+pub struct Settlement {
+    claim: Claim,
+    row: Settled,
 }
 
 /// A claim in doubt, opened by its own caller.
@@ -44,6 +73,7 @@ pub(crate) struct Doubt {
 pub(crate) struct Bid<'a> {
     pub(crate) attempt: &'a Attempt,
     pub(crate) payment: &'a Payment,
+    pub(crate) is_deduplicated: bool,
     /// The attempt's key in its host's scope, and its address.
     pub(crate) key: &'a Key,
     pub(crate) id: KeyId,
@@ -58,17 +88,29 @@ impl Claim {
     ///
     /// A response over the size limit still settles the key, as [`Status::Unstored`](crate::Status::Unstored).
     pub async fn complete(self, response: &Response) -> Result<(), Error> {
-        if !self.would_keep(response) {
-            return self.complete_unstored(response.status).await;
-        }
-        let data = Bytes::from(self.key.seal(self.token, record::encode(response)));
-        let sealed = Stored::Sealed { token: self.token, data };
-        self.settle(response.status, sealed).await
+        self.settlement(response.status, Some(response)).store().await
     }
 
     /// Records that the request ran and got `status`, without its response.
     pub async fn complete_unstored(self, status: u16) -> Result<(), Error> {
-        self.settle(status, Stored::Nothing).await
+        self.settlement(status, None).store().await
+    }
+
+    /// Either of those, as a write that can be tried again.
+    pub fn settlement(self, status: u16, response: Option<&Response>) -> Settlement {
+        let stored = match response {
+            Some(response) if self.would_keep(response) => Stored::Sealed {
+                token: self.token,
+                data: self.key.seal(self.token, record::encode(response)).into(),
+            },
+            _ => Stored::Nothing,
+        };
+        Settlement { row: Settled::new(&self.terms, status, stored), claim: self }
+    }
+
+    /// For whoever sends the request.
+    pub fn tenure(&self) -> Tenure {
+        Tenure { driver: self.driver.clone(), id: self.id, token: self.token, confirmed: self.drafted }
     }
 
     /// Whether [`complete`](Self::complete) would keep `response` for retries.
@@ -84,9 +126,9 @@ impl Claim {
     /// Frees the key. Call it only if this attempt provably did not run.
     ///
     /// A claim that was taken over goes back into doubt instead, since an earlier attempt may have run.
-    pub async fn release(self) -> Result<(), Error> {
-        let op = self.undo();
-        self.finish(op).await.map(drop)
+    pub async fn release(mut self) -> Result<(), Error> {
+        self.on_drop = None;
+        self.driver.submit(Op::Key(self.id, self.undo()), IfLate::Persist).await.map(drop)
     }
 
     /// Puts the key in doubt, as dropping the claim does.
@@ -97,18 +139,6 @@ impl Claim {
         self.taken_over.is_some()
     }
 
-    async fn settle(self, status: u16, response: Stored) -> Result<(), Error> {
-        let row = Settled::new(&self.terms, status, response);
-        let record = row.record.clone();
-        let op = KeyOp::Settle { token: self.token, row };
-        match self.finish(op).await? {
-            Outcome::Applied => Ok(()),
-            // An earlier try committed, and its answer was lost.
-            Outcome::Found(Some(Row::Settled(stored))) if stored.record == record => Ok(()),
-            _ => Err(Error::Superseded),
-        }
-    }
-
     fn undo(&self) -> KeyOp {
         if self.is_reclaimed() && Safeguard::Takeover.holds() {
             KeyOp::Abandon { token: self.token }
@@ -116,10 +146,56 @@ impl Claim {
             KeyOp::Release { token: self.token }
         }
     }
+}
 
-    async fn finish(mut self, op: KeyOp) -> Result<Outcome, Error> {
-        self.on_drop = None;
-        Ok(self.driver.submit(Op::Key(self.id, op), IfLate::Persist).await?.1)
+impl Tenure {
+    /// Whether the request may leave now. A claim that has grown old is read again, since an operator may have taken this
+    /// process for dead.
+    pub async fn holds(&mut self) -> bool {
+        for _ in 0..READINGS {
+            if self.confirmed.is_recent() {
+                break;
+            }
+            let asked = Moment::now();
+            match Box::pin(self.driver.submit(Op::Key(self.id, KeyOp::Read), IfLate::Drop)).await {
+                Ok((_, Outcome::Found(Some(Row::Claim(row))))) if row.token == self.token => {
+                    self.confirmed = asked
+                }
+                _ => return false,
+            }
+        }
+        self.confirmed.is_recent()
+    }
+}
+
+impl fmt::Debug for Tenure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Tenure").finish_non_exhaustive()
+    }
+}
+
+impl Moment {
+    fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    fn is_recent(self) -> bool {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < UNCONTESTED
+    }
+}
+
+impl Settlement {
+    /// Stores the result. After [`Error::Unavailable`] that goes on in the background, and another call tells how it ended.
+    pub async fn store(&mut self) -> Result<(), Error> {
+        let Self { claim, row } = self;
+        let if_late = if claim.on_drop.take().is_some() { IfLate::Persist } else { IfLate::Drop };
+        let op = KeyOp::Settle { token: claim.token, row: row.clone() };
+        match claim.driver.submit(Op::Key(claim.id, op), if_late).await?.1 {
+            Outcome::Applied => Ok(()),
+            // An earlier try committed, and its answer was lost.
+            Outcome::Found(Some(Row::Settled(stored))) if stored.record == row.record => Ok(()),
+            _ => Err(Error::Superseded),
+        }
     }
 }
 
@@ -143,7 +219,8 @@ impl Bid<'_> {
         let (lock, key) = Lock::new(self.id, &self.attempt.caller.as_user(self.attempt.key.named_user()));
         let fingerprint = Fingerprint::new(&key, self.payment);
         let is_kept = !self.attempt.is_dated() && Safeguard::KeptAddress.holds();
-        let terms = Terms { lock, fingerprint, not_before: self.not_before, is_kept };
+        let owner = self.attempt.key.named_user().map(|user| Owner::new(&key, user));
+        let terms = Terms { lock, fingerprint, not_before: self.not_before, is_kept, owner };
         let (draft, record) = self.hold(driver, terms, key, None);
         let op = KeyOp::Claim { token: draft.0.token, record, version, is_dated: self.attempt.is_dated() };
         (draft, op)
@@ -167,12 +244,22 @@ impl Bid<'_> {
             claimant: Claimant::this_process(),
             claimed_at: clock::unix_time().as_secs(),
             reclaimed: taken_over.is_some(),
+            is_deduplicated: self.is_deduplicated,
+            owner: terms.owner,
         });
         let token = Token::random();
         let terms = Box::new(terms);
         let taken_over = taken_over.map(|first| Bytes::copy_from_slice(first.text()));
-        let mut claim =
-            Claim { driver: driver.clone(), id: self.id, token, terms, key, taken_over, on_drop: None };
+        let mut claim = Claim {
+            driver: Arc::new(driver.clone()),
+            id: self.id,
+            token,
+            terms,
+            key,
+            taken_over,
+            on_drop: None,
+            drafted: Moment::now(),
+        };
         claim.on_drop = Some(claim.undo());
         (Draft(claim), record)
     }

@@ -27,7 +27,7 @@ pub enum Origin {
 pub enum Reclaim {
     /// No: the backend would run the payment again.
     Never,
-    /// Yes: the backend deduplicates by key.
+    /// Yes: the backend deduplicates by key. The claim in doubt must have been made on these terms too.
     InDoubt,
 }
 

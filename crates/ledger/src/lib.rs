@@ -70,7 +70,7 @@ mod witness;
 
 pub use attempt::{Attempt, Response};
 pub use charter::SLOTS;
-pub use claim::Claim;
+pub use claim::{Claim, Settlement, Tenure};
 pub use clock::Stamp;
 pub use decision::{Decision, Origin, Reclaim, Status};
 pub use error::Error;

@@ -1,14 +1,15 @@
 //! The records that the stores keep as opaque bytes.
 //!
 //! They are in postcard's wire format, which has no field names. Any change to these types, or to a
-//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT).
+//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT). Only a field at a record's very end does not:
+//! earlier releases never read that far, and their records get its [default](or_default).
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::claimant::Claimant;
-use crate::seal::{Fingerprint, Lock};
+use crate::seal::{Fingerprint, Lock, Owner};
 use crate::token::Token;
 use crate::{Error, Key, Response};
 
@@ -27,6 +28,19 @@ pub(crate) struct ClaimRecord {
     pub(crate) claimed_at: u64,
     /// An earlier claim on this key may have run.
     pub(crate) reclaimed: bool,
+    /// Its request went to a backend that was said to run a key only once.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) is_deduplicated: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "Option::is_none")]
+    pub(crate) owner: Option<Owner>,
+}
+
+impl ClaimRecord {
+    pub(crate) fn read(bytes: &[u8]) -> Result<Self, Error> {
+        let mut record: Self = read(bytes)?;
+        record.terms.owner = record.owner;
+        Ok(record)
+    }
 }
 
 /// What a claim hands on to its result, whoever settles it.
@@ -38,6 +52,9 @@ pub(crate) struct Terms {
     pub(crate) not_before: i64,
     /// No stamp dates the key, so its address outlasts the result.
     pub(crate) is_kept: bool,
+    /// It is stored at the record's end.
+    #[serde(skip)]
+    pub(crate) owner: Option<Owner>,
 }
 
 /// A settled key. A day can bring hundreds of millions, so it holds only what a replay needs.
@@ -47,6 +64,8 @@ pub(crate) struct SettledRecord {
     pub(crate) fingerprint: Fingerprint,
     pub(crate) status: u16,
     pub(crate) response: Stored,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "Option::is_none")]
+    pub(crate) owner: Option<Owner>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +76,10 @@ pub(crate) enum Stored {
     Sealed { token: Token, data: Bytes },
     /// An operator has no caller's proof to seal a response with.
     ByOperator(Option<Response>),
+}
+
+fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// Whether a record is of format 1.

@@ -5,7 +5,7 @@ use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::safeguard::Safeguard;
-use crate::seal::{Caller, Fingerprint, Lock, RecordKey};
+use crate::seal::{Caller, Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{ClaimRow, Row};
 use crate::{Attempt, Error, Payment, Stamp, Status};
 
@@ -80,7 +80,7 @@ pub(crate) fn judge_row(
         Row::Kept(_) => Status::Forgotten,
         Row::Claim(row) if record::is_old(&row.record) => Status::Taken,
         Row::Claim(row) => {
-            let record: ClaimRecord = record::read(&row.record)?;
+            let record = ClaimRecord::read(&row.record)?;
             match admit(&record.terms.lock, &record.terms.fingerprint, id, &caller, payment) {
                 Ok(_) if is_running(view, &row) => Status::Running,
                 Ok(key) => return Ok(Finding::InDoubt(Box::new(Doubt { token: row.token, record, key }))),
@@ -124,6 +124,12 @@ pub(crate) fn replay(
 ) -> Result<Status, Error> {
     if record.lock.is_anonymous() {
         return Ok(Status::Taken);
+    }
+    // A handle's secret opens the record under any login.
+    if let (Some(owner), Some(user)) = (record.owner, attempt.key.named_user())
+        && owner.is_another_than(Owner::new(key, user))
+    {
+        return Ok(Status::Unstored { status: record.status });
     }
     // Callers who share their headers may differ only in the query or the body, which a question lacks.
     let is_sure = payment.is_some()

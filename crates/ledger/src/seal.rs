@@ -156,6 +156,27 @@ impl Fingerprint {
     }
 }
 
+/// The part of a record that says which user made it. It shows nothing without the record's key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    /// Of the claim and the issuer. Under others, the same person may have another name.
+    naming: [u8; 4],
+    name: [u8; 8],
+}
+
+impl Owner {
+    pub(crate) fn new(key: &RecordKey, User { claim, name, issuer }: User<'_>) -> Self {
+        Self {
+            naming: *hash("naming", [&key.0[..], claim, issuer]).first_chunk().expect("32 bytes"),
+            name: *hash("name", [&key.0[..], name]).first_chunk().expect("32 bytes"),
+        }
+    }
+
+    pub(crate) fn is_another_than(self, other: Self) -> bool {
+        self.naming == other.naming && self.name != other.name
+    }
+}
+
 /// The secret of one record.
 pub(crate) struct RecordKey([u8; 16]);
 

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, ensure};
 use bstr::ByteVec;
 use bytes::Bytes;
-use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, Unsettled};
+use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, StoredError, Unsettled};
 use larkwire_ledger::{Key, Options, Response};
 use serde_json::{Value, json};
 
@@ -25,7 +25,7 @@ pub(super) enum Command {
     },
     /// Show what the ledger holds for a key
     Show(Selector),
-    /// Settle a payment in doubt, once the backend's own records say what became of it
+    /// Settle a payment in doubt, or correct a stored error, once the backend's own records say what became of it
     Resolve(Resolve),
 }
 
@@ -178,33 +178,62 @@ pub(super) fn host_name(host: &str) -> String {
 }
 
 /// A write whose answer is lost may have been applied.
-pub(super) fn may_have_settled(claim: &Unsettled, error: larkwire_ledger::Error) -> anyhow::Error {
-    let (key, id) = (escaped(claim.key.text()), claim_id(claim));
-    anyhow::Error::new(error).context(format!("it is not known whether claim {id} on {key} was settled"))
+pub(super) fn may_have_settled(key: &[u8], id: u64, error: larkwire_ledger::Error) -> anyhow::Error {
+    anyhow::Error::new(error)
+        .context(format!("it is not known whether claim {id:016x} on {} was settled", escaped(key)))
+}
+
+/// An attempt that an operator's word can end.
+enum Target {
+    Doubt(Box<Unsettled>),
+    Error(StoredError),
+}
+
+impl Target {
+    fn of(entry: Entry) -> Option<Self> {
+        match entry {
+            Entry::Unsettled(claim) => Some(Self::Doubt(claim)),
+            Entry::Settled { error, .. } => error.map(Self::Error),
+            Entry::Forgotten => None,
+        }
+    }
+
+    fn id(&self) -> u64 {
+        match self {
+            Self::Doubt(claim) => claim.id(),
+            Self::Error(error) => error.id(),
+        }
+    }
 }
 
 impl Resolve {
     async fn settle(&self, operator: &mut Operator) -> anyhow::Result<()> {
         let (key, resolution) = (self.selector.name(), self.resolution()?);
         let entries = self.selector.find(operator).await?;
-        let mut claims: Vec<_> = entries.into_iter().filter_map(Entry::into_unsettled).collect();
-        ensure!(!claims.is_empty(), "{key} is already settled");
+        let records = entries.len();
+        let mut targets: Vec<_> = entries.into_iter().filter_map(Target::of).collect();
+        ensure!(!targets.is_empty(), "{key} is already settled");
         if let Some(id) = self.claim {
-            claims.retain(|claim| claim.id() == id);
+            targets.retain(|target| target.id() == id);
             ensure!(
-                !claims.is_empty(),
-                "claim {id:016x} has ended, and {key} is now held by another attempt"
+                !targets.is_empty(),
+                "claim {id:016x} has ended, and {key} now has a result, or is held by another attempt"
             );
         }
-        let claim = &claims[0];
+        let target = &targets[0];
         if self.claim.is_none() {
+            let (is_used_elsewhere, was_freed) = match target {
+                Target::Doubt(claim) => {
+                    (operator.is_used_elsewhere(&claim.key).await?, operator.was_freed(&claim.key).await?)
+                }
+                Target::Error(error) => (records > 1, operator.was_freed_before(error).await?),
+            };
             ensure!(
-                claims.len() == 1
-                    && (self.selector.host.is_some() || !operator.is_used_elsewhere(&claim.key).await?),
+                targets.len() == 1 && (self.selector.host.is_some() || !is_used_elsewhere),
                 "{key} is in use on several hosts or by several users; choose with --claim, or with --host and --user"
             );
             ensure!(
-                self.ran || !operator.was_freed(&claim.key).await?,
+                self.ran || !was_freed,
                 "{key} was freed before, so this may be a later attempt, and it may have run; look it up in the backend's \
                  records again, and name it with --claim as `show` prints it"
             );
@@ -214,9 +243,13 @@ impl Resolve {
                  you looked into with --claim, as `show` prints it"
             );
         }
-        match operator.resolve(claim, resolution).await {
+        let result = match target {
+            Target::Doubt(claim) => operator.resolve(claim, resolution).await,
+            Target::Error(error) => operator.correct(error, resolution).await,
+        };
+        match result {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
-                Err(may_have_settled(claim, error))
+                Err(may_have_settled(self.selector.key.as_encoded_bytes(), target.id(), error))
             }
             result => result.with_context(|| format!("cannot settle {key}")),
         }
@@ -235,6 +268,13 @@ impl Resolve {
 pub(super) fn ran_with(response: Response) -> anyhow::Result<Resolution> {
     let limit = Options::default().max_response_bytes;
     ensure!(response.size() <= limit, "the response is over {limit} bytes; settle it without a body");
+    let header = |name: &str| response.headers.iter().find(|field| field.0 == name).map(|field| &field.1[..]);
+    let is_grpc = header("content-type")
+        .is_some_and(|kind| kind == b"application/grpc" || kind.starts_with(b"application/grpc+"));
+    ensure!(
+        !is_grpc || header("grpc-status").is_some(),
+        "a gRPC response needs its status; settle it with `resolve` and -H 'grpc-status: 0'"
+    );
     Ok(Resolution::Ran(response))
 }
 
@@ -251,13 +291,18 @@ fn describe(key: &str, entry: &Entry) -> (Value, String) {
             json!({ "key": key, "state": "forgotten" }),
             format!("{key}  completed; the response has expired, and the key stays used"),
         ),
-        Entry::Settled { status, replayable, by_operator } => {
+        Entry::Settled { status, replayable, by_operator, ref error } => {
             let who = if by_operator { "settled by an operator" } else { "completed" };
             let kept = if replayable { "is stored" } else { "was not kept" };
-            let value = json!({
+            let mut value = json!({
                 "key": key, "state": "completed", "status": status, "replayable": replayable, "by_operator": by_operator,
             });
-            (value, format!("{key}  {who} with status {status}; the response {kept}"))
+            let mut text = format!("{key}  {who} with status {status}; the response {kept}");
+            if let Some(id) = error.as_ref().map(|error| format!("{:016x}", error.id())) {
+                text += &format!("\n    claim {id}; `resolve` can free or replace it");
+                value["claim"] = id.into();
+            }
+            (value, text)
         }
     }
 }

@@ -101,7 +101,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
             Ok(resolution) if args.dry_run => claim.allows(&resolution).map_err(|error| error.to_string()),
             Ok(resolution) => match operator.resolve(claim, resolution).await {
                 Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
-                    return Err(may_have_settled(claim, error));
+                    return Err(may_have_settled(claim.key.text(), claim.id(), error));
                 }
                 result => result.map_err(|error| error.to_string()),
             },

@@ -28,6 +28,15 @@ pub(super) enum Command {
         /// State that the first store is this ledger's own backup, from before it had shards
         #[arg(long)]
         first_is_backup: bool,
+        /// State that the ledger has no record left that 0.1.0 or 0.2.0 wrote. With a retention of 29 days or more, it cannot tell
+        #[arg(long)]
+        no_earlier_release: bool,
+        /// State that no payment which the ledger has lost, as in a restore, will be retried. One that is then runs twice
+        #[arg(long)]
+        accept_loss: bool,
+        /// Only say what would be assumed for lack of those two statements
+        #[arg(long)]
+        dry_run: bool,
     },
     /// List the hosts that keep keys for each user, or add one that has had no key yet. All others share theirs
     Scope(Scopes),
@@ -61,9 +70,22 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
             let json = json!({ "ledger": operator.name(), "created": is_new });
             Ok(vec![Line { json, text: format!("{verb} {}.", operator.name()) }])
         }
-        Command::Migrate { scopes, drain, first_is_backup } => {
+        Command::Migrate { scopes, drain, first_is_backup, no_earlier_release, accept_loss, dry_run } => {
             let drain = drain.unwrap_or(Migration::default().drain);
-            migrate(location, &Migration { per_user: scopes.per_user, drain, first_is_backup }).await
+            let migration = Migration {
+                per_user: scopes.per_user,
+                drain,
+                first_is_backup,
+                no_earlier_release,
+                accept_loss,
+            };
+            let assumptions = migration.assumptions(location).await?;
+            assumptions.iter().for_each(|assumption| eprintln!("{assumption}"));
+            if dry_run {
+                let text = format!("Assumptions: {}. Nothing was changed.", assumptions.len());
+                return Ok(vec![Line { json: json!({ "assumptions": assumptions }), text }]);
+            }
+            migrate(location, &migration).await
         }
         Command::Scope(scopes) => {
             let mut operator = Operator::open(location).await?;

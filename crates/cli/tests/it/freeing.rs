@@ -152,6 +152,35 @@ async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_d
 }
 
 #[tokio::test]
+async fn only_resolve_frees_or_replaces_a_stored_error_and_only_the_one_that_was_looked_into() {
+    let desk = Desk::with_doubts(&[]).await;
+    let fail = async || desk.claim(&attempt(HOST, A)).await.complete_unstored(503).await.unwrap();
+    let id = async || {
+        let shown: Value = desk.run(&format!("show {A} --json")).await.unwrap().parse().unwrap();
+        shown["claim"].as_str().unwrap_or_default().to_owned()
+    };
+    fail().await;
+    desk.reconcile(&json!([{"key": A, "ran": false}]).to_string(), LISTED).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Unstored { status: 503 });
+    let (free, first) = (format!("resolve {A} --did-not-run"), id().await);
+    desk.run(&format!("{free} --dead-edge 7")).await.unwrap_err();
+    desk.run(&free).await.unwrap();
+
+    fail().await;
+    assert!(desk.run(&free).await.unwrap_err().contains("--claim"));
+    assert!(desk.run(&format!("{free} --claim {first}")).await.unwrap_err().contains("another attempt"));
+    desk.write("receipt", "paid");
+    desk.run(&format!("resolve {A} --ran --status 201 --body receipt --claim {}", id().await)).await.unwrap();
+    assert!(desk.run(&free).await.unwrap_err().contains("already settled"));
+    assert_eq!(desk.status(A).await, receipt("paid", false));
+
+    desk.claim(&attempt("food.example", C)).await.complete_unstored(401).await.unwrap();
+    assert!(desk.run(&format!("resolve {C} --did-not-run")).await.unwrap_err().contains("--host"));
+    desk.run(&format!("resolve {C} --did-not-run --host food.example")).await.unwrap();
+    assert_eq!(desk.status(C).await, RAN);
+}
+
+#[tokio::test]
 async fn expired_keys_stay_used_until_an_operator_forgets_them() {
     let desk = Desk::with_doubts(&[]).await;
     expire_responses(&desk).await;

@@ -67,8 +67,12 @@ enum Before {
     Breakage,
 }
 
-/// What came of an attempt. The outer error is a connection that could not be opened.
+/// What came of an attempt. The outer error is a connection that could not be opened, or [`Withheld`].
 type Exchanged = io::Result<Result<Response<()>, SendError<Unprocessed>>>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the payment's claim is not known to stand")]
+struct Withheld;
 
 /// How the wait for an attempt ended.
 enum Waited {
@@ -147,6 +151,9 @@ impl Call<'_> {
                 (Waited::Overtaken(answer), _) => {
                     self.usage.hedges.on_answer(slot.overtaken());
                     break *answer;
+                }
+                (Waited::Ended(Err(error)), _) if error.get_ref().is_some_and(|it| it.is::<Withheld>()) => {
+                    return give_up(Refusal::LEDGER_DOWN);
                 }
                 (Waited::Ended(Err(error)), _) if descriptors::is_shortage(&error) => {
                     return give_up(Refusal::EDGE_BUSY);
@@ -237,6 +244,9 @@ impl Call<'_> {
         };
         let company = Company { lane: self.lane(), upload: upload.if_large(), sharing };
         let connection = connection.insert(attempt.slot.connect(takes, &company).await?);
+        if !upload.may_leave().await {
+            return Err(io::Error::other(Withheld));
+        }
         attempt.sent.get_or_init(Instant::now);
         head.note_backend(&backend.name);
         backend.note_host(head, false);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use larkwire::Body;
+use larkwire_ledger::Tenure;
 use parking_lot::Mutex;
 
 use super::connection::Unprocessed;
@@ -19,6 +20,8 @@ pub(crate) struct Upload {
     whole: Option<Whole>,
     progress: Progress,
     departure: Option<Departure>,
+    /// That of a payment's claim.
+    tenure: Option<Box<Tenure>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,13 +39,18 @@ pub(super) struct Departure(Arc<Mutex<Option<Progress>>>);
 impl Upload {
     pub(crate) fn whole(whole: Whole) -> Self {
         let (body, progress) = open(&whole);
-        Self { next: Some(body), whole: Some(whole), progress, departure: None }
+        Self { next: Some(body), whole: Some(whole), progress, departure: None, tenure: None }
+    }
+
+    /// A payment's, which leaves only while its claim stands.
+    pub(crate) fn claimed(whole: Whole, tenure: Tenure) -> Self {
+        Self { tenure: Some(Box::new(tenure)), ..Self::whole(whole) }
     }
 
     /// A body that comes from the client as it is sent.
     pub(crate) fn stream(body: Body) -> Self {
         let (body, progress) = Progress::of(body);
-        Self { next: Some(body), whole: None, progress, departure: None }
+        Self { next: Some(body), whole: None, progress, departure: None, tenure: None }
     }
 
     pub(super) fn departure(&mut self) -> Departure {
@@ -77,6 +85,14 @@ impl Upload {
     /// The same body for another attempt, beside this one or after it, unless it is a stream.
     pub(super) fn copy(&self, _: Harmless) -> Option<Whole> {
         self.whole.clone()
+    }
+
+    /// Ask just before an attempt's first byte.
+    pub(super) async fn may_leave(&mut self) -> bool {
+        match &mut self.tenure {
+            Some(tenure) => tenure.holds().await,
+            None => true,
+        }
     }
 
     /// The body for the first attempt, or for one that [`Self::rewind`] allowed.

@@ -11,15 +11,15 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, Method, Uri};
 use http_body_util::BodyExt;
 use larkwire_ledger::Payment;
-use ring::digest::{Context, SHA256};
+use ring::digest::{Context, Digest, SHA256};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::coding;
 use super::keyed::Keyed;
 use super::name::OPERATION_HEADERS;
 use super::target::{fields, in_order_of_names, join, target};
 use super::turns::Turns;
+use super::{coding, grpc};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::refusal::Refusal;
@@ -41,17 +41,19 @@ pub(super) async fn payment(
     body: &Whole,
     turns: &Turns,
 ) -> Result<Payment, Refusal> {
-    if body.len() > MAX_BODY_BYTES as u64 {
+    let is_coded = [CONTENT_ENCODING, grpc::ENCODING].iter().any(|name| keyed.formats.contains_key(name));
+    let limit = if is_coded { MAX_INFLATED_BYTES } else { MAX_BODY_BYTES };
+    if body.len() > limit as u64 {
         return long(head, &keyed.formats, body).await;
     }
     if let Some(body) = body.bytes.in_memory()
         && body.len() <= SMALL_BODY_BYTES
-        && !keyed.formats.contains_key(CONTENT_ENCODING)
+        && !is_coded
     {
         return Ok(digest(&head.method, &head.uri, &keyed.formats, body));
     }
     let lane = turns.lane(keyed.peer).await;
-    let body = body.open().bytes(MAX_BODY_BYTES).await.map_err(|_| Refusal::NO_ROOM)?;
+    let body = body.open().bytes(limit).await.map_err(|_| Refusal::NO_ROOM)?;
     let (method, uri, headers) = (head.method.clone(), head.uri.clone(), keyed.formats.clone());
     lane.run(move || digest(&method, &uri, &headers, &body)).await
 }
@@ -66,20 +68,31 @@ async fn long(head: &Head, headers: &HeaderMap, body: &Whole) -> Result<Payment,
         }
     }
     let sha256 = context.finish();
-    // No short body is this long, so none can pass for the hash.
-    let stand_in = [&[0; MAX_BODY_BYTES], sha256.as_ref()].concat();
-    Ok(of_parts(&head.method, &head.uri, headers, &stand_in, "long", sha256.as_ref()))
+    Ok(of_parts(&head.method, &head.uri, headers, &stand_in(sha256), "long", sha256.as_ref()))
 }
 
-fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
+/// No short body is this long, so none can pass for a long one's hash.
+fn stand_in(sha256: Digest) -> Vec<u8> {
+    [&[0; MAX_BODY_BYTES], sha256.as_ref()].concat()
+}
+
+fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &Bytes) -> Payment {
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
     let inflated = match &coding::applied(headers)[..] {
-        [] => None,
-        codings => coding::decode(codings, Bytes::copy_from_slice(body), MAX_INFLATED_BYTES),
+        [] => grpc::decode(headers, body, MAX_INFLATED_BYTES),
+        codings => coding::decode(codings, body.clone(), MAX_INFLATED_BYTES),
     };
     let content = inflated.as_deref().unwrap_or(body);
     let (form, canonical) = canonical_content(kind, content);
-    of_parts(method, uri, headers, body, form, canonical.as_deref().unwrap_or(content))
+    let stand_in = (body.len() > MAX_BODY_BYTES).then(|| stand_in(ring::digest::digest(&SHA256, body)));
+    of_parts(
+        method,
+        uri,
+        headers,
+        stand_in.as_deref().unwrap_or(body),
+        form,
+        canonical.as_deref().unwrap_or(content),
+    )
 }
 
 /// `content` is the canonical `body`, in the format that `form` names.
@@ -104,7 +117,7 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
     let essence = essence.trim().to_ascii_lowercase();
     let is = |name| essence == name;
     if content.len() > MAX_BODY_BYTES {
-        ("bytes", None)
+        ("long", Some(ring::digest::digest(&SHA256, content).as_ref().into()))
     } else if let Some(json) = json(content) {
         // Whatever its type: curl and its like label every body as a form.
         ("json", Some(json))

@@ -151,7 +151,15 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
         return Caller::new([], retry_secret);
     }
     parts.sort_by_key(Part::field);
-    let caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
+    let counted = || parts.iter().filter(|part| part.counts).map(Part::field);
+    let mut caller = Caller::new(counted(), retry_secret);
+    let is_named = |name| {
+        rules.caller_headers.iter().chain(&rules.credential_headers).flatten().any(|it| it.as_str() == name)
+    };
+    let is_of_network = |name| incidental::OF_THE_NETWORK.contains(&name) && !is_named(name);
+    if counted().any(|(name, _)| is_of_network(name)) {
+        caller = caller.or(counted().filter(|&(name, _)| !is_of_network(name)));
+    }
     if parts.iter().all(|part| part.counts == part.counts_by_default) {
         return caller;
     }

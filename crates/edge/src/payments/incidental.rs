@@ -68,6 +68,10 @@ const HEADERS: &[&str] = &[
     "x-varnish",
     "x-vercel-id",
 ];
+/// What browsers and CDNs say of the network: RFC 7838 section 5, the client hints of the Network Information API, and
+/// the viewer's address and port. 0.4.0 counted these, so a caller has that proof too.
+pub(super) const OF_THE_NETWORK: [&str; 5] =
+    ["alt-used", "cloudfront-viewer-address", "downlink", "ect", "rtt"];
 const HEADER_STARTS: &[&str] = &[
     "ot-tracer-",
     "sec-ch-",

@@ -1,6 +1,7 @@
 //! Reads from a request which payment it is, and who asks.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue};
@@ -8,8 +9,8 @@ use larkwire::payment::{self, Drawn, Stamp};
 use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
-use super::credentials;
 use super::name::OPERATION_HEADERS;
+use super::{credentials, grpc};
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers;
@@ -19,6 +20,7 @@ use crate::routes::Route;
 /// A payment or a question about one.
 pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
+    pub(super) route: Arc<Route>,
     pub(super) origin: Origin,
     /// Its client is of 0.1.0 or 0.2.0, and tells the app that a payment with the verdict `stale` was not processed.
     pub(super) takes_stale_for_unsent: bool,
@@ -69,7 +71,7 @@ impl Proof {
     pub(crate) fn into_keyed(
         self,
         head: &Head,
-        route: &Route,
+        route: &Arc<Route>,
         peer: SocketAddr,
     ) -> Result<Box<Keyed>, Refusal> {
         let headers = head.shared_header_map();
@@ -102,12 +104,13 @@ impl Proof {
             key_may_be_older: is_early_client || self.drawn == Some(Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {
-            [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name)
+            [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, grpc::ENCODING].contains(name)
                 || OPERATION_HEADERS.contains(&name.as_str())
         });
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
         Ok(Box::new(Keyed {
             attempt,
+            route: route.clone(),
             origin,
             takes_stale_for_unsent: is_early_client,
             formats,

@@ -3,13 +3,16 @@
 mod canonical;
 mod coding;
 mod credentials;
+mod grpc;
 mod incidental;
 mod keyed;
 mod name;
+mod receipt;
 mod stored;
 mod streaming;
 mod target;
 mod terms;
+mod trip;
 mod turns;
 
 use std::collections::BTreeSet;
@@ -18,18 +21,19 @@ use std::time::Duration;
 
 use http::{HeaderMap, Response, StatusCode};
 use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
-use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
+use larkwire_ledger::{Claim, Decision, Error, Ledger, Reclaim, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::keyed::{Keyed, Proof};
+use self::receipt::{Bid, Filing, Receipt};
 pub(crate) use self::stored::MAX_STORED_BYTES;
 use self::streaming::{Ended, Reply};
 pub(crate) use self::terms::Terms;
-use self::turns::{Lane, Turns};
-use crate::backend::{Delivery, Relayed, Upload};
+use self::trip::Trip;
+use self::turns::Turns;
 use crate::buffer::Buffer;
 use crate::cache::Write;
 use crate::config::{File, RouteSettings, STATE_REFUSALS};
@@ -53,6 +57,8 @@ pub(crate) struct Payments {
     pub(crate) terms: Terms,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     tasks: TaskTracker,
+    /// Results that the ledger has yet to take, though their clients have been answered.
+    filings: TaskTracker,
     advised_routes: Mutex<BTreeSet<String>>,
     turns: Turns,
     metrics: Arc<Metrics>,
@@ -61,7 +67,15 @@ pub(crate) struct Payments {
 impl Payments {
     pub(crate) fn new(ledger: Ledger, terms: Terms, settings: &File, metrics: Arc<Metrics>) -> Self {
         let turns = Turns::new(settings.worker_count(), settings.memory_budget());
-        Self { ledger, terms, tasks: TaskTracker::new(), advised_routes: Mutex::default(), turns, metrics }
+        Self {
+            ledger,
+            terms,
+            tasks: TaskTracker::new(),
+            filings: TaskTracker::new(),
+            advised_routes: Mutex::default(),
+            turns,
+            metrics,
+        }
     }
 
     /// The stamp to announce, once the ledger has been reached.
@@ -99,11 +113,13 @@ impl Payments {
     pub(crate) async fn finish(&self) {
         self.tasks.close();
         self.tasks.wait().await;
-        self.ledger.store_outcomes(LEDGER_WAIT).await;
+        self.filings.close();
+        _ = tokio::join!(self.ledger.store_outcomes(LEDGER_WAIT), timeout(LEDGER_WAIT, self.filings.wait()));
     }
 
     /// Says what became of a payment, without running it.
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
+        self.terms.admit(keyed.attempt.key.host(), &keyed.route.rules)?;
         let place = self.turns.place(keyed.peer)?;
         let status = self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error))?;
         drop(place);
@@ -118,15 +134,17 @@ impl Payments {
         write: Write,
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
+        let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
+        let bid = Bid { payment, reclaim };
         // The task outlives a request that is cancelled, and with that the request's own charge.
         let charge = keyed.reserve(TASK_BYTES + head.held_bytes()).await?;
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
-            match self.claim(&keyed, &payment, &route, &client).await {
+            match self.claim(&keyed, &bid, &route, &client).await {
                 Ok(Decision::Claimed(claim)) => {
                     let mut reply = Reply::new(client, route.share(&head));
-                    let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
+                    let answer = self.run(claim, &keyed, &bid, (head, body), &route, &mut reply).await;
                     write.finish(&answer).await;
                     reply.finish(answer);
                 }
@@ -143,17 +161,15 @@ impl Payments {
     async fn claim(
         &self,
         keyed: &Keyed,
-        payment: &Payment,
+        bid: &Bid,
         route: &Route,
         client: &oneshot::Sender<Answer>,
     ) -> Result<Decision, Refusal> {
-        let admit = || self.terms.admit(keyed.attempt.key.host(), &route.rules);
-        admit()?;
+        self.terms.admit(keyed.attempt.key.host(), &route.rules)?;
         let place = self.turns.place(keyed.peer)?;
         let _step = self.metrics.at_step(Step::Claim);
-        let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let deadline = Instant::now() + *route.rules.running_wait;
-        let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim);
+        let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, &bid.payment, bid.reclaim);
         let mut decision = ask().await;
         drop(place);
         let [mut pause, longest] = PAUSES;
@@ -166,15 +182,7 @@ impl Payments {
             let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
             decision = ask().await;
         }
-        let decision = decision.map_err(|error| self.ledger_failed(&error))?;
-        // This claim may have been the first to reach the ledger, and to learn its terms.
-        match (decision, admit()) {
-            (Decision::Claimed(claim), Err(refusal)) => {
-                _ = claim.release().await;
-                Err(refusal)
-            }
-            (decision, _) => Ok(decision),
-        }
+        decision.map_err(|error| self.ledger_failed(&error))
     }
 
     /// Forwards the request once, and ends the claim by what is then known.
@@ -182,6 +190,7 @@ impl Payments {
         &self,
         claim: Claim,
         keyed: &Keyed,
+        bid: &Bid,
         (mut head, body): (Head, Whole),
         route: &Route,
         reply: &mut Reply,
@@ -191,26 +200,21 @@ impl Payments {
         }
         let step = self.metrics.at_step(Step::Backend);
         let lane = self.turns.lane(keyed.peer);
-        let forwarded = forward(&head, body, route, claim.is_reclaimed(), reply, lane).await;
+        // This claim may have been the first to reach the ledger, and to learn its terms.
+        let trip = match self.terms.admit(keyed.attempt.key.host(), &route.rules) {
+            Ok(()) => trip::forward(&claim, (&head, body), route, reply, lane).await,
+            Err(refusal) => Trip::NotRun(Err(refusal)),
+        };
         drop(step);
 
         let _step = self.metrics.at_step(Step::Store);
-        let answer = match forwarded {
-            Forwarded::NotRun(mut answer) => {
-                // With no verdict, a backend's refusal would pass for the outcome of every attempt.
-                if let Ok(refused) = &mut answer {
-                    let verdict = if claim.is_reclaimed() { Verdict::Unknown } else { Verdict::Invalid };
-                    refused.headers_mut().insert(payment::VERDICT, verdict.into());
-                }
-                // If this fails the ledger keeps trying. Either way this attempt did not run.
-                _ = claim.release().await;
-                return answer;
-            }
-            Forwarded::Ran(ended) => {
+        let answer = match trip {
+            Trip::NotRun(answer) => return trip::release(claim, answer).await,
+            Trip::Answered(ended) => {
                 self.advise(&route.rules, ended.response.status());
-                store(claim, ended).await
+                self.store(claim, ended, keyed, bid).await
             }
-            Forwarded::Unknown(refusal) => {
+            Trip::Unknown(refusal) => {
                 claim.abandon();
                 Err(refusal)
             }
@@ -225,6 +229,25 @@ impl Payments {
             }
         }
         answer
+    }
+
+    /// A client gets a response only after the ledger has it, so that every later answer agrees.
+    async fn store(&self, claim: Claim, ended: Ended, keyed: &Keyed, bid: &Bid) -> Buffered {
+        let mut receipt = Receipt::new(claim, &ended);
+        match receipt.file(&self.ledger, &keyed.attempt, bid).await {
+            Filing::Done => Ok(ended.response),
+            Filing::Displaced => Err(Refusal::IN_DOUBT),
+            Filing::Pending => {
+                let is_replayable = receipt.is_replayable();
+                self.filings.spawn_local(receipt.file_later(
+                    self.ledger.clone(),
+                    keyed.attempt.clone(),
+                    bid.clone(),
+                ));
+                // A response that no retry can get must not be lost to a stall. The claim still bars a second run.
+                if is_replayable { Err(Refusal::NOT_STORED) } else { Ok(ended.response) }
+            }
+        }
     }
 
     /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.
@@ -276,64 +299,4 @@ impl Payments {
             Status::TooOld => Refusal::TOO_OLD,
         })
     }
-}
-
-/// A client gets a response only after the ledger has it, so that every later answer agrees.
-async fn store(claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
-    let stored = is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it));
-    let ended = match &stored {
-        Some(stored) => claim.complete(stored).await,
-        None => claim.complete_unstored(response.status().as_u16()).await,
-    };
-    match ended {
-        Err(Error::Superseded | Error::Damaged) => Err(Refusal::IN_DOUBT),
-        // The ledger keeps trying, so a retry will be answered once it is back.
-        Err(_) if stored.is_some() => Err(Refusal::NOT_STORED),
-        // A response that no retry can get must not be lost to a stall. The claim still bars a second run.
-        Err(_) | Ok(()) => Ok(response),
-    }
-}
-
-/// What is known of one trip to the backend.
-enum Forwarded {
-    /// It leaves the key as it was before: free, or in doubt after a takeover.
-    NotRun(Buffered),
-    Ran(Ended),
-    Unknown(Refusal),
-}
-
-async fn forward(
-    head: &Head,
-    body: Whole,
-    route: &Route,
-    is_takeover: bool,
-    reply: &mut Reply,
-    lane: impl Future<Output = Lane>,
-) -> Forwarded {
-    let Relayed { response, ending } = match route.send(head, Upload::whole(body), Delivery::Keyed).await {
-        Ok(relayed) => relayed,
-        Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
-        Err(refusal) => return Forwarded::Unknown(refusal),
-    };
-    let is_refused = route.rules.refuses_with(response.status());
-    if is_refused || is_takeover && !is_about_the_payment(response.status(), response.headers()) {
-        return Forwarded::NotRun(Ok(response.map(Buffer::new)));
-    }
-    let ended = match reply.collect(response, ending, &route.rules, lane).await {
-        Ok(ended) => ended,
-        Err(refusal) => return Forwarded::Unknown(refusal),
-    };
-    let (status, trailers) = (ended.response.status(), ended.response.body().trailers.as_ref());
-    match is_takeover && trailers.is_some_and(|trailers| !is_about_the_payment(status, trailers)) {
-        true if reply.is_waiting() => Forwarded::NotRun(Ok(ended.response)),
-        true => Forwarded::NotRun(Err(Refusal::IN_DOUBT)),
-        false => Forwarded::Ran(ended),
-    }
-}
-
-/// Whether the answer to a takeover tells what became of the payment: that it was made, or declined. Any other may
-/// come from a backend that is starting, or from a check in front of the handler, after the first attempt has charged.
-fn is_about_the_payment(status: StatusCode, fields: &HeaderMap) -> bool {
-    (status.is_success() || status == StatusCode::PAYMENT_REQUIRED)
-        && fields.get("grpc-status").is_none_or(|code| code == "0")
 }

@@ -11,9 +11,9 @@ use http_body_util::StreamBody;
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
 
-use super::coding;
 use super::keyed::Keyed;
 use super::turns::Turns;
+use super::{coding, grpc};
 use crate::buffer::Buffer;
 use crate::refusal::{Answer, Refusal};
 
@@ -73,7 +73,11 @@ fn head_and_trailers(stored: &larkwire_ledger::Response) -> Option<(Response<()>
     *head.headers_mut() = sections.next()??;
     match sections.next() {
         Some(trailers) => Some((head, Some(trailers?))),
-        None => Some((head, None)),
+        None if stored.body.is_empty() => Some((head, None)),
+        None => {
+            let trailers = grpc::take_status(head.headers_mut());
+            Some((head, trailers))
+        }
     }
 }
 

@@ -245,3 +245,11 @@ async fn a_write_with_a_handle_but_no_key_is_refused() {
     }
     assert_eq!(backend.requests(), 0);
 }
+
+#[tokio::test]
+async fn what_browsers_and_cdns_say_of_the_network_tells_no_callers_apart() {
+    let site = paying_site("").await;
+    for name in ["alt-used", "rtt", "downlink", "ect", "cloudfront-viewer-address"] {
+        assert_eq!(verdict_on(&site, plus(name, "1"), plus(name, "2")).await, Some(Replayed), "{name}");
+    }
+}

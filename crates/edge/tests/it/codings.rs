@@ -80,3 +80,33 @@ async fn a_retry_may_differ_in_any_compression_but_not_in_content() {
         assert_eq!(verdict_on(&site, first, second).await, Some(verdict), "case {index}");
     }
 }
+
+#[tokio::test]
+async fn a_long_retry_may_differ_in_its_compression() {
+    let site = paying_site("").await;
+    let noise = Vec::from_iter(
+        (0..20_000_u32)
+            .flat_map(|n| ring::digest::digest(&ring::digest::SHA256, &n.to_be_bytes()).as_ref().to_vec()),
+    );
+    for body in [vec![b'a'; 300 << 10], noise] {
+        let plain = || payment().map(|_| body.clone().into());
+        let coded =
+            |body: &[u8]| with(payment(), &[("content-encoding", "gzip")]).map(|_| gzip(0, body).into());
+        assert_eq!(verdict_on(&site, plain(), coded(&body)).await, Some(Replayed));
+        assert_eq!(verdict_on(&site, plain(), coded(&body[1..])).await, Some(Mismatch));
+    }
+}
+
+#[tokio::test]
+async fn a_grpc_retry_may_differ_in_its_compression() {
+    let site = paying_site("").await;
+    let call = |coding, flags: u8, message: &[u8]| {
+        let body = [&[flags][..], &(message.len() as u32).to_be_bytes(), message].concat();
+        with(payment(), &[("content-type", "application/grpc"), ("grpc-encoding", coding)])
+            .map(|_| body.into())
+    };
+    for (amount, verdict) in [(b"10", Replayed), (b"11", Mismatch)] {
+        let retry = call("gzip", 1, &gzip(0, amount));
+        assert_eq!(verdict_on(&site, call("identity", 0, b"10"), retry).await, Some(verdict));
+    }
+}

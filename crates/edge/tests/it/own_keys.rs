@@ -83,3 +83,15 @@ async fn a_stamp_vouches_only_for_a_key_that_the_client_says_it_drew() {
     let (paid, _) = tokio::join!(site.ask(retry), async { backend.next().await.respond(PAID).await });
     assert_eq!(paid.status, 201);
 }
+
+#[test]
+fn the_key_of_a_handle_that_does_not_say_is_the_apps_own() {
+    let [key, secret] = ["dGhlLXJlbnQtZm9yLWphbnVhcnk", "c2l4dGVlbi1ieXRlcy1vZi1zZWNyZXQ"];
+    let stamp = "0000000000000001.1800000000";
+    // 0.3.0 and 0.4.0 stored the first again as the second.
+    for stored in [format!("v1:{key}:{secret}:{stamp}"), format!("v2:{key}:{secret}::drawn:{stamp}")] {
+        let mut headers = http::HeaderMap::new();
+        stored.parse::<larkwire::payment::Handle>().unwrap().apply(&mut headers);
+        assert_eq!(headers["larkwire-drawn"], "no");
+    }
+}

@@ -4,11 +4,14 @@ use http_body::Frame;
 use larkwire::payment::Stamp;
 use larkwire::payment::Verdict::{Absent, Replayed, Running, Unavailable, Unknown};
 use larkwire_edge::{Config, Edge};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::payments::status_query;
 use crate::support::{
-    Mock, PAID, PREAMBLE, Site, Vacancy, channel, connect, eventually, folder, get, one_route, payment,
-    request, with,
+    Mock, PAID, PREAMBLE, Site, Vacancy, acceptor, channel, connect, eventually, folder, get, one_route,
+    payment, request, with,
 };
 
 /// The ledger learns of an abandoned claim just after the phone does, so a retry may have to wait.
@@ -49,6 +52,65 @@ async fn a_backend_that_dies_at_any_point_leaves_doubt_and_no_second_backend_is_
         assert_eq!(site.ask(payment()).await.gist(), (502, Some(Unknown)));
         assert_eq!((dying.requests(), spare.requests()), (1, 0));
         site.metric("larkwire_payments_left_in_doubt_total 1").await;
+    }
+}
+
+/// What an operator does who takes the edge for dead.
+const FREE_ALL: &str = "DELETE FROM unsettled; COMMIT";
+
+#[tokio::test]
+async fn the_result_of_a_key_that_was_freed_meanwhile_is_stored() {
+    for is_ledger_down in [false, true] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = site.send(payment());
+        let exchange = backend.next().await;
+        site.lock_ledger().execute_batch(FREE_ALL).unwrap();
+        let lock = is_ledger_down.then(|| site.lock_ledger());
+        exchange.respond(PAID).await;
+        assert_eq!(
+            first.await.unwrap().gist(),
+            if is_ledger_down { (409, Some(Running)) } else { (201, None) }
+        );
+        drop(lock);
+        eventually("a result", async || matches!(site.ask(status_query()).await.status, 201 | 410)).await;
+        assert_eq!((site.ask(payment()).await.gist(), backend.requests()), ((201, Some(Replayed)), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_claim_that_has_grown_old_is_read_again_before_its_payment_leaves() {
+    for is_freed in [true, false] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let site = Site::start(&format!(
+            "[pool.api]\nbackends = ['https://{}']\nca = 'cert.pem'\nserver_name = 'localhost'\n\
+             connect_timeout = '1m'\n[[route]]\nhead_timeout = '1m'",
+            listener.local_addr().unwrap()
+        ))
+        .await;
+        let answer = site.send(payment());
+        site.metric("larkwire_payments_at_step{step=\"backend\"} 1").await;
+        // The backend's handshake holds the payment up.
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        if is_freed {
+            site.lock_ledger().execute_batch(FREE_ALL).unwrap();
+        }
+        let acceptor = acceptor(site.folder.path(), b"http/1.1");
+        let _backend = AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                let handshake = acceptor.accept(listener.accept().await.unwrap().0);
+                tokio::spawn(async move {
+                    let mut tls = handshake.await?;
+                    while tls.read(&mut [0; 4096]).await? > 0 {
+                        tls.write_all(PAID.as_bytes()).await?;
+                    }
+                    std::io::Result::Ok(())
+                });
+            }
+        }));
+        assert_eq!(
+            answer.await.unwrap().gist(),
+            if is_freed { (503, Some(Unavailable)) } else { (201, None) }
+        );
     }
 }
 

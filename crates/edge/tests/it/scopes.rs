@@ -222,6 +222,9 @@ async fn a_route_for_other_traffic_takes_no_payment_and_a_key_sent_there_raises_
     let site = Site::start_in(per_user().await, &routes).await;
     assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
     assert_eq!(verdict(&site, to("/guest", issuer.payment_of("7"))).await, Some(Unavailable));
+    assert!(
+        site.ask(question(to("/guest", issuer.payment_of("7")))).await.body.starts_with("ledger_settings")
+    );
     assert!(site.admin("/metrics").await.contains("larkwire_ledger_up 1"));
 }
 

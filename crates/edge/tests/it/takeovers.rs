@@ -1,11 +1,14 @@
 //! With `backend_deduplicates`, a retry takes over a payment in doubt.
 
-use larkwire::payment::Verdict::{Replayed, Unknown};
+use larkwire::payment::Verdict::{self, Replayed, Unknown};
+use larkwire_ledger::operator::{Operator, Resolution};
 
-use crate::support::{KEY, Mock, PAID, Site, payment, with};
+use crate::support::{KEY, Mock, PAID, Site, Vacancy, eventually, one_route, payment, with};
+
+const DEDUPLICATES: &str = "running_wait = '1h'\nbackend_deduplicates = true";
 
 async fn in_doubt(key: &str) -> (Site, Mock) {
-    let (site, mut backend) = Site::with_mock("running_wait = '1h'\nbackend_deduplicates = true").await;
+    let (site, mut backend) = Site::with_mock(DEDUPLICATES).await;
     let first = site.send(with(payment(), &[("idempotency-key", key)]));
     drop(backend.next().await);
     assert_eq!(first.await.unwrap().verdict, Some(Unknown));
@@ -48,4 +51,65 @@ async fn only_an_answer_about_the_payment_ends_its_doubt() {
         assert_eq!(retry.await.unwrap().gist(), (status, None));
         assert_eq!(site.ask(payment()).await.gist(), (status, Some(Replayed)));
     }
+}
+
+#[tokio::test]
+async fn a_doubt_from_before_the_backend_deduplicated_is_not_taken_over() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    drop(backend.next().await);
+    first.await.unwrap();
+    backend.always("paid");
+    let later = site.sibling(&one_route(&[&backend.url], DEDUPLICATES)).await;
+    assert_eq!((later.ask(payment()).await.gist(), backend.requests()), ((502, Some(Unknown)), 1));
+}
+
+#[tokio::test]
+async fn a_takeover_that_reaches_no_backend_is_still_in_doubt() {
+    let (site, _backend) = in_doubt(KEY).await;
+    let dead = Vacancy::new();
+    let other = site.sibling(&one_route(&[&dead.url], DEDUPLICATES)).await;
+    assert_eq!(other.ask(payment()).await.gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn only_a_status_of_zero_ends_a_grpc_doubt() {
+    for (kind, failure, success) in [
+        (
+            "grpc-web+proto",
+            &b"\x80\0\0\0\x10grpc-status:14\r\n"[..],
+            &b"\0\0\0\0\x01r\x80\0\0\0\x10grpc-status: 0\r\n"[..],
+        ),
+        ("grpc-web", b"\0\0\0\0\x0fgrpc-status:0\r\n", b"\x80\0\0\0\x0fgrpc-status:0\r\n"),
+        ("grpc-web-text", b"gAAAABBncnBjLXN0YXR1czoxNA0K", b"AAAAAAA=gAAAAA9ncnBjLXN0YXR1czowDQo="),
+    ] {
+        let (site, mut backend) = in_doubt(KEY).await;
+        let with_no_status = ("grpc", &b"\0\0\0\0\0"[..], Some(Unknown));
+        for (kind, body, verdict) in [with_no_status, (kind, failure, Some(Unknown)), (kind, success, None)] {
+            let retry = site.open(payment());
+            let head = format!(
+                "HTTP/1.1 200 \r\ncontent-type: application/{kind}\r\ncontent-length: {}\r\n\r\n",
+                body.len()
+            );
+            backend.next().await.respond([head.as_bytes(), body].concat()).await;
+            assert_eq!(Verdict::from_headers(retry.await.unwrap().unwrap().headers()), verdict, "{kind}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_grpc_status_from_an_operator_follows_its_messages() {
+    let (site, _backend) = in_doubt(KEY).await;
+    let mut operator = Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
+    let headers =
+        vec![("content-type".into(), "application/grpc".into()), ("grpc-status".into(), "0".into())];
+    let reply = Resolution::Ran(larkwire_ledger::Response { status: 200, headers, body: vec![0; 5].into() });
+    eventually("the doubt is settled", async || {
+        let doubt = operator.list().await.unwrap().remove(0);
+        operator.resolve(&doubt, reply.clone()).await.is_ok()
+    })
+    .await;
+    let replay = site.ask(payment()).await;
+    assert!(!replay.headers.contains_key("grpc-status"));
+    assert_eq!(replay.trailers.unwrap()["grpc-status"], "0");
 }

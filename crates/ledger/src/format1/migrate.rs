@@ -7,6 +7,7 @@
 //!
 //! Each step is one transaction on one store, so the whole can be cut short and run again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::steps::Migration;
@@ -30,6 +31,28 @@ pub struct Migrated {
     pub has_lost_commits: bool,
     /// The one file to list from now on, if there were several.
     pub merged_into: Option<String>,
+}
+
+const EARLIER_RELEASE: &str = "With so long a retention, the ledger cannot show that no record is of 0.1.0 or 0.2.0, so some are assumed to be. \
+    Every key that it holds then stays used for good, and on a per-user host for all users. If none is, state that with --no-earlier-release.";
+const LOSS: &str = "The ledger has lost commits, and lost payments are assumed still to be retried. So new keys of third-party clients, and those \
+    that apps choose, will be refused until `larkwire ledger identity --accept-loss`. If none is retried any more, state that with --accept-loss.";
+
+impl Migration {
+    /// What [`migrate`] would take for true because the ledger cannot tell, for a person to read. It changes nothing.
+    pub async fn assumptions(&self, location: &str) -> Result<Vec<&'static str>, Error> {
+        store::check_location(location)?;
+        let mut all = BTreeSet::new();
+        for location in store::locations(location) {
+            let assumed = match store::is_file(location) {
+                true => sqlite::assumed(location, self)?,
+                false => postgres::assumed(location, self).await?,
+            };
+            all.extend(assumed.earlier_release.then_some(EARLIER_RELEASE));
+            all.extend(assumed.loss.then_some(LOSS));
+        }
+        Ok(all.into_iter().collect())
+    }
 }
 
 /// Shuts every edge of format 1 out of the ledger at `location`, running ones too, and opens it to this release.

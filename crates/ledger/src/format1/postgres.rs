@@ -3,8 +3,7 @@
 use tokio::time::Instant;
 
 use super::steps::{
-    HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
-    not_that_shard,
+    Assumed, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes, not_that_shard,
 };
 use crate::charter::{Membership, OldRows};
 use crate::clock::SILENCE;
@@ -21,7 +20,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
     let mut is_open = false;
     let mut former_name = None;
     for shard in &mut shards {
-        let survey = survey(shard).await?;
+        let survey = survey(shard, migration).await?;
         if survey.format != 1 {
             check_format(survey.format)?;
             let sql = "SELECT version > 0, to_regclass('larkwire.migration') IS NOT NULL, record FROM larkwire.charter";
@@ -56,7 +55,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         stopped_at = Instant::now();
         for &shard in &old {
             let offset = surveys[shard].membership.as_ref().map_or(0, |own| own.offset());
-            shards[shard].query(&fence(offset, had_earlier_release, true)).await?;
+            fence(&mut shards[shard], migration, offset, had_earlier_release, true).await?;
         }
         let mut stores = Stores::open(location, IfMissing::Fail).await?;
         let mut restored = Vec::new();
@@ -107,7 +106,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
     })
     .await?;
     for &shard in &old {
-        shards[shard].query(&fence(map.offset(shard), had_earlier_release, false)).await?;
+        fence(&mut shards[shard], migration, map.offset(shard), had_earlier_release, false).await?;
     }
     open(location, &mut shards, migration).await?;
     Ok(Some(stopped_at))
@@ -117,7 +116,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
 async fn open(location: &str, shards: &mut [Statements], migration: &Migration) -> Result<(), Error> {
     let mut surveys = Vec::new();
     for shard in &mut *shards {
-        surveys.push(survey(shard).await?);
+        surveys.push(survey(shard, migration).await?);
     }
     let map = OldMap::agreed(&surveys, migration)?;
     let mut stores = Stores::open(location, IfMissing::Fail).await?;
@@ -149,7 +148,7 @@ async fn former_seat(shard: &mut Statements, survey: &Survey) -> Result<(i64, us
     Ok((row.get(0), 0))
 }
 
-async fn survey(shard: &mut Statements) -> Result<Survey, Error> {
+async fn survey(shard: &mut Statements, migration: &Migration) -> Result<Survey, Error> {
     let sql = "SELECT format, to_regclass('larkwire.shard') IS NOT NULL, to_regclass('larkwire.migration') IS NOT NULL
                FROM larkwire.ledger";
     let row = shard.query(sql).await?.pop().ok_or(Error::Damaged)?;
@@ -160,7 +159,7 @@ async fn survey(shard: &mut Statements) -> Result<Survey, Error> {
         membership = rows.first().map(|row| record::decode(row.get(0))).transpose()?;
     }
     let sql = match (format, row.get(2)) {
-        (1, _) => format!("SELECT WHERE {}", HAD_EARLIER_RELEASE.replace("FROM ", "FROM larkwire.")),
+        (1, _) => format!("SELECT WHERE {}", in_schema(&migration.had_earlier_release())),
         (_, true) => "SELECT FROM larkwire.migration WHERE had_earlier_release".into(),
         (_, false) => "SELECT WHERE false".into(),
     };
@@ -180,22 +179,30 @@ fn pause_claims(until: u64) -> String {
 }
 
 /// `offset` is the store's clock less the ledger's.
-fn fence(offset: i64, had_earlier_release: bool, is_backup: bool) -> String {
-    in_format_1(&format!(
+async fn fence(
+    shard: &mut Statements,
+    migration: &Migration,
+    offset: i64,
+    had_earlier_release: bool,
+    is_backup: bool,
+) -> Result<(), Error> {
+    let has_had_one_since = migration.had_earlier_release();
+    let is_lost = is_lost(shard, migration).await?;
+    let sql = in_format_1(&format!(
         "LOCK TABLE sessions, claims, settled, ledger;
         -- An edge that is connecting would make these two again if they were missing, with their triggers.
         CREATE TABLE IF NOT EXISTS losses (noticed_at bigint NOT NULL);
         CREATE TABLE IF NOT EXISTS shard (version bigint NOT NULL, membership bytea NOT NULL);
         CREATE TABLE IF NOT EXISTS retention AS SELECT CASE WHEN horizon > 0 THEN now - horizon - 2000 ELSE 0 END AS millis FROM ledger;
         CREATE TABLE migration AS
-            SELECT {had_earlier_release} OR {HAD_EARLIER_RELEASE} AS had_earlier_release, {is_backup} AS is_backup;
+            SELECT {had_earlier_release} OR {has_had_one_since} AS had_earlier_release, {is_backup} AS is_backup, {is_lost} AS is_lost;
         EXECUTE (SELECT format('DROP FUNCTION %s CASCADE', string_agg(oid::regprocedure::text, ', '))
             FROM pg_proc WHERE pronamespace = 'larkwire'::regnamespace);
         ALTER TABLE ledger RENAME TO former;
         {SCHEMA}
         INSERT INTO larkwire.ledger (format, identity, now, ticked_at, horizon, retention, is_lost, has_gaps, old_swept, old_offset)
             SELECT {FORMAT}, identity, now - ({offset}), ticked_at, horizon - ({offset}), (SELECT max(millis) FROM retention),
-                EXISTS (SELECT FROM losses WHERE noticed_at + {LOSS_LIFE} >= horizon), true, swept, {offset}
+                (SELECT is_lost FROM migration), true, swept, {offset}
             FROM former;
         INSERT INTO unsettled SELECT * FROM claims;
         DROP TABLE IF EXISTS sessions, claims, former, retention, gains, larkwire.old;
@@ -203,7 +210,42 @@ fn fence(offset: i64, had_earlier_release: bool, is_backup: bool) -> String {
         ALTER INDEX settled_pkey RENAME TO old_pkey;
         -- A constant default rewrites no row. The rows of 0.1.0 and 0.2.0 do not say whether their keys were dated.
         EXECUTE format('ALTER TABLE larkwire.old ADD is_kept boolean NOT NULL DEFAULT %L', (SELECT had_earlier_release FROM migration));"
+    ));
+    shard.query(&sql).await.map(drop)
+}
+
+/// Whether the earlier release still refuses any key for a loss, as SQL. One from before 0.3.0 was over after a
+/// retention, and that release's `lost_at` then leaves it out.
+async fn is_lost(shard: &mut Statements, migration: &Migration) -> Result<String, Error> {
+    let of_last_release =
+        "SELECT FROM pg_proc WHERE pronamespace = 'larkwire'::regnamespace AND proname = 'count_doubts'";
+    let end = match shard.query(of_last_release).await?.is_empty() {
+        true => "noticed_at".into(),
+        false => format!("larkwire.lost_at() + {LOSS_LIFE}"),
+    };
+    Ok(format!(
+        "({} AND EXISTS (SELECT FROM losses, larkwire.ledger WHERE {end} >= horizon))",
+        !migration.accept_loss
     ))
+}
+
+pub(super) async fn assumed(location: &str, migration: &Migration) -> Result<Assumed, Error> {
+    let mut shard = Statements::new(location)?;
+    if survey(&mut shard, migration).await?.format != 1 {
+        return Ok(Assumed::default());
+    }
+    let is_lost =
+        match shard.query("SELECT WHERE to_regclass('larkwire.losses') IS NOT NULL").await?.is_empty() {
+            true => "false".into(),
+            false => is_lost(&mut shard, migration).await?,
+        };
+    let sql = in_schema(&format!("SELECT {}, {is_lost}", migration.assumes_earlier_release()));
+    let row = shard.query(&sql).await?.pop().ok_or(Error::Damaged)?;
+    Ok(Assumed { earlier_release: row.get(0), loss: row.get(1) })
+}
+
+fn in_schema(sql: &str) -> String {
+    sql.replace("FROM ", "FROM larkwire.")
 }
 
 /// Runs `sql` as the ledger's owner, unless the store has been fenced.

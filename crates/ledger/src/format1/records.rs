@@ -108,8 +108,13 @@ impl OldClaim {
 impl OldResult {
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, Error> {
         let (lock, (status, response)) = read(bytes)?;
-        let record =
-            SettledRecord { lock: lock.lock.clone(), fingerprint: lock.fingerprint(), status, response };
+        let record = SettledRecord {
+            lock: lock.lock.clone(),
+            fingerprint: lock.fingerprint(),
+            status,
+            response,
+            owner: None,
+        };
         Ok(Self { lock, record })
     }
 }

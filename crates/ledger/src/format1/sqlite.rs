@@ -10,9 +10,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
 use tokio::time::Instant;
 
-use super::steps::{
-    HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
-};
+use super::steps::{Assumed, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes};
 use crate::charter::{Charter, OldRows};
 use crate::clock::SILENCE;
 use crate::store::sqlite::{Sqlite, apply, open_ledger, wall};
@@ -58,7 +56,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     let mut surveys = Vec::new();
     for path in paths {
         let mut file = Sqlite::new(Path::new(path), IfMissing::Ignore)?;
-        surveys.push(file.with_connection(|db| survey(db))??);
+        surveys.push(file.with_connection(|db| survey(db, migration))??);
         files.push(file);
     }
     if surveys[0].format == FORMAT && surveys[1..].iter().all(|survey| survey.format == MERGED) {
@@ -98,7 +96,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     for (shard, file) in files.iter_mut().enumerate().skip(1) {
         others.push(file.with_connection(|db| {
             let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            let fenced = fence(&tx, map.offset(shard))?;
+            let fenced = fence(&tx, map.offset(shard), migration)?;
             tx.pragma_update(None, "user_version", MERGED)?;
             tx.commit().map(|()| fenced)
         })?);
@@ -109,14 +107,14 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if format(&tx)? == 1 {
             // An old command may have added a shard meanwhile. It moves no key there before this file has the new map.
-            let map = match survey(&tx)?.and_then(|latest| {
+            let map = match survey(&tx, migration)?.and_then(|latest| {
                 surveys[0] = latest;
                 OldMap::agreed(&surveys, migration)
             }) {
                 Ok(map) => map,
                 Err(error) => return Ok(Err(error)),
             };
-            let all = Vec::from_iter([fence(&tx, map.offset(0))?].into_iter().chain(others));
+            let all = Vec::from_iter([fence(&tx, map.offset(0), migration)?].into_iter().chain(others));
             open(&tx, &all, &map, charter, had_earlier_release)?;
         }
         tx.commit().map(Ok)
@@ -124,7 +122,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     Ok(Some(stopped_at))
 }
 
-fn survey(db: &Connection) -> Result<Result<Survey, Error>> {
+fn survey(db: &Connection, migration: &Migration) -> Result<Result<Survey, Error>> {
     let format = format(db)?;
     if format != 1 && format != MERGED {
         return Ok(check_format(format).map(|()| Survey {
@@ -134,11 +132,36 @@ fn survey(db: &Connection) -> Result<Result<Survey, Error>> {
         }));
     }
     db.execute_batch(LATER_TABLES)?;
-    let had = HAD_EARLIER_RELEASE.replace("sessions", &table(db, "sessions")?);
+    let had = migration.had_earlier_release().replace("sessions", &table(db, "sessions")?);
     let (membership, had_earlier_release): (Option<Vec<u8>>, _) =
         db.query_row(&format!("SELECT (SELECT membership FROM shard), {had}"), [], |row| row.try_into())?;
     let membership = membership.map(|it| record::decode(&it)).transpose();
     Ok(membership.map(|membership| Survey { format, membership, had_earlier_release }))
+}
+
+pub(super) fn assumed(path: &str, migration: &Migration) -> Result<Assumed, Error> {
+    Sqlite::new(Path::new(path), IfMissing::Ignore)?.with_connection(|db| {
+        if format(db)? != 1 {
+            return Ok(Assumed::default());
+        }
+        let sql = format!("SELECT {}", migration.assumes_earlier_release());
+        Ok(Assumed {
+            earlier_release: db.query_row(&sql, [], |row| row.get(0))?,
+            loss: is_lost(db, migration)?,
+        })
+    })
+}
+
+/// Whether the earlier release still refuses any key for a loss. One from before 0.3.0 was over after a retention.
+fn is_lost(db: &Connection, migration: &Migration) -> Result<bool> {
+    if migration.accept_loss || !db.table_exists(None, "losses")? {
+        return Ok(false);
+    }
+    let life = match db.table_exists(None, "earlier_losses")? {
+        true => format!("iif(noticed_at IN earlier_losses, 0, {LOSS_LIFE})"),
+        false => "0".into(),
+    };
+    db.prepare(&format!("SELECT 1 FROM losses, ledger WHERE noticed_at + {life} >= horizon"))?.exists([])
 }
 
 /// Copies the results that `first` lacks of another shard. They are dated by that shard's present time.
@@ -221,7 +244,7 @@ fn running(db: &Connection) -> Result<i64> {
 }
 
 /// Fences the store, unless that has been done. `offset` is its clock less the ledger's.
-fn fence(db: &Connection, offset: i64) -> Result<Fenced> {
+fn fence(db: &Connection, offset: i64, migration: &Migration) -> Result<Fenced> {
     if format(db)? == 1 {
         for trigger in names(db, "trigger")? {
             db.execute_batch(&format!("DROP TRIGGER \"{trigger}\""))?;
@@ -230,10 +253,10 @@ fn fence(db: &Connection, offset: i64) -> Result<Fenced> {
             db.execute_batch(&format!("ALTER TABLE {table} RENAME TO old_{table}"))?;
         }
     }
-    let sql = "SELECT identity, now - ?1, horizon - ?1, coalesce((SELECT millis FROM retention), iif(horizon > 0, now - horizon - 2000, 0)),
-               EXISTS (SELECT 1 FROM losses WHERE noticed_at + ?2 >= horizon) FROM ledger";
-    let (identity, now, horizon, retention, is_lost) =
-        db.query_row(sql, [offset, LOSS_LIFE], |row| row.try_into())?;
+    let sql = "SELECT identity, now - ?1, horizon - ?1, coalesce((SELECT millis FROM retention), iif(horizon > 0, now - horizon - 2000, 0))
+               FROM ledger";
+    let (identity, now, horizon, retention) = db.query_row(sql, [offset], |row| row.try_into())?;
+    let is_lost = is_lost(db, migration)?;
     let claims = db
         .prepare("SELECT * FROM old_claims")?
         .query_map([], |row| row.try_into())?

@@ -11,9 +11,11 @@ use crate::charter::{Charter, OldRows, Slot};
 
 /// The milliseconds for which 0.3.0 refused an app's own keys after a loss had passed the horizon.
 pub(super) const LOSS_LIFE: i64 = 30 * 86_400_000;
-/// Whether 0.1.0 or 0.2.0 may have written a row, as SQL. 0.3.0 marked its sessions, and those were dropped after 30 days.
-pub(super) const HAD_EARLIER_RELEASE: &str = "(EXISTS (SELECT 1 FROM sessions WHERE id & 65535 <> 19507)
-    OR EXISTS (SELECT 1 FROM ledger WHERE horizon > 0 AND now - horizon > 2500000000))";
+/// Whether 0.1.0 or 0.2.0 is known to have used a store, as SQL. 0.3.0 marked its sessions.
+const HAS_EARLIER_SESSIONS: &str = "EXISTS (SELECT 1 FROM sessions WHERE id & 65535 <> 19507)";
+/// Sessions were dropped after 30 days, so rows that are kept about as long may have outlived theirs.
+const OUTLASTS_SESSIONS: &str =
+    "EXISTS (SELECT 1 FROM ledger WHERE horizon > 0 AND now - horizon > 2500000000)";
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
 /// How to [`migrate`](crate::migrate).
@@ -29,6 +31,29 @@ pub struct Migration {
     /// The operator's word that the first store is this ledger's own backup, from before it had shards. Nothing in
     /// such a store tells it from another ledger.
     pub first_is_backup: bool,
+    /// The operator's word that no record is left of 0.1.0 or 0.2.0. A session of theirs outranks it.
+    pub no_earlier_release: bool,
+    /// The operator's word that no payment which the ledger has lost will be retried.
+    pub accept_loss: bool,
+}
+
+/// What the migration takes for true, since a store cannot tell. Each is the safe reading.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Assumed {
+    pub(super) earlier_release: bool,
+    pub(super) loss: bool,
+}
+
+impl Migration {
+    /// Whether 0.1.0 or 0.2.0 may have written a row, as SQL.
+    pub(super) fn had_earlier_release(&self) -> String {
+        format!("({HAS_EARLIER_SESSIONS} OR {})", self.assumes_earlier_release())
+    }
+
+    /// Whether that is only assumed.
+    pub(super) fn assumes_earlier_release(&self) -> String {
+        format!("({} AND {OUTLASTS_SESSIONS} AND NOT {HAS_EARLIER_SESSIONS})", !self.no_earlier_release)
+    }
 }
 
 /// What one store says before, or after, its fence.
@@ -59,7 +84,13 @@ pub(super) struct OldMap {
 
 impl Default for Migration {
     fn default() -> Self {
-        Self { per_user: Vec::new(), drain: Duration::from_secs(10), first_is_backup: false }
+        Self {
+            per_user: Vec::new(),
+            drain: Duration::from_secs(10),
+            first_is_backup: false,
+            no_earlier_release: false,
+            accept_loss: false,
+        }
     }
 }
 

@@ -112,7 +112,7 @@ impl<'a> Lookup<'a> {
                 Scope::PerUser => Ok(()),
             }
         };
-        let draft = self.bid(payment).draft(&self.shards.drivers[shard], known.version);
+        let draft = self.bid(payment, reclaim).draft(&self.shards.drivers[shard], known.version);
         let ((), written) = try_join(note, self.write(shard, draft)).await?;
         match written {
             (view, Ok(draft)) => Ok(match self.judge_absence(shard, &view) {
@@ -140,18 +140,25 @@ impl<'a> Lookup<'a> {
     ) -> Result<Decision, Halt> {
         match (rules::judge_row(&view, self.id, row, self.attempt, Some(payment))?, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
-            (Finding::InDoubt(_), Reclaim::Never) => Ok(Decision::Refused(Status::InDoubt)),
-            (Finding::InDoubt(doubt), Reclaim::InDoubt) => {
-                let draft = self.bid(payment).take_over(&self.shards.drivers[shard], *doubt);
-                let (_, written) = self.write(shard, draft).await?;
-                written.map(|draft| Decision::Claimed(draft.grant())).map_err(|_| Halt::Outdated)
+            // 0.4.0 did not note its terms, but took a claim over on no others.
+            (Finding::InDoubt(doubt), Reclaim::InDoubt)
+                if doubt.record.is_deduplicated || doubt.record.reclaimed =>
+            {
+                let draft = self.bid(payment, reclaim).take_over(&self.shards.drivers[shard], *doubt);
+                match self.write(shard, draft).await {
+                    Ok((_, Ok(draft))) => Ok(Decision::Claimed(draft.grant())),
+                    Ok((_, Err(_))) | Err(Halt::Outdated) => Err(Halt::Outdated),
+                    Err(Halt::Failed(_)) => Ok(Decision::Refused(Status::InDoubt)),
+                }
             }
+            (Finding::InDoubt(_), _) => Ok(Decision::Refused(Status::InDoubt)),
         }
     }
 
-    fn bid<'b>(&'b self, payment: &'b Payment) -> Bid<'b> {
+    fn bid<'b>(&'b self, payment: &'b Payment, reclaim: Reclaim) -> Bid<'b> {
         let not_before = rules::earliest_date(self.stamp, self.layout.now());
-        Bid { attempt: self.attempt, payment, key: &self.key, id: self.id, not_before }
+        let is_deduplicated = reclaim == Reclaim::InDoubt;
+        Bid { attempt: self.attempt, payment, is_deduplicated, key: &self.key, id: self.id, not_before }
     }
 
     /// Gives the draft back if it was written, and otherwise the row that was in its way.

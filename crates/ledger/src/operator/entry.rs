@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use crate::claimant::Claimant;
 use crate::clock::View;
 use crate::format1::{OldClaim, OldLock, OldResult};
+use crate::hash::hash;
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
@@ -25,6 +26,8 @@ pub enum Entry {
         replayable: bool,
         /// Whether an operator settled it.
         by_operator: bool,
+        /// The result, if it can be [corrected](super::Operator::correct).
+        error: Option<StoredError>,
     },
     /// It was used, and all but its address has expired.
     Forgotten,
@@ -51,6 +54,13 @@ pub struct Unsettled {
     pub(super) address: KeyId,
     pub(super) token: Token,
     heritage: Heritage,
+}
+
+/// A result with a status from 400 up, which was stored since any migration.
+#[derive(Debug)]
+pub struct StoredError {
+    pub(super) address: KeyId,
+    pub(super) row: Settled,
 }
 
 /// What a claim hands on to its result.
@@ -103,6 +113,9 @@ pub enum ResolveError {
         "earlier edges held it too, and may still send it; its backend deduplicates, so a retry settles it"
     )]
     Reclaimed,
+    /// The key's slot is on two shards.
+    #[error("its slot is moving; settle what is in doubt, and run `larkwire ledger spread` to its end first")]
+    Moving,
     /// The ledger failed, or the claim changed meanwhile.
     #[error(transparent)]
     Ledger(#[from] Error),
@@ -111,22 +124,29 @@ pub enum ResolveError {
 impl Entry {
     /// Gives nothing for a result that only repeats another.
     pub(super) fn new(shard: usize, view: &View, id: KeyId, row: Row) -> Result<Option<Self>, Error> {
-        let SettledRecord { status, response, .. } = match row {
+        let row = match row {
             Row::Claim(row) => {
                 return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(shard, view, id, &row)?))));
             }
             Row::Kept(_) => return Ok(Some(Self::Forgotten)),
             Row::Settled(_) if is_copy(&row)? => return Ok(None),
-            Row::Settled(row) if row.is_old => OldResult::read(&row.record)?.record,
-            Row::Settled(row) => record::read(&row.record)?,
+            Row::Settled(row) => row,
         };
+        let SettledRecord { status, response, .. } =
+            if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
+        let error = StoredError::of(id, row, status);
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
-        Ok(Some(Self::Settled { status, replayable, by_operator: matches!(response, Stored::ByOperator(_)) }))
+        Ok(Some(Self::Settled {
+            status,
+            replayable,
+            by_operator: matches!(response, Stored::ByOperator(_)),
+            error,
+        }))
     }
 
     pub(super) fn is_settled_like(&self, other: &Self) -> bool {
         let gist = |entry: &Self| match *entry {
-            Self::Settled { status, replayable, by_operator } => Some((status, replayable, by_operator)),
+            Self::Settled { status, replayable, by_operator, .. } => Some((status, replayable, by_operator)),
             Self::Unsettled(_) | Self::Forgotten => None,
         };
         gist(self).is_some() && gist(self) == gist(other)
@@ -146,6 +166,17 @@ pub(super) fn is_copy(row: &Row) -> Result<bool, Error> {
     }
 }
 
+impl StoredError {
+    fn of(address: KeyId, row: Settled, status: u16) -> Option<Self> {
+        (status >= 400 && !row.is_old).then_some(Self { address, row })
+    }
+
+    /// Tells it from an earlier or later result of the same key.
+    pub fn id(&self) -> u64 {
+        u64::from_be_bytes(*hash("result", [&self.row.record[..]]).first_chunk().expect("32 bytes"))
+    }
+}
+
 impl Unsettled {
     fn new(shard: usize, view: &View, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
@@ -154,8 +185,8 @@ impl Unsettled {
                 OldClaim::read(&row.record)?;
             (Heritage::Old(lock), key, summary, claimant, claimed_at, reclaimed)
         } else {
-            let ClaimRecord { terms, key, summary, claimant, claimed_at, reclaimed } =
-                record::read(&row.record)?;
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, reclaimed, .. } =
+                ClaimRecord::read(&row.record)?;
             (Heritage::Terms(terms), key, summary, claimant, claimed_at, reclaimed)
         };
         let state = match (row.abandoned, view.is_silent(row.last_heard)) {

@@ -1,11 +1,12 @@
 //! Finding and settling payments in doubt, and stating what only an operator can know.
 
+mod correction;
 mod entry;
 mod reading;
 
 use std::time::{Duration, SystemTime};
 
-pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
+pub use self::entry::{Entry, Resolution, ResolveError, State, StoredError, Unsettled};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
 use crate::record::Stored;
@@ -16,6 +17,7 @@ use crate::{Error, Options, Stamp, clock, record};
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
     stores: Stores,
+    location: String,
     name: String,
 }
 
@@ -31,15 +33,22 @@ pub struct Kept {
 impl Operator {
     /// Connects to an existing ledger, and to all of its shards.
     pub async fn open(location: &str) -> Result<Self, Error> {
-        Ok(Self { stores: Stores::open_whole(location).await?, name: store::name(location)? })
+        Ok(Self {
+            stores: Stores::open_whole(location).await?,
+            location: location.into(),
+            name: store::name(location)?,
+        })
     }
 
     /// Connects to a ledger of which `shards` were restored, or all if none is named, and
     /// [changes its identity](Self::change_identity). Unlike [`open`](Self::open), it takes a backup from before the
     /// shard was last replaced.
     pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
-        let mut operator =
-            Self { stores: Stores::open(location, IfMissing::Fail).await?, name: store::name(location)? };
+        let mut operator = Self {
+            stores: Stores::open(location, IfMissing::Fail).await?,
+            location: location.into(),
+            name: store::name(location)?,
+        };
         operator.take_back(shards).await?;
         Ok(operator)
     }
@@ -61,14 +70,19 @@ impl Operator {
         Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps))
     }
 
-    /// Settles a claim in doubt. Whatever its edge reports later is ignored.
+    /// Settles a claim in doubt. Its edge can no longer end it.
     pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
         claim.allows(&resolution)?;
         let op = match resolution {
             Resolution::Ran(response) => claim.settle(response.status, Stored::ByOperator(Some(response))),
             Resolution::RanUnstored(status) => claim.settle(status, Stored::ByOperator(None)),
             Resolution::DidNotRun { .. } => {
-                self.note_freeing(claim).await?;
+                let now = self.earliest_time().await?;
+                match self.stores.apply(claim.shard, Op::Key(claim.address, KeyOp::Read)).await?.into_row() {
+                    Some(Row::Claim(row)) if row.token == claim.token => {}
+                    _ => return Err(Error::Superseded.into()),
+                }
+                self.note_freeing(self.places(&claim.key)?.0, now).await?;
                 KeyOp::Release { token: claim.token }
             }
         };
@@ -78,17 +92,15 @@ impl Operator {
         }
     }
 
-    /// Notes a time at which the claim still stood, so that the key can run however old its stamp has become. No shard
-    /// can date a later result earlier.
-    async fn note_freeing(&mut self, claim: &Unsettled) -> Result<(), Error> {
-        let now = self.stores.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0);
-        match self.stores.apply(claim.shard, Op::Key(claim.address, KeyOp::Read)).await?.into_row() {
-            Some(Row::Claim(row)) if row.token == claim.token => {}
-            _ => return Err(Error::Superseded),
-        }
+    /// No shard can date a later result earlier.
+    async fn earliest_time(&mut self) -> Result<i64, Error> {
+        Ok(self.stores.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0))
+    }
+
+    /// Notes a time at which the key's row still stood, so that it can run however old its stamp has become.
+    async fn note_freeing(&mut self, id: KeyId, now: i64) -> Result<(), Error> {
         let note =
             Settled { record: record::write(&Stamp::new(0, now).time), at: 0, is_kept: false, is_old: false };
-        let (id, _) = self.places(&claim.key)?;
         for shard in self.holders(id)? {
             self.stores.apply(shard, Op::Key(id.of_freeing(), KeyOp::Put(note.clone()))).await?;
         }

@@ -274,8 +274,13 @@ impl Row {
 impl Settled {
     /// The row that ends a claim with these terms.
     pub(crate) fn new(terms: &Terms, status: u16, response: Stored) -> Self {
-        let record =
-            SettledRecord { lock: terms.lock.clone(), fingerprint: terms.fingerprint, status, response };
+        let record = SettledRecord {
+            lock: terms.lock.clone(),
+            fingerprint: terms.fingerprint,
+            status,
+            response,
+            owner: terms.owner,
+        };
         Self { record: record::write(&record), at: terms.not_before, is_kept: terms.is_kept, is_old: false }
     }
 }

@@ -199,7 +199,7 @@ async fn only_a_claim_in_doubt_is_taken_over_and_by_one_edge(location: &str) {
         Ok(claims)
     };
 
-    let first = claim(&edges[0], &attempt("a")).await;
+    let first = deduplicated_claim(&edges[0], &attempt("a")).await;
     assert!(retry_everywhere().await.unwrap().is_empty());
     first.abandon();
     edges[0].flush().await.unwrap();

@@ -15,6 +15,8 @@ on_new_stores!(
     old_rows_bar_their_text_and_leave_their_addresses,
     an_expired_payment_with_no_user_bars_every_user_and_a_copy_does_not,
     a_migrated_ledger_keeps_its_retention_and_its_loss,
+    a_loss_that_had_lapsed_stays_so,
+    what_the_ledger_cannot_tell_is_said_first_and_can_be_stated,
 );
 
 pub(crate) async fn dumped(store: fn() -> Store) -> Store {
@@ -207,13 +209,68 @@ async fn a_file_that_gains_a_shard_during_the_migration_is_not_opened_without_it
     assert_eq!(Operator::open(&path).await.err(), Some(Error::NeedsMigration));
 }
 
-async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {
+/// It lost commits nine days ago, and has a retention of one.
+async fn with_a_loss(store: fn() -> Store, is_of_last_release: bool) -> Store {
     let store = dumped(store).await;
+    let additions = match store {
+        _ if !is_of_last_release => "",
+        Store::Postgres(_) => {
+            "CREATE FUNCTION count_doubts() RETURNS bigint RETURN 0;
+            CREATE FUNCTION lost_at() RETURNS bigint RETURN (SELECT noticed_at FROM losses)"
+        }
+        _ => "CREATE TABLE earlier_losses (noticed_at INTEGER)",
+    };
     let sql = format!(
         "UPDATE ledger SET horizon = now - {DAY} - 2000;
-        CREATE TABLE losses (noticed_at bigint NOT NULL); INSERT INTO losses SELECT now - 9 * {DAY}.0 FROM ledger"
+        CREATE TABLE losses (noticed_at bigint NOT NULL); INSERT INTO losses SELECT now - 9 * {DAY}.0 FROM ledger;
+        {additions}"
     );
     store.execute(&sql).await.unwrap();
+    store
+}
+
+async fn a_loss_that_had_lapsed_stays_so(store: fn() -> Store) {
+    let store = with_a_loss(store, false).await;
+    assert!(!migrate(&store.location(), &Migration::default()).await.unwrap().has_lost_commits);
+    pay(&open(&store.location()).await, &attempt("new")).await;
+}
+
+async fn what_the_ledger_cannot_tell_is_said_first_and_can_be_stated(store: fn() -> Store) {
+    for is_stated in [false, true] {
+        let per_user = vec![("pay.example".into(), "sub".into())];
+        let migration = Migration {
+            per_user,
+            no_earlier_release: is_stated,
+            accept_loss: is_stated,
+            ..Migration::default()
+        };
+        let says = async |store: &Store, flag| {
+            let assumptions = migration.assumptions(&store.location()).await.unwrap();
+            assert_eq!(
+                Vec::from_iter(assumptions.iter().map(|it| it.contains(flag))),
+                vec![true; usize::from(!is_stated)]
+            );
+        };
+        let lost = with_a_loss(store, true).await;
+        says(&lost, "--accept-loss").await;
+        assert_eq!(migrate(&lost.location(), &migration).await.unwrap().has_lost_commits, !is_stated);
+
+        let store =
+            dumped_by_last_release(store, &format!("01{}", "cc".repeat(32)), "f19c006c777066e7").await;
+        store.execute(&format!("UPDATE ledger SET horizon = now - 30 * {DAY}.0")).await.unwrap();
+        says(&store, "--no-earlier-release").await;
+        migrate(&store.location(), &migration).await.unwrap();
+        let edge = open(&store.location()).await;
+        store.age(2 * DAY).await;
+        until("both rows expire", async || store.number("SELECT kept FROM ledger").await == 2).await;
+        let key = Key::new("pay.example", Some(b"bob"), b"paid------------").unwrap().named_by("sub");
+        let status = edge.status(&Attempt { key, ..attempt("") }).await.unwrap();
+        assert_eq!(status, if is_stated { Status::Absent } else { Status::Forgotten });
+    }
+}
+
+async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {
+    let store = with_a_loss(store, true).await;
     assert!(migrate(&store.location(), &Migration::default()).await.unwrap().has_lost_commits);
     let hasty =
         open_with(&store.location(), Options { retention: Duration::from_secs(1), ..options() }).await;

@@ -16,6 +16,7 @@ on_both_stores![
     a_silent_edges_claim_is_freed_only_if_that_edge_is_named_as_dead,
     an_edge_that_wakes_cannot_overwrite_an_operators_answer,
     an_edge_that_wakes_cannot_overwrite_a_takeover,
+    a_stored_error_is_freed_or_replaced_once,
     a_running_claim_cannot_be_settled,
     a_claim_that_changed_since_it_was_listed_is_left_alone,
     every_claim_is_listed_and_a_key_is_found_in_any_scope,
@@ -92,6 +93,24 @@ async fn an_edge_that_wakes_cannot_overwrite_a_takeover(location: &str) {
     edge.wake_to_be_superseded().await;
     claim.complete(&receipt("paid")).await.unwrap();
     assert_eq!(refusal(&ledger, &attempt("a")).await, paid());
+}
+
+async fn a_stored_error_is_freed_or_replaced_once(location: &str) {
+    let (ledger, mut operator) = (open(location).await, Operator::open(location).await.unwrap());
+    let mut earlier = None;
+    for (resolution, status) in [(DID_NOT_RUN, Status::Absent), (Resolution::Ran(receipt("paid")), paid())] {
+        claim(&ledger, &attempt("a")).await.complete_unstored(503).await.unwrap();
+        if let Some(earlier) = &earlier {
+            assert_eq!(operator.correct(earlier, DID_NOT_RUN).await, Err(Error::Superseded.into()));
+        }
+        let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&key("a")).await else {
+            panic!()
+        };
+        operator.correct(&error, resolution).await.unwrap();
+        assert_eq!(ledger.status(&attempt("a")).await, Ok(status));
+        earlier = Some(error);
+    }
+    assert!(matches!(operator.get(&key("a")).await, Ok(Some(Entry::Settled { error: None, .. }))));
 }
 
 async fn a_running_claim_cannot_be_settled(location: &str) {
@@ -194,7 +213,7 @@ impl PausedEdge {
     }
 
     async fn act(location: &str) -> ! {
-        let claim = claim(&open(location).await, &attempt("a")).await;
+        let claim = deduplicated_claim(&open(location).await, &attempt("a")).await;
         println!("claimed");
         std::io::stdin().read_line(&mut String::new()).unwrap();
         let superseded = claim.complete(&receipt("late")).await == Err(Error::Superseded);

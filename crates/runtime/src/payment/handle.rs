@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::{HeaderMap, HeaderValue, Uri};
 use serde::{Deserialize, Serialize};
 
-use super::{DRAWN, Drawn, KEY, ParseError, SECRET, STAMP, Slots, Stamp};
+use super::{DRAWN, Drawn, KEY, ParseError, SECRET, STAMP, Slots, Stamp, dated_key};
 
 /// Everything needed to retry a payment or ask about it, even after the app has restarted.
 ///
@@ -28,7 +28,7 @@ pub struct Handle {
 impl Handle {
     /// Makes a handle with a fresh key and secret.
     pub fn new(stamp: Option<Stamp>) -> Self {
-        let key = HeaderValue::try_from(uuid::Uuid::new_v4().to_string()).expect("a UUID is ASCII");
+        let key = HeaderValue::try_from(dated_key::draw(stamp).to_string()).expect("a UUID is ASCII");
         Self { key_is_the_apps: false, ..Self::with_key(key, stamp) }
     }
 
@@ -144,17 +144,21 @@ impl FromStr for Handle {
         let bytes = |part| URL_SAFE_NO_PAD.decode(part).map_err(|_| BAD);
         let value = |part| HeaderValue::try_from(bytes(part)?).map_err(|_| BAD);
         let (key, secret, host, origin, stamp) = match text.split(':').collect::<Vec<_>>()[..] {
-            ["v1", key, secret, stamp] => (key, secret, "", "drawn", stamp),
+            ["v1", key, secret, stamp] => (key, secret, "", "own", stamp),
             ["v2", key, secret, host, origin @ ("own" | "drawn"), stamp] => {
                 (key, secret, host, origin, stamp)
             }
             _ => return Err(BAD),
         };
+        let key = value(key)?;
+        // 0.3.0 and 0.4.0 stored a handle of the first format again as drawn, whatever its key was.
+        let was_converted =
+            host.is_empty() && stamp != "none" && dated_key::drawn_at(key.as_bytes()).is_none();
         Ok(Self {
-            key: value(key)?,
+            key,
             secret: value(secret)?,
             stamp: if stamp == "none" { None } else { Some(stamp.parse().map_err(|_| BAD)?) },
-            key_is_the_apps: origin == "own",
+            key_is_the_apps: origin == "own" || was_converted,
             host: Some(String::from_utf8(bytes(host)?).map_err(|_| BAD)?).filter(|host| !host.is_empty()),
         })
     }

@@ -13,6 +13,7 @@
 //!
 //! The client's clock takes no part, so it may be wrong or jump.
 
+mod dated_key;
 mod drawn;
 mod handle;
 mod key_rule;
@@ -23,6 +24,8 @@ mod verdict;
 
 use http::HeaderName;
 
+#[doc(hidden)]
+pub use self::dated_key::drawn_at;
 pub use self::drawn::Drawn;
 pub use self::handle::Handle;
 pub use self::key_rule::{KeyRule, MAX_KEY_RULES, SETTING_KEY_RULES};

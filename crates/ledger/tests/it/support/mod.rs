@@ -124,8 +124,15 @@ pub(crate) fn paid() -> Status {
     Status::Completed(receipt("paid"))
 }
 
+/// A claim that may be taken over once it is in doubt.
+pub(crate) async fn deduplicated_claim(ledger: &Ledger, attempt: &Attempt) -> Claim {
+    let claim = granted(ledger.claim(attempt, &payment(), Reclaim::InDoubt).await.unwrap());
+    assert!(!claim.is_reclaimed());
+    claim
+}
+
 pub(crate) async fn leave_in_doubt(ledger: &Ledger, attempt: &Attempt) {
-    claim(ledger, attempt).await.abandon();
+    deduplicated_claim(ledger, attempt).await.abandon();
     ledger.flush().await.unwrap();
 }
 

@@ -1,0 +1,111 @@
+//! Reads the bodies of gRPC and gRPC-Web. Each is a series of frames: a byte of flags, four of length, and the content.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderName};
+
+use super::coding;
+
+pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");
+pub(super) const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
+const OF_STATUS: [&str; 3] = ["grpc-status", "grpc-message", "grpc-status-details-bin"];
+const PLAIN: u8 = 0;
+const COMPRESSED: u8 = 1;
+/// gRPC-Web puts its trailers in a last frame.
+const TRAILERS: u8 = 0x80;
+/// Each compressed message takes a decoder of its own.
+const MAX_DECODED_MESSAGES: usize = 1024;
+/// More than fit into a stored response.
+const MAX_FRAMES: usize = 16_384;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Framing {
+    Native,
+    Web,
+    /// As `Web`, in base64.
+    WebText,
+}
+
+impl Framing {
+    pub(super) fn of(headers: &HeaderMap) -> Option<Self> {
+        let kind = headers.get(CONTENT_TYPE)?.as_bytes().to_ascii_lowercase();
+        Some(match kind.strip_prefix(b"application/grpc")? {
+            rest if rest.starts_with(b"-web-text") => Self::WebText,
+            rest if rest.starts_with(b"-web") => Self::Web,
+            _ => Self::Native,
+        })
+    }
+
+    /// Whether a whole body's last frame holds the status 0.
+    pub(super) fn ends_in_success(self, body: &[u8]) -> bool {
+        match self {
+            Self::Native => false,
+            // Each piece that was flushed has padding of its own.
+            Self::WebText => {
+                let groups: Result<Vec<_>, _> = body.chunks(4).map(|group| STANDARD.decode(group)).collect();
+                groups.is_ok_and(|groups| Self::Web.ends_in_success(&groups.concat()))
+            }
+            Self::Web => {
+                let Some((TRAILERS, trailers)) = frames(body).and_then(|mut frames| frames.pop()) else {
+                    return false;
+                };
+                let trailers = String::from_utf8_lossy(trailers);
+                let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
+                fields.find(|(name, _)| STATUS == name.trim()).is_some_and(|(_, code)| code.trim() == "0")
+            }
+        }
+    }
+}
+
+/// A request's body as it would be with no `grpc-encoding`. `None` unless it has one, and decodes to at most `limit` bytes.
+pub(super) fn decode(headers: &HeaderMap, body: &[u8], limit: usize) -> Option<Vec<u8>> {
+    Framing::of(headers)?;
+    let codings = [headers.get(ENCODING)?.as_bytes().to_ascii_lowercase()];
+    let frames = frames(body)?;
+    if frames.len() > MAX_DECODED_MESSAGES {
+        return None;
+    }
+    let mut decoded = Vec::new();
+    for (flags, message) in frames {
+        let room = limit.checked_sub(decoded.len())?;
+        let message = match flags {
+            PLAIN => message.to_vec(),
+            COMPRESSED => coding::decode(&codings, Bytes::copy_from_slice(message), room)?,
+            _ => return None,
+        };
+        decoded.push(PLAIN);
+        decoded.extend(u32::try_from(message.len()).ok()?.to_be_bytes());
+        decoded.extend(message);
+    }
+    Some(decoded)
+}
+
+/// Takes the status out of a head that messages follow, where no client would read it. An operator gives it there.
+pub(super) fn take_status(head: &mut HeaderMap) -> Option<HeaderMap> {
+    if Framing::of(head) != Some(Framing::Native) || !head.contains_key(STATUS) {
+        return None;
+    }
+    Some(
+        OF_STATUS
+            .into_iter()
+            .filter_map(|name| Some((HeaderName::from_static(name), head.remove(name)?)))
+            .collect(),
+    )
+}
+
+/// The flags and content of each, unless the body is cut or has too many.
+fn frames(mut body: &[u8]) -> Option<Vec<(u8, &[u8])>> {
+    let mut frames = Vec::new();
+    while let [flags, rest @ ..] = body {
+        if frames.len() > MAX_FRAMES {
+            return None;
+        }
+        let (length, rest) = rest.split_first_chunk()?;
+        let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+        frames.push((*flags, content));
+        body = rest;
+    }
+    Some(frames)
+}
