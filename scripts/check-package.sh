@@ -72,6 +72,7 @@ check() {
     openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost \
         -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE -keyout /run/key.pem -out /run/cert.pem 2>/dev/null
     install -m 640 -g larkwire /usr/share/larkwire/edge.toml /run/cert.pem /run/key.pem .
+    sed -i 's/^# ledger =/ledger =/' edge.toml
     exec 3< <(larkwire backend --listen 127.0.0.1:8080)
     read -r <&3
     systemctl enable --now larkwire-edge
@@ -115,6 +116,7 @@ check() {
     [ ! -e /usr/bin/larkwire ]
     # Without its ledger, an edge that is installed again would run old payments anew.
     [ -s /var/lib/larkwire/ledger.db ]
+    [ -n "$(ls /var/lib/larkwire-witness)" ]
     echo "the package passed"
 }
 

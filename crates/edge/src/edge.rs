@@ -362,7 +362,7 @@ async fn open_ledger(config: &Config, elder: Option<Vec<Vec<u8>>>) -> Result<Led
     if witnesses.is_none() {
         tracing::warn!("this user has no state folder, so the edge keeps no witness; set LARKWIRE_WITNESS");
     }
-    let start = larkwire_ledger::Start { witnesses, elder };
+    let start = larkwire_ledger::Start { witnesses, elder, is_unnamed: !config.names_ledger };
     Ok(Ledger::open_with(&config.ledger, ledger_options(config), &start).await?)
 }
 

@@ -62,6 +62,7 @@ refusals! {
     BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
     DRAW_AGAIN: Unavailable, 503, "draw_again", "A key from the slots that are named here would be quicker. This attempt was not processed.";
+    LEDGER_UNNAMED: Unavailable, 503, "ledger_unnamed", "The edge takes this kind of key only once its `ledger` setting, or --ledger, names a ledger. This attempt was not processed.";
     LEDGER_SETTINGS: Unavailable, 503, "ledger_settings", "This route's settings disagree with the ledger, as the edge's log explains. This attempt was not processed.";
 
     WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";

@@ -56,6 +56,7 @@ async fn pay(ledger: &Ledger, response_bytes: usize) -> Result<Attempt> {
         key: Key::new("api.larkspur.example", None, format!("{:036x}", rand::random::<u128>()).as_bytes())?,
         caller: Caller::new([("authorization", &[b't'; 700][..])], Some(&rand::random::<[u8; 22]>())),
         stamp: ledger.stamp(),
+        reading: Vec::new(),
         key_may_be_older: false,
     };
     match ledger.claim(&attempt, &Payment::new("POST", "/v1/payments", &[b'x'; 200]), Reclaim::Never).await? {

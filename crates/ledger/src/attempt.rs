@@ -14,6 +14,8 @@ pub struct Attempt {
     pub caller: Caller,
     /// The last stamp that the caller saw before its first try. Without one, the key's address is kept for good.
     pub stamp: Option<Stamp>,
+    /// The [reading](crate::Ledger::reading) that came with the stamp. It is empty if none did.
+    pub reading: Vec<u64>,
     /// The caller did not draw the key, so it may be older than the stamp. Its address is kept for good too.
     pub key_may_be_older: bool,
 }

@@ -178,6 +178,11 @@ impl Charter {
         self.shards.get(shard).is_some_and(|seat| seat.identity == identity)
     }
 
+    /// Whether it was a command that gave the shard's store that identity, and no edge.
+    pub(crate) fn has_announced(&self, shard: usize, identity: i64) -> bool {
+        self.shards.get(shard).is_some_and(|seat| seat.term == identity)
+    }
+
     /// How many slots each shard is the home of.
     pub(crate) fn shares(&self) -> Vec<usize> {
         (0..self.shards.len())

@@ -16,7 +16,7 @@ pub enum Decision {
 pub enum Origin {
     /// Anywhere. It may have been used before, in any spelling.
     Caller,
-    /// It was drawn at random for this payment, and its client knows of no attempt that can have run.
+    /// It was drawn at random for this payment, no attempt can have run, and no handle of it is stored.
     Drawn,
     /// The same, and the caller can draw another. So the claim fails once its shard is slow and another is not.
     Steerable,
@@ -66,6 +66,8 @@ pub enum Status {
     TooOld,
     /// The key is not here, but the ledger has lost commits, and no stamp shows that the key is newer.
     MayBeLost,
+    /// The key is not here and has no date, and nobody has named this ledger as the only one.
+    Unnamed,
     /// Nothing was looked up: the key is [steerable](Origin::Steerable), and a preferred slot would be quicker.
     Remote,
 }

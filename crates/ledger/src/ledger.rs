@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::shards::Shards;
+use crate::shards::{Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};
 
@@ -74,6 +74,17 @@ impl Ledger {
         }
     }
 
+    /// What to announce beside a stamp that has just been taken, so that no earlier copy of the ledger honours that. It is
+    /// empty on SQLite, whose stamps do the same by themselves.
+    pub fn reading(&self) -> Vec<u64> {
+        match self.shards.layout() {
+            Ok(layout) if !self.shards.drivers[0].is_file => {
+                readings::take(&layout, self.shards.drivers.len())
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The identity that the ledger's commands last gave it, once a store has been reached.
     pub fn identity(&self) -> Option<u64> {
         Some(self.shards.layout().ok()?.charter().declared_identity().cast_unsigned())
@@ -108,6 +119,11 @@ impl Ledger {
     /// Whether a shard refuses undated keys, until an operator [accepts](crate::operator::Operator::accept_loss) its loss.
     pub fn has_lost_commits(&self) -> bool {
         self.shards.watch().is_ok_and(|layout| !layout.lost_shards().is_empty())
+    }
+
+    /// Whether it refuses new undated keys as [`Unnamed`](Status::Unnamed).
+    pub fn is_unnamed(&self) -> bool {
+        self.shards.layout().is_ok_and(|layout| layout.lacks_a_name())
     }
 
     /// The hosts whose keys belong to users, each with the claim that names those.
@@ -176,8 +192,10 @@ impl Ledger {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
-        let claim = self.shards.by_layout(|layout| async move {
-            Lookup::new(&self.shards, &layout, attempt).await?.claim(payment, reclaim).await
+        let claim = self.shards.by_layout(|mut layout| async move {
+            layout.is_for_a_new_key = origin != Origin::Caller;
+            let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
+            Lookup::new(&self.shards, &layout, &attempt).await?.claim(payment, reclaim).await
         });
         tokio::select! {
             biased;
@@ -188,8 +206,10 @@ impl Ledger {
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
-        let status =
-            |layout| async move { Lookup::new(&self.shards, &layout, attempt).await?.status().await };
+        let status = |layout| async move {
+            let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
+            Lookup::new(&self.shards, &layout, &attempt).await?.status().await
+        };
         self.shards.by_layout(status).await
     }
 

@@ -15,6 +15,7 @@
 //!     key: Key::new("pay.example", None, b"0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44")?,
 //!     caller: Caller::new([("authorization", &b"Bearer abc"[..])], Some(b"the-retry-secret")),
 //!     stamp: ledger.stamp(),
+//!     reading: ledger.reading(),
 //!     key_may_be_older: false,
 //! };
 //! let payment = Payment::new("POST", "/charges", b"amount=12");

@@ -16,13 +16,16 @@ pub(crate) struct Memory {
     pub(crate) declared: i64,
     /// The same by the stores' own word. It differs after a rollback that only an edge has noticed.
     pub(crate) identity: i64,
-    /// This shard has lost nothing since the charter was written.
+    /// Nothing that the key may be among has been lost since the charter was written.
     pub(crate) is_intact: bool,
     /// The latest of the shards' times.
     pub(crate) now: i64,
     /// Dated keys that were settled before this may be gone.
     pub(crate) horizon: i64,
+    /// Commits that an undated key may be among were lost, and no operator has accepted that.
     pub(crate) is_lost: bool,
+    /// Another machine may have made a ledger of its own.
+    pub(crate) is_unnamed: bool,
 }
 
 /// A [`Status`], and with a doubt the means to take it over.
@@ -50,6 +53,9 @@ pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory
     }
     if !memory.is_intact && !is_of(memory.identity) && Safeguard::Intact.holds() {
         return Status::WrongLedger;
+    }
+    if memory.is_unnamed && !is_dated {
+        return Status::Unnamed;
     }
     Status::Absent
 }

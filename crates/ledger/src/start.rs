@@ -9,4 +9,6 @@ pub struct Start {
     pub witnesses: Option<WitnessFolder>,
     /// The [testimony](crate::Ledger::testimony) of the edge that it is taking over from, if there is one.
     pub elder: Option<Vec<Vec<u8>>>,
+    /// Its settings name no ledger, so another machine may have one of its own. See [`Unnamed`](crate::Status::Unnamed).
+    pub is_unnamed: bool,
 }

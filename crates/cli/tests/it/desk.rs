@@ -141,7 +141,13 @@ impl Desk {
 
 pub(crate) fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {
     let key = Key::new(host, None, key.as_ref()).unwrap();
-    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
+    Attempt {
+        key,
+        caller: Caller::new([], Some(b"the-retry-secret")),
+        stamp: None,
+        reading: Vec::new(),
+        key_may_be_older: false,
+    }
 }
 
 pub(crate) fn of_user(user: &str, key: &str) -> Attempt {

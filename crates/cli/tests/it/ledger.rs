@@ -152,7 +152,13 @@ async fn settle_many_doubts(shards: &[String]) {
 
 fn attempt(host: &str, key: &str) -> Attempt {
     let key = Key::new(host, None, key.as_bytes()).unwrap();
-    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
+    Attempt {
+        key,
+        caller: Caller::new([], Some(b"the-retry-secret")),
+        stamp: None,
+        reading: Vec::new(),
+        key_may_be_older: false,
+    }
 }
 
 async fn claim(ledger: &Ledger, attempt: &Attempt) -> Claim {

@@ -60,6 +60,7 @@ impl Source<'_> {
             listen,
             tls: self.tls(&file)?,
             ledger: self.ledger(&file)?,
+            names_ledger: self.ledger.is_some() || file.ledger.is_some(),
             directory: file
                 .directory
                 .as_ref()

@@ -41,6 +41,8 @@ pub struct Config {
     pub(crate) tls: ServerTls,
     /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
+    /// Whether that is more than the default.
+    pub(crate) names_ledger: bool,
     pub(crate) directory: Option<DirectoryFile>,
     /// Names the edge's own line there, if `listen` does not.
     listed_as: Option<larkwire::directory::file::Address>,
@@ -201,7 +203,7 @@ impl Config {
         let changes = [
             ("secret_file", has_secret_file && !self.has_same_secret(new)),
             ("listen", self.listen != new.listen),
-            ("ledger", self.ledger != new.ledger),
+            ("ledger", self.ledger != new.ledger || self.names_ledger != new.names_ledger),
             ("qlog_dir", self.qlog_dir != new.qlog_dir),
             ("key_retention", a.key_retention != b.key_retention),
             ("zone", a.zone != b.zone),

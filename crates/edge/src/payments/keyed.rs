@@ -34,7 +34,9 @@ pub(crate) struct Keyed {
 impl Keyed {
     /// Has it wait for its own shard, whatever its client said.
     pub(crate) fn keep_key(&mut self) {
-        self.origin = Origin::Caller;
+        if self.origin == Origin::Steerable {
+            self.origin = Origin::Drawn;
+        }
     }
 
     /// Charges its connection for `bytes`.
@@ -87,8 +89,8 @@ impl Proof {
         };
         let key = key.map_err(|_| Refusal::BAD_KEY)?;
         let origin = match self.drawn {
-            None | Some(Drawn::Earlier | Drawn::No) => Origin::Caller,
-            Some(Drawn::Fixed) => Origin::Drawn,
+            // A stored copy of a fixed key's handle may have run it.
+            None | Some(Drawn::Earlier | Drawn::Fixed | Drawn::No) => Origin::Caller,
             Some(Drawn::Steerable) => Origin::Steerable,
         };
         let secret = self.secret.as_ref().map(HeaderValue::as_bytes);
@@ -101,6 +103,7 @@ impl Proof {
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
+            reading: Vec::new(),
             key_may_be_older: is_early_client || self.drawn == Some(Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {

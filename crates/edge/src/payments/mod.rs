@@ -50,6 +50,9 @@ const LEDGER_WAIT: Duration = Duration::from_secs(60);
 /// The shortest and the longest pause between a retry's looks at a running payment.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
 
+const NAME_A_LEDGER: &str = "a third party's key, or an app's own, could run again at another machine's default ledger; set \
+    `ledger`, --ledger or LARKWIRE_LEDGER to the one that all edges share, which for one machine can be its default file";
+
 type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {
@@ -296,6 +299,10 @@ impl Payments {
             Status::WrongLedger => Refusal::WRONG_LEDGER,
             Status::MayBeLost if keyed.takes_stale_for_unsent => Refusal::MAY_HAVE_BEEN_LOST,
             Status::MayBeLost => Refusal::MAY_BE_LOST,
+            Status::Unnamed => {
+                self.terms.warn(NAME_A_LEDGER.into());
+                Refusal::LEDGER_UNNAMED
+            }
             Status::TooOld => Refusal::TOO_OLD,
         })
     }

@@ -64,7 +64,7 @@ impl Terms {
     }
 
     /// Once for as long as a cause lasts.
-    fn warn(&self, cause: String) {
+    pub(super) fn warn(&self, cause: String) {
         if self.causes.lock().insert(cause.clone(), Instant::now()).is_none() {
             tracing::warn!("payments are refused: {cause}");
         }

@@ -154,6 +154,7 @@ impl Elder {
             steering_key: estate.steering_key.into(),
             ledger: payments.ledger.identity(),
             testimony,
+            is_unnamed: payments.ledger.is_unnamed(),
             shards_up: payments.ledger.shards_available(),
             is_paying: payments.terms.is_paying(),
             staffed_pools: backends

@@ -91,6 +91,11 @@ impl Claim {
             }
             sleep(Duration::from_millis(20)).await;
         }
+        if payments.ledger.is_unnamed() && !self.offer.is_unnamed && self.offer.ledger.is_some() {
+            return Err(io::Error::other(
+                "it takes undated keys, which this edge would refuse. Set `ledger`",
+            ));
+        }
         match (self.offer.ledger, payments.ledger.identity()) {
             (Some(theirs), Some(ours)) if theirs != ours => Err(io::Error::other(format!(
                 "its ledger is {theirs:016x} and this edge's is {ours:016x}, so a payment could run on both. \

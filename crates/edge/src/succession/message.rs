@@ -95,6 +95,9 @@ pub(crate) struct Offer {
     /// What it has seen committed, in the ledger's own form. An edge of 0.4.0 gives none.
     #[prost(bytes, repeated, tag = "20")]
     pub(crate) testimony: Vec<Vec<u8>>,
+    /// Whether it refuses new undated keys, since nobody has named its ledger.
+    #[prost(bool, tag = "21")]
+    pub(crate) is_unnamed: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -169,7 +169,9 @@ impl Rig {
         fs::write(&path, config)?;
         let state = tempfile::Builder::new().prefix("state-").tempdir_in(self.stage.file(""))?.keep();
         let mut command = self.stage.command(["edge", "--config"]);
-        command.arg(path).env("XDG_STATE_HOME", std::path::absolute(state)?).env_remove("LARKWIRE_LEDGER");
+        command.arg(path).env("LARKWIRE_WITNESS", state.join("witness"));
+        // Any --ledger overrides this.
+        command.env("LARKWIRE_LEDGER", std::path::absolute(state)?.join("ledger.db"));
         Ok(command)
     }
 

@@ -185,7 +185,7 @@ mod tests {
     fn attempt(claim: &str, user: &str) -> Attempt {
         let key = Key::new("host", Some(user.as_bytes()), b"17").unwrap().named_by(claim);
         let caller = Caller::new([("authorization", user.as_bytes())], Some(user.as_bytes()));
-        Attempt { key, caller, stamp: None, key_may_be_older: false }
+        Attempt { key, caller, stamp: None, reading: Vec::new(), key_may_be_older: false }
     }
 
     /// The result that 0.3.0 stored for such an attempt.

@@ -84,6 +84,7 @@ async fn buy(world: Rc<World>, host: String, delay: Duration) {
             key: Key::new(&host, Some(b"ann"), text.as_bytes()).unwrap().named_by("sub"),
             caller: Caller::new([], Some(text.as_bytes())),
             stamp,
+            reading: Vec::new(),
             key_may_be_older,
         },
         reclaim: if one_in(3) { Reclaim::InDoubt } else { Reclaim::Never },

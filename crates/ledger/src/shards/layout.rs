@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crate::charter::{Charter, Membership, Slot};
-use crate::clock::View;
+use crate::clock::{Mark, View};
 use crate::rules::Memory;
 use crate::safeguard::Safeguard;
 use crate::store::Seen;
@@ -15,6 +15,12 @@ pub(crate) struct Layout {
     newest: Arc<Membership>,
     /// As they are listed. `None` for one that has not answered.
     stores: Vec<Option<Seen>>,
+    /// Those of the latter at which an earlier edge had found a loss.
+    pub(super) witnessed_losses: Vec<usize>,
+    /// The edge's settings name no ledger.
+    pub(super) is_unnamed: bool,
+    /// It serves the first attempt at a drawn key, which no other shard can have had.
+    pub(crate) is_for_a_new_key: bool,
 }
 
 impl Layout {
@@ -37,7 +43,13 @@ impl Layout {
             }
         }
         newest.charter.check_homes_listed(stores.len())?;
-        Ok(Some(Self { newest: newest.clone(), stores }))
+        Ok(Some(Self {
+            newest: newest.clone(),
+            stores,
+            witnessed_losses: Vec::new(),
+            is_unnamed: false,
+            is_for_a_new_key: false,
+        }))
     }
 
     /// The newest that any store has.
@@ -125,20 +137,41 @@ impl Layout {
     /// What a shard that has just given `view` can answer for.
     pub(crate) fn memory(&self, shard: usize, view: &View) -> Memory {
         let identity = |other| if other == shard { Some(view.identity) } else { self.identity_of(other) };
+        // What rolled one shard back unannounced may have done the same to this one, and slots may have moved since.
+        let is_suspect = self.noticed_losses().any(|other| other != shard);
         Memory {
             declared: self.charter().declared_identity(),
             identity: self.charter().identity(identity),
-            is_intact: self.charter().seats(shard, view.identity),
+            is_intact: self.charter().seats(shard, view.identity) && (self.is_for_a_new_key || !is_suspect),
             now: self.now().max(view.clock.now),
             horizon: view.clock.horizon.max(self.charter().horizon),
-            is_lost: view.is_lost,
+            is_lost: view.is_lost || is_suspect,
+            is_unnamed: self.lacks_a_name(),
         }
     }
 
     /// A store's identity, unless the charter has been written since it was seen, and so knows better.
-    fn identity_of(&self, shard: usize) -> Option<i64> {
+    pub(super) fn identity_of(&self, shard: usize) -> Option<i64> {
         let view = self.view(shard)?;
         if view.version == self.charter().version { Some(view.identity) } else { None }
+    }
+
+    /// This process's last batch at a shard, unless the shard may have been restored since.
+    pub(super) fn last_batch(&self, shard: usize) -> Option<Mark> {
+        self.identity_of(shard)?;
+        Some(self.stores[shard].as_ref()?.batch)
+    }
+
+    /// The shards whose loss an edge has found, and no operator has announced or accepted.
+    pub(crate) fn noticed_losses(&self) -> impl Iterator<Item = usize> {
+        (0..self.stores.len()).filter(|&shard| match self.view(shard) {
+            Some(view) => view.is_lost && !self.charter().has_announced(shard, view.identity),
+            None => self.witnessed_losses.contains(&shard),
+        })
+    }
+
+    pub(crate) fn lacks_a_name(&self) -> bool {
+        self.is_unnamed && self.stores.iter().flatten().any(|seen| seen.needs_name)
     }
 
     pub(crate) fn lost_shards(&self) -> Vec<usize> {
@@ -160,7 +193,8 @@ mod tests {
             view: View { identity, version: charter.version, ..View::default() },
             membership: Some(Arc::new(Membership { index, charter: charter.clone() })),
             run: None,
-            batch: Default::default(),
+            batch: Mark::default(),
+            needs_name: false,
         };
         let near = seen(0, 1, &newest);
         let layout = Layout::new(vec![Some(near.clone()), Some(seen(1, 2, &former))]).unwrap().unwrap();

@@ -6,6 +6,7 @@
 mod growth;
 mod layout;
 mod moves;
+pub(crate) mod readings;
 mod steering;
 mod stores;
 
@@ -13,7 +14,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{select_ok, try_join_all};
+use futures_util::future::{join_all, select_ok, try_join_all};
 use parking_lot::Mutex;
 
 pub use self::growth::{Growth, Share, init};
@@ -41,6 +42,7 @@ pub(crate) struct Shards {
     too_short: OnceLock<Error>,
     /// What has been logged, and still holds.
     troubles: Mutex<Vec<String>>,
+    is_unnamed: bool,
 }
 
 /// Why a lookup came to no end.
@@ -69,6 +71,7 @@ impl Shards {
             crowded: Memo::default(),
             too_short: OnceLock::new(),
             troubles: Mutex::default(),
+            is_unnamed: start.is_unnamed,
         };
         match shards.watch() {
             Err(error @ Error::Unusable(_)) => Err(error),
@@ -92,7 +95,14 @@ impl Shards {
             }
             false => "no store has been reached",
         };
-        Layout::new(stores)?.ok_or_else(|| Error::Unavailable(cause.into()))
+        let mut layout = Layout::new(stores)?.ok_or_else(|| Error::Unavailable(cause.into()))?;
+        layout.is_unnamed = self.is_unnamed;
+        for (shard, driver) in self.drivers.iter().enumerate() {
+            if layout.view(shard).is_none() && driver.testimony.tells_of_a_loss(layout.charter(), shard) {
+                layout.witnessed_losses.push(shard);
+            }
+        }
+        Ok(layout)
     }
 
     /// The same, but it also logs each new reason for which payments are refused.
@@ -115,6 +125,13 @@ impl Shards {
                          `larkwire ledger identity --accept-loss`"
                     )
                 }));
+                if self.drivers.len() > 1 && layout.noticed_losses().next().is_some() {
+                    troubles.push(
+                        "nobody has announced that loss, so every shard refuses those keys, and also stored handles until \
+                         `larkwire ledger identity --change`"
+                            .into(),
+                    );
+                }
             }
         }
         let mut logged = self.troubles.lock();
@@ -135,13 +152,25 @@ impl Shards {
                 Err(Error::Unavailable(_)) => self.reach_any().await?,
                 layout => layout?,
             };
-            match work(layout).await {
+            match work(self.with_news_of_losses(layout).await?).await {
                 Ok(result) => return Ok(result),
                 Err(Halt::Failed(error)) => return Err(error),
                 Err(Halt::Outdated) => {}
             }
         }
         Err(Error::Unavailable("the key or its shard keeps changing".into()))
+    }
+
+    /// A later charter than a lost shard has shown may be the one that accepted its loss.
+    async fn with_news_of_losses(&self, layout: Layout) -> Result<Layout, Error> {
+        let is_worth_asking =
+            |&shard: &usize| layout.identity_of(shard).is_none() && self.drivers[shard].reach().is_some();
+        let outdated = Vec::from_iter(layout.noticed_losses().filter(is_worth_asking));
+        if outdated.is_empty() {
+            return Ok(layout);
+        }
+        join_all(outdated.into_iter().map(|shard| self.drivers[shard].flush())).await;
+        self.layout()
     }
 
     async fn reach_any(&self) -> Result<Layout, Error> {

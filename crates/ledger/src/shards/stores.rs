@@ -181,6 +181,12 @@ impl Stores {
     pub(crate) async fn seat(&mut self, mut charter: Charter, shards: &[usize]) -> Result<(), Error> {
         charter.check_all_listed(self.sessions.len())?;
         let now = self.layout()?.now();
+        // A loss that an edge has found counts on every shard, also once it has been announced.
+        if !shards.is_empty() && self.layout()?.noticed_losses().next().is_some() {
+            for shard in self.shards() {
+                self.commit(shard, &[Op::DeclareLoss { identity: self.view(shard).identity }]).await?;
+            }
+        }
         for &shard in shards {
             self.sessions[shard].check_intact()?;
             let identity = random::identity();

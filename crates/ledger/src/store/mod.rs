@@ -55,6 +55,8 @@ pub(crate) struct Seen {
     /// The sender's run, unless it has just ended with the store's former identity.
     pub(crate) run: Option<i64>,
     pub(crate) batch: Mark,
+    /// It takes new undated keys only from an edge whose settings name it.
+    pub(crate) needs_name: bool,
 }
 
 /// Where an edge or a server says that it is.
@@ -174,7 +176,9 @@ impl Session {
             self.header = Header { run: random::identity(), confirmed: 0, follows: false, ..self.header };
         }
         let run = (header.run == self.header.run).then_some(header.run);
-        let seen = Seen { view, membership, run, batch: Mark { run: header.run, sequence: header.sequence } };
+        let batch = Mark { run: header.run, sequence: header.sequence };
+        let needs_name = matches!(&self.store, Store::Sqlite(store) if store.needs_name());
+        let seen = Seen { view, membership, run, batch, needs_name };
         self.last = Some(seen.clone());
         Ok((seen, outcomes))
     }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use super::folder::{Found, Own};
 use super::verdict::{Hearing, Verdict};
 use super::{Witness, WitnessFolder};
+use crate::charter::Charter;
 use crate::store::{self, Op, Seen, Session};
 use crate::{Error, random, record};
 
@@ -210,6 +211,14 @@ impl Keeper {
 impl Testimony {
     pub(crate) fn records(&self) -> Vec<Vec<u8>> {
         self.witnesses.lock().iter().map(|witness| record::write(witness).into()).collect()
+    }
+
+    /// Whether an edge had found a loss at `shard`, and no command has been run since.
+    pub(crate) fn tells_of_a_loss(&self, charter: &Charter, shard: usize) -> bool {
+        self.witnesses.lock().iter().any(|witness| {
+            let is_current = witness.ledger == charter.name && witness.version >= charter.version;
+            is_current && witness.is_lost && !charter.has_announced(shard, witness.identity)
+        })
     }
 
     /// Whether the store has yet to satisfy a witness from another location.

@@ -63,3 +63,47 @@ async fn execute(location: &str, sql: &str) {
         db.execute_batch(&format!("BEGIN IMMEDIATE; {sql}; COMMIT")).unwrap();
     }
 }
+
+mod sharded {
+    use larkwire_ledger::{Origin, Reclaim};
+    use larkwire_runtime::payment::Slots;
+
+    use super::*;
+
+    on_shards!(a_noticed_loss_counts_on_every_shard_until_it_is_accepted);
+
+    /// Slots leave the shard before any edge has found that it was rolled back.
+    async fn a_noticed_loss_counts_on_every_shard_until_it_is_accepted(store: fn() -> Store) {
+        let (stores, machine) = ([store(), store()], crate::witnesses::Machine::new());
+        let location = listed(&stores);
+        init(&stores[0].location()).await;
+        join_shards(&location).await;
+        stores[0].back_up();
+        let edge = machine.start(&location).await;
+        let dated =
+            |name| Vec::from_iter(many(name).into_iter().map(|it| Attempt { stamp: edge.stamp(), ..it }));
+        let (lost, new) = ([many("undated"), dated("dated")].concat(), dated("new"));
+        pay_all(&edge, &lost).await;
+        edge.close().await.unwrap();
+        stores[0].restore();
+        spread_shards(&location).await;
+
+        let edge = machine.start(&location).await;
+        assert_eq!(replays(&edge, &lost).await, 0);
+        let is_intact = edge.preferred_slots().unwrap();
+        let mut new = new.iter().filter(|it| is_intact(Slots::of(it.key.text())));
+        for origin in [Origin::Drawn, Origin::Steerable] {
+            drop(granted(
+                edge.claim_from(origin, new.next().unwrap(), &payment(), Reclaim::Never).await.unwrap(),
+            ));
+        }
+
+        let mut operator = Operator::open(&location).await.unwrap();
+        operator.make_per_user("users.example", "sub").await.unwrap();
+        assert_eq!(replays(&open(&location).await, &lost).await, 0);
+        operator.change_identity_of(0).await.unwrap();
+        assert_eq!(replays(&open(&location).await, &lost).await, 0);
+        operator.accept_loss().await.unwrap();
+        pay_all(&edge, &many("afterwards")).await;
+    }
+}

@@ -69,6 +69,7 @@ macro_rules! on_shards {
 }
 
 mod aging;
+mod copies;
 mod counts;
 mod elections;
 mod expiry;

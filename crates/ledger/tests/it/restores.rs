@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::simulation::Simulated;
-use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Status};
 use larkwire_runtime::payment::Slots;
 
 use crate::support::*;
@@ -252,7 +252,9 @@ async fn edges_honour_each_others_stamps_whether_or_not_they_reach_a_shard_that_
     for (name, giver, taker) in [("there", &knowing, &unaware), ("back", &unaware, &knowing)] {
         for attempt in many(name).into_iter().map(|attempt| Attempt { stamp: giver.stamp(), ..attempt }) {
             if is_intact(Slots::of(attempt.key.text())) {
-                pay(taker, &attempt).await;
+                drop(granted(
+                    taker.claim_from(Origin::Drawn, &attempt, &payment(), Reclaim::Never).await.unwrap(),
+                ));
             } else {
                 assert_eq!(refusal(&knowing, &attempt).await, Status::WrongLedger);
                 let own = Attempt { key_may_be_older: true, ..attempt };

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
+use larkwire_ledger::simulation::Simulated;
 use larkwire_ledger::{Error, Growth, Ledger, Reclaim, Start, Status, WitnessFolder};
+use larkwire_runtime::payment::Slots;
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -54,7 +56,7 @@ impl Machine {
     }
 
     async fn start_after(&self, elder: Option<Vec<Vec<u8>>>, location: &str) -> Ledger {
-        let start = Start { witnesses: Some(self.folder()), elder };
+        let start = Start { witnesses: Some(self.folder()), elder, ..Start::default() };
         Ledger::open_with(location, options(), &start).await.unwrap()
     }
 
@@ -251,6 +253,79 @@ async fn growing_and_replacing_raise_no_alarm(store: fn() -> Store) {
     accept_loss(&location).await;
     machine.pay(&location, "replaced").await;
     machine.pay(&location, "restarted").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_noticed_loss_still_counts_after_a_restart_in_that_shards_outage() {
+    let (stores, machine) = (Simulated::new(2), Machine::new());
+    init(&stores.location()).await;
+    let edge = machine.start(&stores.location()).await;
+    stores.with_database(1, |db| db.execute_batch("DELETE FROM runs")).unwrap();
+    edge.close().await.unwrap();
+    let _down = stores.stall(1).await;
+    let on_the_other = many("any").into_iter().find(|it| Slots::of(it.key.text()) < 512).unwrap();
+    assert_eq!(refusal(&machine.start(&stores.location()).await, &on_the_other).await, Status::MayBeLost);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_move_by_backup_with_the_edges_stopped_raises_no_alarm() {
+    for [old, new] in [[Store::sqlite(), Store::sqlite()], [Store::postgres(), Store::postgres()]] {
+        let (machine, location) = ledger_on(&old).await;
+        machine.pay(&location, "before").await;
+        if let Store::Postgres(server) = &old {
+            old.back_up();
+            server.call("psql", &["-1", "-v", "ON_ERROR_STOP=1", "-f", "backup", &new.location()]);
+        } else {
+            old.execute(&format!("VACUUM INTO '{}'", new.location())).await.unwrap();
+        }
+        drop(old);
+        machine.pay(&new.location(), "after").await;
+        let edge = machine.start(&new.location()).await;
+        assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm() {
+    let (primary, machine) = (Postgres::start(&[]), Machine::new());
+    init(&primary.url()).await;
+    machine.pay(&primary.url(), "alone").await;
+    primary.crash();
+    primary.run(&["synchronous_standby_names=*"]);
+    let standby = primary.start_standby();
+    let edge = machine.start(&primary.url()).await;
+    until_status(&edge, &attempt("replicated"), Status::Absent).await;
+    pay(&edge, &attempt("replicated")).await;
+    edge.close().await.unwrap();
+
+    primary.crash();
+    standby.admin().await.batch_execute("SELECT pg_promote()").await.unwrap();
+    machine.pay(&standby.url(), "promoted").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug J70")]
+async fn a_rollback_that_takes_every_witness_along_runs_nothing_again() {
+    let store = Store::sqlite();
+    let (machine, location) = ledger_on(&store).await;
+    store.back_up();
+    machine.pay(&location, "lost").await;
+    store.restore();
+    let status = Machine::new().start(&location).await.status(&many("lost")[0]).await;
+    assert_ne!(status, Ok(Status::Absent), "known bug J70");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug J2")]
+async fn an_undated_key_runs_once_among_live_copies_on_two_machines() {
+    let [(_a, original), (_b, copy)] = [(); 2].map(|()| sqlite_file());
+    init(&original).await;
+    fs::copy(&original, &copy).unwrap();
+    Machine::new().pay(&original, "paid").await;
+    let status = Machine::new().start(&copy).await.status(&many("paid")[0]).await;
+    assert_ne!(status, Ok(Status::Absent), "known bug J2");
 }
 
 #[tokio::test]

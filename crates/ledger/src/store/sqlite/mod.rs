@@ -4,6 +4,7 @@
 
 pub(crate) mod apply;
 mod file;
+mod home;
 
 use std::fs;
 use std::io;
@@ -15,6 +16,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, params};
 
 use self::file::{check_has_one_name, check_is_within_reach};
+use self::home::Home;
 use super::{Answer, FORMAT, Header, IfMissing, Op};
 use crate::charter::{Charter, Membership};
 use crate::{Error, clock, random, record};
@@ -36,6 +38,7 @@ struct Open {
     files: [Known; 3],
     /// Whether the disk has failed a call since the log was last emptied.
     log_is_suspect: bool,
+    needs_name: bool,
 }
 
 /// A file as it was when SQLite opened it.
@@ -53,6 +56,10 @@ impl Sqlite {
 
     pub(super) fn is_missing(&self) -> bool {
         !fs::metadata(&self.path).is_ok_and(|file| file.len() > 0)
+    }
+
+    pub(super) fn needs_name(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.needs_name)
     }
 
     /// The next call opens whichever file is there by then.
@@ -162,13 +169,23 @@ impl Open {
         empty_log(&connection).map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
+        if if_missing != IfMissing::Ignore {
+            let file = fs::metadata(path).map_err(|error| file_error(path, &error))?;
+            Home::of(&file).settle(&mut connection).map_err(failed)?;
+        }
+        let needs_name = home::needs_name(&connection).map_err(failed)?;
         let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
         let side = |suffix: &str| {
             let mut name = real.clone().into_os_string();
             name.push(suffix);
             Known::new(name.into())
         };
-        Ok(Self { connection, files: [database, side("-wal")?, side("-shm")?], log_is_suspect: false })
+        Ok(Self {
+            connection,
+            files: [database, side("-wal")?, side("-shm")?],
+            log_is_suspect: false,
+            needs_name,
+        })
     }
 
     /// SQLite goes on using a deleted file, where no other edge would see a claim or a lock.
@@ -222,6 +239,7 @@ fn create_ledger(db: &mut Connection, if_missing: IfMissing) -> rusqlite::Result
         let identity = random::identity();
         apply::create_tables(&tx, identity, wall())?;
         open_ledger(&tx, Charter::new(&[identity]))?;
+        home::require_name(&tx)?;
     }
     let found = marks(&tx)?;
     tx.commit()?;

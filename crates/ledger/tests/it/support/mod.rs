@@ -77,7 +77,13 @@ pub(crate) fn caller(token: &str, secret: &str) -> Caller {
 }
 
 pub(crate) fn attempt(name: &str) -> Attempt {
-    Attempt { key: key(name), caller: caller(TOKEN, SECRET), stamp: None, key_may_be_older: false }
+    Attempt {
+        key: key(name),
+        caller: caller(TOKEN, SECRET),
+        stamp: None,
+        reading: Vec::new(),
+        key_may_be_older: false,
+    }
 }
 
 /// Enough attempts for each of a few shards to get some.
