@@ -26,6 +26,7 @@ mod edge;
 mod followed_file;
 mod head;
 mod headers;
+mod key_set;
 mod log;
 mod metrics;
 mod payments;

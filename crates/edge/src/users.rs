@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
-use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use jsonwebtoken::Validation;
 use larkwire::BoxError;
 use quick_cache::sync::Cache;
 use ring::digest::{SHA256, digest};
@@ -19,6 +19,7 @@ use serde_json::{Map, Value};
 use toml::Spanned;
 
 use crate::head::Head;
+use crate::key_set::{self, PublicKey};
 
 const DEFAULT_CLAIM: &str = "sub";
 /// Several for each phone of a full edge.
@@ -57,50 +58,10 @@ pub(crate) struct User {
     expiry: u64,
 }
 
-struct PublicKey {
-    id: Option<String>,
-    /// The only algorithm that it may be used with.
-    algorithm: Option<Algorithm>,
-    key: DecodingKey,
-    /// Its JWK, as text.
-    text: String,
-}
-
-/// RFC 7517 section 5.
-#[derive(Deserialize)]
-struct KeySet {
-    keys: Vec<Value>,
-}
-
-impl PublicKey {
-    /// `None` for a key that is not for checking signatures (RFC 7517 sections 4.2 to 4.4).
-    fn read(jwk: Value) -> Result<Option<Self>, BoxError> {
-        if jwk["kty"] == "oct" {
-            return Err("it must hold public keys, and no shared secret".into());
-        }
-        let verifies =
-            |operations: &Value| operations.as_array().is_some_and(|it| it.contains(&"verify".into()));
-        let is_for_signatures =
-            jwk.get("use").is_none_or(|it| it == "sig") && jwk.get("key_ops").is_none_or(verifies);
-        let (true, Ok(algorithm)) = (is_for_signatures, Option::deserialize(&jwk["alg"])) else {
-            return Ok(None);
-        };
-        let (id, text) = (jwk["kid"].as_str().map(String::from), jwk.to_string());
-        Ok(Some(Self { id, algorithm, text, key: DecodingKey::from_jwk(&serde_json::from_value(jwk)?)? }))
-    }
-}
-
 impl Users {
     /// Reads a JWK Set.
     pub(crate) fn load(jwks: &Path, settings: &UserSettings) -> Result<Self, BoxError> {
-        let text = std::fs::read_to_string(jwks)?;
-        let set: KeySet = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-        let keys = set.keys.into_iter().filter_map(|jwk| PublicKey::read(jwk).transpose());
-        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
-        if keys.is_empty() {
-            return Err("it must hold public keys that are meant for signatures".into());
-        }
-
+        let keys = key_set::load(jwks)?;
         let mut validation = Validation::default();
         validation.validate_nbf = true;
         validation.leeway = EARLY_SECONDS;
@@ -143,10 +104,6 @@ impl Users {
     pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
         let token = bearer_token(headers)?;
         let header = jsonwebtoken::decode_header(token).ok()?;
-        // RFC 8725 section 2.1: a public key must never serve as a shared secret.
-        if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
-            return None;
-        }
         // RFC 7515 section 4.1.11. The edge understands no extension, and the library does not look for one.
         let fields = URL_SAFE_NO_PAD.decode(token.split('.').next()?).ok()?;
         if serde_json::from_slice::<Map<String, Value>>(&fields).ok()?.contains_key("crit") {
@@ -156,7 +113,8 @@ impl Users {
         validation.algorithms = vec![header.alg];
         let (claims, signer) = (self.keys.iter())
             .filter(|key| header.kid.is_none() || key.id == header.kid)
-            .filter(|key| key.algorithm.is_none_or(|algorithm| algorithm == header.alg))
+            // So a public key never serves as a shared secret (RFC 8725 section 2.1).
+            .filter(|key| key.algorithms.contains(&header.alg))
             .find_map(|key| {
                 Some((jsonwebtoken::decode::<Claims>(token, &key.key, &validation).ok()?.claims, key))
             })?;

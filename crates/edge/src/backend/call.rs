@@ -165,7 +165,7 @@ impl Call<'_> {
                 (Waited::Unsent, _) if turned_down < MAX_TURNED_DOWN => turned_down += 1,
                 (Waited::Unsent, _) => return give_up(Refusal::BACKEND_DOWN),
                 (Waited::Ended(Ok(Err(SendError::NotProcessed(proof)))), connection) => {
-                    slot.retire(connection);
+                    slot.retire(connection.as_ref());
                     tried.failed.push(slot.backend().clone());
                     turned_down += 1;
                     if turned_down > MAX_TURNED_DOWN || !upload.rewind(proof) {
@@ -187,7 +187,7 @@ impl Call<'_> {
                     may_have_run = true;
                 }
                 (Waited::TimedOut, connection) => {
-                    slot.retire(connection);
+                    slot.retire(connection.as_ref());
                     slot.failed(&"no response within head_timeout");
                     return Err(Refusal::BACKEND_TIMEOUT);
                 }
@@ -240,6 +240,7 @@ impl Call<'_> {
             false if backend.is_http2() && (before == Before::Breakage || http2::is_large(head)) => {
                 Sharing::InTurn
             }
+            false if backend.is_http2() && self.delivery == Delivery::Keyed => Sharing::InTurn,
             false => Sharing::AtOnce,
         };
         let company = Company { lane: self.lane(), upload: upload.if_large(), sharing };
@@ -253,6 +254,10 @@ impl Call<'_> {
         let sent = connection.send(head, upload.next(), expect).await;
         let status = sent.as_ref().ok().map(Response::status);
         backend.note_host(head, status.is_some());
+        // The backend may yet come to the body that it had no use for, and end the connection over it.
+        if self.delivery == Delivery::Keyed && status.is_some_and(|status| !status.is_success()) {
+            attempt.slot.retire(Some(connection));
+        }
         if let Connection::Http1(connection) = connection {
             let reaction = connection.reaction(status);
             reaction.inspect(|&reaction| backend.habit.learn(reaction));

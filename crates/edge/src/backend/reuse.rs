@@ -21,10 +21,16 @@ const NO_IDLE_TIMEOUT_YET: Duration = Duration::from_secs(1);
 pub(super) enum Takes {
     /// It is sent again if the connection closes under it.
     Any,
-    /// One that the backend is unlikely to close just now, which would look the same as a crash while running it.
+    /// One that the backend is unlikely to close just now.
     Recent,
+    /// The same, also by its [`Patience`]. A close would look the same as a crash while running the request.
+    Trusted,
     New,
 }
+
+/// The longest that a backend has been seen to keep an idle connection, since it last closed one sooner.
+#[derive(Default)]
+pub(super) struct Patience(Duration);
 
 /// When a connection whose response has ended may carry another request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,9 +61,24 @@ impl Takes {
     pub(super) fn allows(self, idle: Duration) -> bool {
         match self {
             Self::Any => true,
-            Self::Recent => idle < NO_IDLE_TIMEOUT_YET,
+            Self::Recent | Self::Trusted => idle < NO_IDLE_TIMEOUT_YET,
             Self::New => false,
         }
+    }
+}
+
+impl Patience {
+    pub(super) fn observe(&mut self, idle: Duration, is_open: bool) {
+        if is_open {
+            self.0 = self.0.max(idle).min(2 * NO_IDLE_TIMEOUT_YET);
+        } else if idle <= self.0 {
+            self.0 = Duration::ZERO;
+        }
+    }
+
+    /// The other half is for the request's way to the backend.
+    pub(super) fn covers(&self, idle: Duration) -> bool {
+        idle <= self.0 / 2
     }
 }
 
@@ -80,8 +101,8 @@ impl Terms {
             // While its body is held, no close leaves a doubt.
             (_, Expect::Hold(_), _) => Takes::Recent,
             (Delivery::Keyed, ..) | (_, _, Leftover::Anything) => Takes::New,
-            (_, _, Leftover::Nothing) => Takes::Recent,
-            (_, _, Leftover::Garbage) if backend_skips_bodies => Takes::Recent,
+            (_, _, Leftover::Nothing) => Takes::Trusted,
+            (_, _, Leftover::Garbage) if backend_skips_bodies => Takes::Trusted,
             (_, _, Leftover::Garbage) => Takes::New,
         }
     }

@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -22,7 +21,7 @@ use super::http1::Http1;
 use super::http2::Http2;
 use super::lanes::{Company, Lanes, Sharing};
 use super::outlier::Sample;
-use super::reuse::{Reuse, Takes};
+use super::reuse::{Patience, Reuse, Takes};
 use super::usage::{Tally, Usage};
 use super::{probe, strain};
 use crate::metrics::Counts;
@@ -47,6 +46,7 @@ pub(crate) struct Upstream {
     books: Mutex<Books>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
+    patience: Mutex<Patience>,
     lanes: Mutex<Lanes>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one for its lane.
     dialing: [tokio::sync::Mutex<()>; 4],
@@ -111,6 +111,7 @@ impl Upstream {
             open: AtomicUsize::new(0),
             books: Mutex::default(),
             idle: Mutex::default(),
+            patience: Mutex::default(),
             lanes: Mutex::default(),
             dialing: Default::default(),
         }
@@ -185,9 +186,9 @@ impl Upstream {
     /// Closes connections that have been idle too long, or that the backend has closed.
     pub(super) fn sweep(&self) {
         let limit = *self.backend.config().settings.idle_timeout;
-        self.idle.lock().retain_mut(|(connection, used)| {
-            used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
-        });
+        self.idle
+            .lock()
+            .retain_mut(|(connection, used)| used.elapsed() < limit && self.is_kept_open(connection, *used));
         self.lanes.lock().sweep(limit);
     }
 
@@ -198,17 +199,29 @@ impl Upstream {
     fn take_idle(&self, takes: Takes, company: &Company) -> Option<Box<Http1>> {
         let mut idle = self.idle.lock();
         let rested = idle.last()?.1.elapsed();
-        let taken = idle.pop_if(|_| takes.allows(rested));
-        // The new one takes the place of the oldest, or rare writes would each leave one behind.
-        if taken.is_none() && takes == Takes::Recent {
-            idle.remove(0);
+        let is_allowed =
+            || takes.allows(rested) && (takes != Takes::Trusted || self.patience.lock().covers(rested));
+        if !is_allowed() && takes != Takes::New {
+            // A new one takes the place of the oldest, or rare writes would each leave one behind. While that is young,
+            // it is left to show the backend's patience.
+            let (oldest, used) = &mut idle[0];
+            if !self.is_kept_open(oldest, *used) || !takes.allows(used.elapsed()) {
+                idle.remove(0);
+            }
         }
-        let (mut connection, _) = taken?;
+        let (mut connection, _) = idle.pop_if(|_| is_allowed())?;
         // A large body may go unacknowledged because the backend is slow to read it.
         if !Takes::Recent.allows(rested) && company.upload.is_none() {
             connection.set_ack_limit(Some(ACK_LIMIT));
         }
         Some(connection)
+    }
+
+    fn is_kept_open(&self, idle: &mut Http1, used: Instant) -> bool {
+        let rested = used.elapsed();
+        let is_open = idle.is_quiet_now();
+        self.patience.lock().observe(rested, is_open);
+        is_open
     }
 
     fn keep(&self, mut connection: Box<Http1>) {
@@ -342,8 +355,8 @@ impl Slot {
     }
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
-    pub(super) fn retire(&self, connection: Option<Connection>) {
-        if let Some(Connection::Http2(failed, _)) = &connection {
+    pub(super) fn retire(&self, connection: Option<&Connection>) {
+        if let Some(Connection::Http2(failed, _)) = connection {
             self.upstream.lanes.lock().retire(|other| other.is_same(failed));
         }
     }

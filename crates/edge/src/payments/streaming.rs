@@ -218,7 +218,7 @@ impl Reply {
             .flat_map(|last| stream::iter(last.unwrap_or_else(|_| [Body::empty(), broken()])));
         let frames = stream::poll_fn(move |cx| receiver.poll_recv(cx)).chain(last).flat_map(BodyStream::new);
         let (body, progress) = Progress::of(Body::new(StreamBody::new(frames)));
-        let outlet = Outlet { backlog: Tape::new(self.share.clone(), None), parts, end, progress };
+        let outlet = Outlet { backlog: Tape::backlog(self.share.clone()), parts, end, progress };
         if let Client::Waiting(client) =
             std::mem::replace(&mut self.client, Client::Streaming(Box::new(outlet)))
         {

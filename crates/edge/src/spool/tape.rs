@@ -37,6 +37,7 @@ pub(crate) struct Tape {
     tail: Tail,
     /// How long the tail may become.
     most_in_memory: usize,
+    is_backlog: bool,
 }
 
 /// The connection has used up its share of the disk, or the disk has failed.
@@ -81,7 +82,12 @@ impl Tape {
             Some(Ok(length)) if length <= MEMORY_BYTES => length,
             Some(_) => STEP_BYTES,
         };
-        Self { share, filed: None, tail: Tail::default(), most_in_memory }
+        Self { share, filed: None, tail: Tail::default(), most_in_memory, is_backlog: false }
+    }
+
+    /// For what a client has yet to read. That cannot be made to give way, so it leaves half of the disk to uploads.
+    pub(crate) fn backlog(share: Share) -> Self {
+        Self { is_backlog: true, ..Self::new(share, None) }
     }
 
     pub(crate) fn len(&self) -> u64 {
@@ -151,11 +157,18 @@ impl Tape {
     }
 
     async fn file(&mut self, parts: [Bytes; 2]) -> io::Result<()> {
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        if self.is_backlog {
+            let disk = &self.share.spool.0;
+            disk.review_budget(length as u64).await;
+            if disk.would_pass_half(length as u64) {
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
+        }
         let filed = match &mut self.filed {
             Some(filed) => filed,
             none => none.insert(Filed { file: self.share.spool.0.create(self.share.peer).await?, bytes: 0 }),
         };
-        let length: usize = parts.iter().map(Bytes::len).sum();
         filed.file.write(filed.bytes, parts).await?;
         filed.bytes += length as u64;
         // Memory is asked for anew, so an upload gives its buffer up once others need it.

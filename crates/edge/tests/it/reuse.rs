@@ -216,3 +216,12 @@ async fn a_refused_upload_that_leaves_no_connection_ends_in_a_reset() {
     assert_eq!(answer.await.unwrap().status, 429);
     assert!(exchange.was_reset().await);
 }
+
+#[tokio::test]
+async fn a_write_takes_a_connection_only_after_half_the_rest_that_another_has_survived() {
+    let (site, backend) = Careless::default().start("").await;
+    assert_eq!(connections_for(&site, &backend, 1, "").await, 1);
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(connections_for(&site, &backend, 1, "").await, 1);
+    assert!(connections_for(&site, &backend, 30, "").await < 10);
+}

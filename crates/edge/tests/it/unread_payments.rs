@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 use crate::http2::Backend;
-use crate::support::{Site, one_route, payment, soon};
+use crate::support::{Site, one_route, payment, soon, with};
 
 fn large_payment() -> http::Request<Body> {
     payment().map(|_| vec![b'u'; 250_000].into())
@@ -59,4 +59,21 @@ async fn a_reset_for_a_fault_or_a_response_that_never_ends_leaves_a_doubt() {
         }
         assert_eq!(answer.await.unwrap().gist(), (status, Some(Unknown)));
     }
+}
+
+/// Hypercorn ends a connection over the body of a request that it has refused.
+#[tokio::test]
+async fn a_payment_has_its_connection_to_itself_and_leaves_it_to_no_other_after_a_refusal() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let pay =
+        |number| site.send(with(payment(), &[("idempotency-key", &format!("the-key-of-payment-{number}"))]));
+    let refused = pay(0);
+    let (_unread, mut respond) = backend.next().await;
+    let _beside = pay(1);
+    let running = backend.next().await;
+    assert_eq!(running.1.stream_id().as_u32(), 1);
+    respond.send_response(Response::builder().status(401).body(()).unwrap(), true).unwrap();
+    assert_eq!(refused.await.unwrap().status, 401);
+    let _after = pay(2);
+    assert_eq!(backend.next().await.1.stream_id().as_u32(), 1);
 }

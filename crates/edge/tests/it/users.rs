@@ -1,12 +1,12 @@
 use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use base64::engine::general_purpose::{URL_SAFE, URL_SAFE_NO_PAD};
 use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
 use larkwire::payment::Verdict::{Invalid, Replayed};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{Mock, Site, folder, one_route, payment, with};
+use crate::support::{Mock, PREAMBLE, Site, folder, one_route, payment, with};
 
 pub(crate) fn ledger_in(folder: &TempDir) -> String {
     folder.path().join("ledger.db").display().to_string()
@@ -148,4 +148,39 @@ async fn a_token_that_the_rfcs_rule_out_names_no_user() {
     assert_eq!(backend.requests(), 0);
     let valid = signed(issuer, EDDSA, &format!(r#"{ann},"nbf":1.5"#));
     assert_eq!(site.ask(with(payment(), &[("authorization", &valid)])).await.gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_key_that_can_verify_nothing_is_skipped_and_a_set_of_only_such_is_refused() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let number = |bytes| URL_SAFE_NO_PAD.encode(vec![0xc1; bytes]);
+    for useless in [
+        json!({"kty": "RSA", "n": number(128), "e": "AQAB"}),
+        json!({"kty": "RSA", "n": number(256), "e": "AQ"}),
+        json!({"kty": "RSA", "n": number(256), "e": "AQAB", "alg": "ES256"}),
+        json!({"kty": "EC", "crv": "P-256", "x": number(32), "y": number(32)}),
+        json!({"kty": "EC", "crv": "secp256k1", "x": number(32), "y": number(32)}),
+        json!({"kty": "OKP", "crv": "X25519", "x": number(32)}),
+        json!({"kty": "OKP", "crv": "Ed25519", "x": number(31)}),
+        Value::Null,
+    ] {
+        let (site, backend) = site_with(&[useless.clone(), public_key(&issuer)]).await;
+        let paid = site.ask(with(payment(), &[("authorization", &token(&issuer, &claims("ann")))])).await;
+        assert_eq!(paid.status, 200, "{useless}");
+        std::fs::write(site.folder.path().join("jwks.json"), json!({"keys": [useless]}).to_string()).unwrap();
+        let settings = PREAMBLE.to_owned() + &one_route(&[&backend.url], "user = { jwks = 'jwks.json' }");
+        assert!(larkwire_edge::Config::parse(&settings, site.folder.path()).is_err(), "{useless}");
+    }
+}
+
+#[tokio::test]
+async fn a_keys_numbers_may_have_leading_zeros_and_padding() {
+    let issuer = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let written = |number: &[u8]| URL_SAFE.encode([&[0, 0], number].concat());
+    let (x, y) = issuer.public_key_raw()[1..].split_at(32);
+    let (site, _backend) =
+        site_with(&[json!({"kty": "EC", "crv": "P-256", "x": written(x), "y": written(y)})]).await;
+    let key = EncodingKey::from_ec_der(&issuer.serialize_der());
+    let token = format!("Bearer {}", encode(&Header::new(Algorithm::ES256), &claims("ann"), &key).unwrap());
+    assert_eq!(site.ask(with(payment(), &[("authorization", &token)])).await.status, 200);
 }

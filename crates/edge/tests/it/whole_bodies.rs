@@ -263,3 +263,22 @@ async fn a_body_past_the_disks_free_space_may_be_sent_again() {
     let declared = request("PUT", "/", &[("content-length", "800000000000000000")], body);
     assert_eq!(site.ask(declared).await.gist(), (503, Some(Unavailable)));
 }
+
+#[tokio::test]
+async fn payments_whose_responses_are_not_read_leave_room_for_uploads() {
+    let (site, mut backend) = site_with("spool_budget = '16MB'", "body_timeout = '1h'").await;
+    let mut payers = Vec::new();
+    for number in 0..6 {
+        let phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+        let key = format!("the-key-of-payment-{number}");
+        let unread = tokio::spawn(phone.send(request("POST", "/pay", &[("idempotency-key", &key)], ())));
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 200 \r\ncontent-length: 99000000\r\n\r\n").await;
+        let piece = vec![b'r'; 100_000];
+        while tokio::time::timeout(std::time::Duration::from_secs(1), exchange.write(&piece)).await.is_ok() {}
+        payers.push((phone, unread, exchange));
+    }
+    assert!(spooled_bytes(&site).await > 4_000_000);
+    backend.always("");
+    assert_eq!(site.ask(request("PUT", "/", &[], counting(3_000_000))).await.status, 200);
+}

@@ -9,8 +9,10 @@ mod unread;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::io::ErrorKind;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -245,6 +247,15 @@ impl Http1 {
     /// the runtime knows that without a system call.
     pub(super) fn is_quiet(&mut self, cx: &mut Context<'_>) -> bool {
         Pin::new(&mut self.io).poll_read(cx, &mut ReadBuf::new(&mut [0])).is_pending()
+    }
+
+    /// The same, even if the runtime has been too busy to hear of a close.
+    pub(super) fn is_quiet_now(&mut self) -> bool {
+        let has_nothing = |tcp| {
+            let peeked = socket2::SockRef::from(tcp).peek(&mut [MaybeUninit::uninit()]);
+            peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        self.is_quiet(&mut Context::from_waker(Waker::noop())) && self.io.tcp().is_none_or(has_nothing)
     }
 
     fn start(
