@@ -47,6 +47,7 @@ No sign can do both jobs. A middlebox that passes the head on, says nothing and 
 By default the edge assumes nothing of handlers. Its one proof is that the backend's FIN came first, the head was never acknowledged, and a reset followed (`EPIPE` and `SIOCOUTQ`): an idle close that
 crossed the request. A payment to a plain backend takes a new connection, and one to a TLS backend reuses one only within a second of its last use. **The price is that a graceful restart can leave
 a few payments in doubt by default**, as in 0.1.0. A doubt costs an operator's time, and the alternative was a second charge.
+That one proof was wrong too, and is gone ([F950](bugs/bug-F950-half-close-charges-twice.md)).
 
 A body is also held for as long as the head is unacknowledged. Behind an overflowed listen queue, 3,700 of 40,000 bodies had gone out unasked after 20 s, and were in doubt when the reset came.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.

@@ -138,6 +138,13 @@ impl Call<'_> {
                     Err(_) => Box::pin(self.wait_long(exchange, &attempt, &progress, copy.as_ref())).await,
                 }
             };
+            // Its claim is about to say that the edge will send nothing more, and other streams keep the socket open.
+            if self.delivery == Delivery::Keyed
+                && matches!(waited, Waited::TimedOut | Waited::Ended(Ok(Err(SendError::Failed(_)))))
+                && let Some(Connection::Http2(shared, _)) = &connection
+            {
+                Box::pin(shared.withdraw()).await;
+            }
             let slot = &mut attempt.slot;
             match (waited, connection) {
                 (Waited::Ended(Ok(Ok(response))), Some(connection)) => {

@@ -65,7 +65,7 @@ impl Unprocessed {
     /// The request's body, if it was never read.
     pub(super) fn into_body(self) -> Option<Body> {
         match self {
-            Self::Http1(proof) => proof.into_body(),
+            Self::Http1(proof) => Some(proof.into_body()),
             Self::Http2(proof) => proof.into_body(),
         }
     }

@@ -1,6 +1,7 @@
 //! An HTTP/2 connection to a backend, which runs as a task and which many requests share.
 
 use std::future::poll_fn;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -22,17 +23,18 @@ use larkwire::server::{
 };
 use larkwire::{Body, BoxError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
-use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
 use super::pulse::{Ear, Patient, Pulse};
-use super::transport::{Io, SendError, Uploaded};
+use super::transport::{Io, SendError, Uploaded, unacknowledged};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
+use crate::progress::unless_stalled;
 
 /// A response's first window, and so the most that is read ahead of a client that has always been slow.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
@@ -50,6 +52,9 @@ const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
 const HARMLESS_HEAD_BYTES: usize = 4096;
 /// RFC 9113 section 6.5.2
 const FIELD_BYTES: usize = 32;
+/// How long a request that was given up may stay unacknowledged, and how often that is looked at.
+const WITHDRAWAL: Duration = Duration::from_secs(2);
+const ACK_LOOK: Duration = Duration::from_millis(5);
 
 /// A share of a connection. Each but the one that its lane keeps stands for a stream.
 pub(super) struct Http2 {
@@ -62,6 +67,10 @@ struct Shared {
     scheme: Scheme,
     /// Closed once the connection has ended.
     alive: oneshot::Sender<()>,
+    /// Its TCP socket, until then.
+    socket: Option<RawFd>,
+    /// Resets the connection.
+    cut: Arc<Notify>,
     linger: Linger,
     credit: Credit,
     pulse: Arc<Pulse>,
@@ -102,6 +111,8 @@ impl Http2 {
         give_up: impl Fn() -> F + Send + Sync + 'static,
     ) -> Result<Self, BoxError> {
         let pulse = Arc::new(Pulse::new());
+        let socket = io.tcp().map(AsRawFd::as_raw_fd);
+        let cut = Arc::new(Notify::new());
         let linger = Linger::default();
         let credit = Credit::new(WINDOW_BYTES);
         let (sender, mut connection) = client::Builder::new()
@@ -132,6 +143,8 @@ impl Http2 {
         let shared = Arc::new(Shared {
             scheme,
             alive,
+            socket,
+            cut: cut.clone(),
             linger,
             credit,
             pulse: pulse.clone(),
@@ -154,6 +167,7 @@ impl Http2 {
                     }
                 }
                 () = pulse.watch(pinged, give_up) => {}
+                () = cut.notified() => {}
             }
             pulse.on_end();
         });
@@ -211,6 +225,34 @@ impl Http2 {
             Response::from_parts(response, ()),
             Stream { body, _gatherer, remaining, is_bodiless: bodiless, upload },
         ))
+    }
+
+    /// Returns once nothing that was sent so far can reach the backend later: its TCP has taken it all, or the
+    /// connection has been reset.
+    pub(super) async fn withdraw(&self) {
+        let Shared { alive, socket: Some(socket), cut, .. } = &*self.shared else { return };
+        let queued = || if alive.is_closed() { 0 } else { unacknowledged(socket) };
+        let drain = async {
+            // The second time is for what the socket had no room for at first.
+            for _ in 0..2 {
+                sleep(ACK_LOOK).await;
+                let mut before = queued();
+                let mut owed = before;
+                while owed > 0 {
+                    sleep(ACK_LOOK).await;
+                    // Other streams add to the queue, so it may never be empty.
+                    let now = queued();
+                    owed = owed.saturating_sub(before.saturating_sub(now));
+                    before = now;
+                }
+            }
+        };
+        if unless_stalled(WITHDRAWAL, || false, drain).await.is_none() {
+            cut.notify_one();
+            while !alive.is_closed() {
+                sleep(ACK_LOOK).await;
+            }
+        }
     }
 
     /// Leaves it to the backend to close the connection, once the edge has no more use for it.

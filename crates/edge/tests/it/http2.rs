@@ -438,3 +438,34 @@ async fn no_connection_carries_over_a_thousand_payments() {
         assert_eq!(answer.await.unwrap().gist(), (200, None));
     }
 }
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_does_not_arrive_when_the_network_returns() {
+    // Classic BPF: load the length, and drop the packet if that is over 900.
+    let drops_large = [(0x80, 0, 0, 0), (0x25, 0, 1, 900), (0x06, 0, 0, 0), (0x06, 0, 0, u32::MAX)]
+        .map(|(code, if_so, if_not, value)| socket2::SockFilter::new(code, if_so, if_not, value));
+    let (listener, url) = listen("h2c").await;
+    socket2::SockRef::from(&listener).attach_filter(&drops_large).unwrap();
+    let (sender, mut streams) = mpsc::unbounded_channel();
+    let (accepted, mut sockets) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = listener.accept().await {
+            _ = accepted.send(socket2::SockRef::from(&tcp).try_clone().unwrap());
+            tokio::spawn(serve(tcp, 100, sender.clone()));
+        }
+    });
+    let site = Site::start(&one_route(&[&url], "head_timeout = '1s'")).await;
+    let payment = |key, bytes| {
+        crate::support::with(crate::support::payment(), &[("idempotency-key", key)])
+            .map(|_| vec![b'x'; bytes].into())
+    };
+    // This one's response keeps the connection open.
+    let _first = site.open(payment("the-first-payment", 10));
+    let (_request, mut respond) = soon("a payment", streams.recv()).await.unwrap();
+    let _body = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(site.ask(payment("the-second-payment", 1000)).await.status, 504);
+    while let Ok(socket) = sockets.try_recv() {
+        socket.detach_filter().unwrap();
+    }
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(5), streams.recv()).await.is_err());
+}

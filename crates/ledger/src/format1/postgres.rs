@@ -80,19 +80,9 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
 
     let map = OldMap::agreed(&surveys, migration)?;
     // A dump or a vacuum that would hold up one fence should show before any payment stops.
-    for &shard in &old {
-        shards[shard].query(&in_format_1("LOCK TABLE sessions, claims, settled;")).await.map_err(
-            |error| {
-                Error::Unavailable(format!(
-                    "shard {shard}'s tables are in use, as by a dump, so nothing was changed: {error}"
-                ))
-            },
-        )?;
-    }
+    lock_each(&mut shards, &old).await?;
     stopped_at = Instant::now();
-    for &shard in &old {
-        shards[shard].query(&pause_claims(end_of_pause(migration))).await?;
-    }
+    on_each(&mut shards, &old, &pause_claims(end_of_pause(migration))).await?;
     let running = format!(
         "SELECT count(*) FROM larkwire.claims JOIN larkwire.sessions ON sessions.id = session, larkwire.ledger
          WHERE NOT abandoned AND heard >= now + abs(larkwire.wall() - ticked_at) - {SILENCE}"
@@ -105,11 +95,40 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         Ok(count)
     })
     .await?;
+    // One may have begun since. A fence cannot be undone, so none is made before all can be.
+    on_each(&mut shards, &old, "BEGIN").await?;
+    if let Err(error) = lock_each(&mut shards, &old).await {
+        on_each(&mut shards, &old, "ROLLBACK").await?;
+        on_each(&mut shards, &old, &pause_claims(0)).await?;
+        return Err(error);
+    }
     for &shard in &old {
         fence(&mut shards[shard], migration, map.offset(shard), had_earlier_release, false).await?;
+        shards[shard].query("COMMIT").await?;
     }
     open(location, &mut shards, migration).await?;
     Ok(Some(stopped_at))
+}
+
+async fn on_each(shards: &mut [Statements], some: &[usize], sql: &str) -> Result<(), Error> {
+    for &shard in some {
+        shards[shard].query(sql).await?;
+    }
+    Ok(())
+}
+
+/// Takes the locks that a fence needs. Outside a transaction, each is given up at once.
+async fn lock_each(shards: &mut [Statements], some: &[usize]) -> Result<(), Error> {
+    for &shard in some {
+        shards[shard].query(&in_format_1("LOCK TABLE sessions, claims, settled, ledger;")).await.map_err(
+            |error| {
+                Error::Unavailable(format!(
+                    "shard {shard}'s tables are in use, as by a dump, so nothing was changed: {error}"
+                ))
+            },
+        )?;
+    }
+    Ok(())
 }
 
 /// Gives fenced stores their charter. Their maps are read again, since an old command may have changed them until now.

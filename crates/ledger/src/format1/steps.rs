@@ -173,6 +173,8 @@ impl OldMap {
     /// The charter that goes on from this map, under the same identity.
     pub(super) fn charter(&self, identities: &[i64], old: OldRows) -> Charter {
         let mut charter = Charter::new(identities);
+        // A ledger that is migrated again after a restore must know its own backups.
+        charter.name = old.name;
         charter.slots.clone_from(&self.slots);
         charter.note_homes();
         charter.salt = self.salt;

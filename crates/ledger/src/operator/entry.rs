@@ -113,6 +113,12 @@ pub enum ResolveError {
         "earlier edges held it too, and may still send it; its backend deduplicates, so a retry settles it"
     )]
     Reclaimed,
+    /// The same for a claim from before the migration, whose last edge has this ID and has not been named as dead.
+    #[error(
+        "several edges of the earlier release held it, and may still send it; once you have seen them all end, say so \
+         with --dead-edge {0:016x}"
+    )]
+    ReclaimedBeforeMigration(u64),
     /// The key's slot is on two shards.
     #[error("its slot is moving; settle what is in doubt, and run `larkwire ledger spread` to its end first")]
     Moving,
@@ -219,6 +225,13 @@ impl Unsettled {
         match (self.state, resolution) {
             (State::Running, _) => Err(ResolveError::Running),
             (_, Resolution::Ran(_) | Resolution::RanUnstored(_)) => Ok(()),
+            // No retry takes it over any more.
+            (_, Resolution::DidNotRun { dead_edge }) if self.reclaimed && self.is_old => {
+                match *dead_edge == Some(self.claimant.id()) {
+                    true => Ok(()),
+                    false => Err(ResolveError::ReclaimedBeforeMigration(self.claimant.id())),
+                }
+            }
             (_, Resolution::DidNotRun { .. }) if self.reclaimed => Err(ResolveError::Reclaimed),
             (State::EdgeSilent, Resolution::DidNotRun { dead_edge })
                 if *dead_edge != Some(self.claimant.id()) && Safeguard::DeadEdge.holds() =>

@@ -337,3 +337,53 @@ async fn a_backup_from_before_the_ledger_had_shards_is_taken_on_the_operators_wo
         pay_all(&open(&location).await, &many(round)).await;
     }
 }
+
+/// Two shards of format 1.
+async fn dumped_shards() -> [Store; 2] {
+    let stores = [dumped(Store::postgres).await, dumped(Store::postgres).await];
+    for (index, store) in stores.iter().enumerate() {
+        let membership = String::from_iter(old_membership(index).iter().map(|byte| format!("{byte:02x}")));
+        let sql = format!(
+            "CREATE TABLE shard AS SELECT 2::bigint AS version, '\\x{membership}'::bytea AS membership;
+            UPDATE ledger SET identity = 1 + {index}"
+        );
+        store.execute(&sql).await.unwrap();
+    }
+    stores
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn two_migrations_of_one_ledger_take_each_others_backups() {
+    let [first, second] = [dumped_shards().await, dumped_shards().await];
+    for stores in [&first, &second] {
+        migrate(&listed(stores), &Migration::default()).await.unwrap();
+    }
+    let mut operator = Operator::after_restore(&listed([&second[0], &first[1]]), &[1]).await.unwrap();
+    assert_eq!(operator.lost_shards().await, Ok(vec![1]));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_dump_that_begins_during_the_migration_leaves_every_shard_as_it_was() {
+    let stores = dumped_shards().await;
+    // The migration waits for this payment.
+    stores[0]
+        .execute("UPDATE claims SET abandoned = false; UPDATE sessions SET heard = 1::bigint << 62")
+        .await
+        .unwrap();
+    let dump = connect(&stores[1].location()).await;
+    let begin_dump = async {
+        let pauses = "SELECT count(*) FROM pg_trigger WHERE tgname = 'pause'";
+        until("claims are paused", async || stores[1].number(pauses).await > 0).await;
+        dump.batch_execute("BEGIN; LOCK TABLE larkwire.settled IN ACCESS SHARE MODE").await.unwrap();
+        stores[0].execute("DELETE FROM claims").await.unwrap();
+    };
+    let (location, migration) = (listed(&stores), Migration { drain: PATIENT, ..Migration::default() });
+    let (migrated, ()) = tokio::join!(migrate(&location, &migration), begin_dump);
+    assert!(migrated.unwrap_err().to_string().contains("nothing was changed"));
+    for store in &stores {
+        let claim = "WITH new AS (INSERT INTO claims VALUES (gen_random_uuid(), 7, 7, true, '') RETURNING 1) SELECT count(*) FROM new";
+        assert_eq!(store.number(claim).await, 1);
+    }
+}

@@ -12,6 +12,7 @@ use crate::support::*;
 on_new_stores!(
     among_crowds_of_users_each_key_has_one_reading,
     a_freed_doubt_of_a_former_user_runs_however_old_it_is,
+    an_old_doubt_that_was_taken_over_is_freed_once_its_edges_are_dead,
 );
 
 mod sharded {
@@ -138,14 +139,29 @@ async fn among_crowds_of_users_each_key_has_one_reading(store: fn() -> Store) {
     }
 }
 
-async fn a_freed_doubt_of_a_former_user_runs_however_old_it_is(store: fn() -> Store) {
+/// A migrated ledger with a user's doubt.
+async fn with_an_old_doubt(store: fn() -> Store, was_taken_over: bool) -> (Store, Key) {
     let store = of_format_1(store).await;
     let anns = Key::new(HOST, Some(b"ann"), key("doubt").text()).unwrap();
     let lock = (vec![[7_u8; 16]], [7_u8; 16]);
-    let record = (lock, [7_u8; 16], &anns, "POST /", ("machine", 7_u32, None::<()>), 7_u64, false);
+    let record = (lock, [7_u8; 16], &anns, "POST /", ("machine", 7_u32, None::<()>), 7_u64, was_taken_over);
     let [id, record] = literals(&store, &anns, &postcard::to_stdvec(&record).unwrap());
     store.execute(&format!("INSERT INTO claims VALUES ({id}, 7, 7, TRUE, {record})")).await.unwrap();
     migrate(&store.location(), &Migration::default()).await.unwrap();
+    (store, anns)
+}
+
+async fn an_old_doubt_that_was_taken_over_is_freed_once_its_edges_are_dead(store: fn() -> Store) {
+    let (store, _) = with_an_old_doubt(store, true).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap_err();
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: Some(doubt.claimant.id()) }).await.unwrap();
+    pay(&open(&store.location()).await, &attempt("doubt")).await;
+}
+
+async fn a_freed_doubt_of_a_former_user_runs_however_old_it_is(store: fn() -> Store) {
+    let (store, anns) = with_an_old_doubt(store, false).await;
     let edge = open(&store.location()).await;
     let retry = Attempt { key: anns.named_by("sub"), key_may_be_older: true, ..stamped("", &edge) };
     store.age(2 * DAY).await;

@@ -5,7 +5,6 @@
 
 mod request;
 mod response;
-mod unread;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -27,7 +26,7 @@ pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
 use super::expect::{Expect, Reaction};
 use super::reuse::Reuse;
-use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes};
+use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes, unacknowledged};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -52,8 +51,6 @@ pub(super) struct Http1 {
     last: bool,
     /// Whether the socket failed before it had taken all of the latest request.
     is_cut: bool,
-    /// The length of the latest request, if it was short and the socket took all of it at once.
-    written_at_once: Option<usize>,
     invitation: Invitation,
     /// Whether the latest request's body is more than the kernel sends at once.
     is_large: bool,
@@ -63,12 +60,13 @@ pub(super) struct Http1 {
     next_look: Option<Pin<Box<Sleep>>>,
 }
 
-/// Proof that the backend cannot have acted: nothing was written, a body that it needs was still held, or it had
-/// closed before the head arrived.
-pub(super) struct Unread(Option<Body>);
+/// Proof that the backend cannot have acted: nothing was written, or a body that it needs was still held.
+///
+/// TCP's state is none once a byte has left, since a server can read bytes before its kernel acknowledges them.
+pub(super) struct Unread(Body);
 
 impl Unread {
-    pub(super) fn into_body(self) -> Option<Body> {
+    pub(super) fn into_body(self) -> Body {
         self.0
     }
 }
@@ -98,7 +96,6 @@ impl Http1 {
             reuse: Reuse::Never,
             last: false,
             is_cut: false,
-            written_at_once: None,
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
@@ -119,7 +116,7 @@ impl Http1 {
         let outcome = poll_fn(|cx| {
             if let Some(body) = unsent.take() {
                 if !self.is_quiet(cx) {
-                    return Poll::Ready(Err(SendError::NotProcessed(Unread(Some(body)))));
+                    return Poll::Ready(Err(SendError::NotProcessed(Unread(body))));
                 }
                 self.start(cx, head, body, expect).map_err(SendError::Failed)?;
             }
@@ -128,15 +125,7 @@ impl Http1 {
         .await;
         let Err(SendError::Failed(_)) = &outcome else { return outcome };
         if let Some(body) = self.writer.take().and_then(|writer| writer.into_body()) {
-            return Err(SendError::NotProcessed(Unread(Some(body))));
-        }
-        // A read is sent again anyway, and sooner.
-        if !head.method.is_safe()
-            && let Some(bytes) = self.written_at_once
-            && let Some(tcp) = self.io.tcp()
-            && Box::pin(unread::close_crossed_the_write(tcp, bytes)).await
-        {
-            return Err(SendError::NotProcessed(Unread(None)));
+            return Err(SendError::NotProcessed(Unread(body)));
         }
         outcome
     }
@@ -169,8 +158,7 @@ impl Http1 {
 
     /// A large body counts as sent only once it has left the edge's kernel, since a reset discards what is still there.
     pub(super) fn is_uploading(&self) -> bool {
-        self.writer.is_some()
-            || self.is_large && self.io.tcp().is_some_and(|tcp| unread::unacknowledged(tcp) > 0)
+        self.writer.is_some() || self.is_large && self.io.tcp().is_some_and(|tcp| unacknowledged(tcp) > 0)
     }
 
     /// Sends the rest of a request whose response has begun.
@@ -273,11 +261,8 @@ impl Http1 {
             Expect::Hold(limit) if writer.is_held() => Invitation::Awaited(Box::pin(sleep(limit))),
             Expect::Ask | Expect::Hold(_) => Invitation::Asked,
         };
-        self.written_at_once = None;
         if self.write(cx, &mut writer)?.is_pending() {
             self.writer = Some(Box::new(writer));
-        } else if !self.is_large && !self.is_cut {
-            self.written_at_once = Some(writer.written());
         }
         Ok(())
     }
@@ -289,7 +274,7 @@ impl Http1 {
                 let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
-                if self.io.tcp().is_some_and(|tcp| unread::unacknowledged(tcp) > 0) {
+                if self.io.tcp().is_some_and(|tcp| unacknowledged(tcp) > 0) {
                     timer.set(sleep(Duration::from_secs(1)));
                 } else {
                     self.stop_waiting(Invitation::Overdue);
@@ -400,6 +385,24 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn a_reset_after_a_half_close_is_no_proof_that_nothing_was_read() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut backend, _) = listener.accept().unwrap();
+        backend.shutdown(std::net::Shutdown::Write).unwrap();
+        socket2::SockRef::from(&backend).set_tcp_quickack(false).unwrap();
+        let mut connection = Http1::new(Io::Tcp(tcp));
+        let head = Head::bare(Method::POST, "https://api.test/pay".parse().unwrap());
+        let charge = async move {
+            std::io::Read::read_exact(&mut backend, &mut [0; 9]).unwrap();
+            socket2::SockRef::from(&backend).set_linger(Some(Duration::ZERO)).unwrap();
+            drop(backend);
+        };
+        let (sent, ()) = tokio::join!(connection.send(&head, "10 EUR".into(), Expect::No), charge);
+        assert!(matches!(sent, Err(SendError::Failed(_))));
+    }
+
+    #[tokio::test]
     async fn a_body_is_held_for_as_long_as_the_backend_has_not_taken_the_head() {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(1).unwrap();
@@ -415,6 +418,6 @@ mod tests {
             drop(listener);
         };
         let (sent, ()) = tokio::join!(connection.send(&head, "10 EUR".into(), hold), stop);
-        assert!(matches!(sent, Err(SendError::NotProcessed(Unread(Some(_))))));
+        assert!(matches!(sent, Err(SendError::NotProcessed(Unread(_)))));
     }
 }

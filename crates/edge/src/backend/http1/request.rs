@@ -42,7 +42,6 @@ pub(super) struct Writer {
     framing: Framing,
     /// Whether the body waits for `100 Continue`.
     is_held: bool,
-    written: usize,
 }
 
 pub(super) enum WriteError {
@@ -97,15 +96,11 @@ impl Writer {
         let body = (whole != Some(0)).then_some(body);
         // With no bytes to follow, the head is the whole request.
         let is_held = matches!(expect, Expect::Hold(_)) && length != Some(0);
-        Self { out, data: Bytes::new(), body, framing, is_held, written: 0 }
+        Self { out, data: Bytes::new(), body, framing, is_held }
     }
 
     pub(super) fn is_held(&self) -> bool {
         self.is_held
-    }
-
-    pub(super) fn written(&self) -> usize {
-        self.written
     }
 
     pub(super) fn release_body(&mut self) {
@@ -137,7 +132,6 @@ impl Writer {
             match ready!(socket.as_mut().poll_write(cx, &self.out)) {
                 Ok(written @ 1..) => {
                     self.out.drain(..written);
-                    self.written += written;
                 }
                 _ => return Poll::Ready(Err(WriteError::Socket)),
             }
