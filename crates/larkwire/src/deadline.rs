@@ -17,7 +17,7 @@ pub(crate) const SUSPENSION: Duration = Duration::from_secs(1);
 
 pin_project_lite::pin_project! {
     /// Ready once a time limit has passed, and the process has had its chance to read.
-    pub(crate) struct Deadline {
+    pub struct Deadline {
         #[pin]
         sleep: Sleep,
         is_put_off: bool,
@@ -34,12 +34,13 @@ impl Deadline {
         Self { sleep: sleep_until(time), is_put_off: false }
     }
 
-    pub(crate) fn after(limit: Duration) -> Self {
+    /// One that passes `limit` from now.
+    pub fn after(limit: Duration) -> Self {
         Self::at(after(Instant::now(), limit))
     }
 
     /// Gives `None` if `work` is not done in time.
-    pub(crate) async fn bound<T>(self, work: impl Future<Output = T>) -> Option<T> {
+    pub async fn bound<T>(self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
             done = work => Some(done),

@@ -21,5 +21,7 @@ pub use larkwire_server::{self as server, Server};
 
 pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection};
+#[doc(hidden)]
+pub use self::deadline::Deadline;
 pub use self::progress::UploadProgress;
 pub use self::urgency::UrgencyHandle;

@@ -67,6 +67,8 @@ private const val MAX_INBOUND_BYTES = 4 shl 20
 /** A stream whose writer ignores `isReady` fails once this much waits. */
 private const val MAX_WAITING_BYTES = 8 shl 20
 
+private const val TAKEN_BODY = "a stream's messages can be read only once: interceptors must leave a body alone where isDuplex() is true"
+
 private val daemons = ThreadFactory { Thread(it, "larkwire grpc").apply { isDaemon = true } }
 private val workers = Executors.newCachedThreadPool(daemons)
 private val deadlines = ScheduledThreadPoolExecutor(1, daemons).apply { removeOnCancelPolicy = true }
@@ -77,6 +79,7 @@ private class GrpcCall<S, R>(
     private val method: MethodDescriptor<S, R>,
     private val options: CallOptions,
 ) : ClientCall<S, R>(), Callback {
+    private val isUnary = method.type == MethodDescriptor.MethodType.UNARY
     private val parent = Context.current()
     private val events = MoreExecutors.newSequentialExecutor(parent.fixedContextExecutor(options.executor ?: workers))
     private val writes = MoreExecutors.newSequentialExecutor(workers)
@@ -95,6 +98,7 @@ private class GrpcCall<S, R>(
     private var waitingBytes = 0L
     private var wantedMessages = 0L
     private var sink: BufferedSink? = null
+    private var hasHadSink = false
     private var call: Call? = null
     private var isHalfClosed = false
     private var isClosed = false
@@ -148,7 +152,18 @@ private class GrpcCall<S, R>(
     private fun enqueue(body: RequestBody): Unit = lock.withLock {
         if (isClosed) return
         context?.deadline?.let { request.header("grpc-timeout", timeout(it.timeRemaining(TimeUnit.MILLISECONDS) + 1)) }
-        call = calls.newCall(request.post(body).build()).also { it.enqueue(this) }
+        val made = calls.newCall(request.post(body).build())
+        call = made
+        // A stream would keep one of the dispatcher's few places. But the order of latest values is that of its queue.
+        if (isUnary || made.request().header("larkwire-latest") != null) made.enqueue(this) else workers.execute { execute(made) }
+    }
+
+    private fun execute(call: Call) = try {
+        onResponse(call, call.execute())
+    } catch (failure: IOException) {
+        onFailure(call, failure)
+    } catch (failure: Throwable) {
+        close(Status.INTERNAL.withDescription("an interceptor has thrown").withCause(failure))
     }
 
     private inner class Duplex : RequestBody() {
@@ -159,7 +174,15 @@ private class GrpcCall<S, R>(
         override fun isOneShot() = true
 
         override fun writeTo(sink: BufferedSink) {
-            lock.withLock { this@GrpcCall.sink = sink }
+            lock.withLock {
+                if (hasHadSink) {
+                    // Cancelling first keeps an interceptor that swallows this from sending an empty stream as the whole.
+                    close(Status.INTERNAL.withDescription(TAKEN_BODY))
+                    throw IOException(TAKEN_BODY)
+                }
+                hasHadSink = true
+                this@GrpcCall.sink = sink
+            }
             writes.execute(::flush)
         }
     }
@@ -202,6 +225,8 @@ private class GrpcCall<S, R>(
     }
 
     private fun read(response: Response) {
+        val sent = response.networkResponse?.request?.body
+        if (!method.type.clientSendsOneMessage() && sent?.isDuplex() == false) return close(Status.INTERNAL.withDescription(TAKEN_BODY))
         if (response.header("grpc-status") != null) return close(response.headers.toStatus(), response.headers.toMetadata())
         if (response.code != 200 || !response.header("content-type").orEmpty().startsWith(GRPC.toString())) {
             return close(statusOf(response.code).withDescription("HTTP ${response.code}, and no gRPC"), response.headers.toMetadata())

@@ -40,16 +40,20 @@ pub struct ResponseEnd {
 impl Call {
     /// For the bindings' own use: `head`, or nothing after `wait_ms`.
     pub fn head_within(&self, wait_ms: i64) -> Result<Option<ResponseStart>, RequestError> {
-        let head = block_for(wait_ms, self.head()).transpose()?;
+        let head = block_for(wait_ms, self.wait_for_head()).transpose()?;
         Ok(head.map(|head| ResponseStart { head, metrics: self.metrics() }))
     }
 
     /// For the bindings' own use: `read`, or nothing after `wait_ms`. Bytes are handed out only once.
     pub fn read_within(&self, offset: i64, wait_ms: i64) -> Result<Option<ResponsePiece>, RequestError> {
-        let Some(bytes) = block_for(wait_ms, self.read(offset)).transpose()? else { return Ok(None) };
+        let Some(bytes) = block_for(wait_ms, self.wait_for_chunk(offset)).transpose()? else {
+            return Ok(None);
+        };
         let has_ended = match &bytes {
             // This also has the next chunk made ready while the app copies this one.
-            Some(bytes) => matches!(self.read(offset + bytes.len() as i64).now_or_never(), Some(Ok(None))),
+            Some(bytes) => {
+                matches!(self.wait_for_chunk(offset + bytes.len() as i64).now_or_never(), Some(Ok(None)))
+            }
             None => true,
         };
         let end = has_ended.then(|| ResponseEnd { trailers: self.trailers(), metrics: self.metrics() });
@@ -58,7 +62,7 @@ impl Call {
 
     /// For the bindings' own use: `write`. It has taken nothing if it gives false, which it does after `wait_ms`.
     pub fn write_within(&self, bytes: Vec<u8>, wait_ms: i64) -> Result<bool, RequestError> {
-        Ok(block_for(wait_ms, self.write(bytes)).transpose()?.is_some())
+        Ok(block_for(wait_ms, self.wait_to_write(bytes)).transpose()?.is_some())
     }
 }
 

@@ -10,7 +10,7 @@ use larkwire::{Body, UploadProgress, UrgencyHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::message::{ChallengeSlot, WHOLE_BODY_LIMIT, check_urgency, headers};
+use crate::message::{FailureSlot, WHOLE_BODY_LIMIT, check_urgency, headers};
 use crate::per_process::PerProcess;
 use crate::request_body::{Refused, Writer};
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
 
-/// A request in progress. Releasing it cancels the request.
+/// A request in progress. Releasing it cancels the request, and so does cancelling any wait before the head has come.
 #[derive(uniffi::Object)]
 pub struct Call {
     progress: watch::Sender<Progress>,
@@ -34,7 +34,7 @@ pub struct Call {
     urgency: UrgencyHandle,
     upload: UploadProgress,
     is_stream: bool,
-    challenge: ChallengeSlot,
+    failure: FailureSlot,
     /// Held here so that the app's thread drops it.
     _check: Option<Arc<dyn PeerCheck>>,
 }
@@ -64,22 +64,32 @@ impl Drop for Report {
     }
 }
 
+/// Is dropped only with a wait that has been given up.
+struct Waiter<'a>(&'a Call);
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        // After a fork the call is the parent's, and its lock may be held for good.
+        let is_unanswered = self.0.task.get().is_some() && self.0.progress.borrow().head.is_none();
+        if is_unanswered {
+            self.0.cancel();
+        }
+    }
+}
+
 #[uniffi::export]
 impl Call {
     /// Waits for the response's status and headers. A success comes only once the request's body has arrived.
     pub async fn head(&self) -> Result<Head, RequestError> {
-        self.wait_for(|progress| match (&progress.head, &progress.end) {
-            (Some(head), _) => Some(Ok(head.clone())),
-            (None, Some(Err(error))) => Some(Err(error.clone())),
-            (None, _) => None,
-        })
-        .await?
+        self.or_cancel(self.wait_for_head()).await
     }
 
     /// Waits for the response's head or the request's end, and gives its handle if it was sent with a key. This is
     /// how a payment is resumed after `cancel`.
     pub async fn payment_handle(&self) -> Result<Option<Arc<Handle>>, RequestError> {
-        self.wait_for(|progress| (progress.head.is_some() || progress.has_stopped).then_some(())).await?;
+        let settled =
+            self.wait_for(|progress| (progress.head.is_some() || progress.has_stopped).then_some(()));
+        self.or_cancel(settled).await?;
         Ok(self.sent.get().map(|handle| Arc::new(Handle::sent(handle))))
     }
 
@@ -88,19 +98,7 @@ impl Call {
     /// `offset` is the number of bytes read so far. It is what makes a read safe to cancel: a chunk that
     /// was on its way to a cancelled caller is handed out again.
     pub async fn read(&self, offset: i64) -> Result<Option<Vec<u8>>, RequestError> {
-        self.wait_for(|progress| {
-            let next = progress.offset + progress.chunk.len() as i64;
-            if offset == next {
-                self.taken.send_replace(next);
-                progress.end.clone().map(|end| end.map(|_| None))
-            } else if offset == progress.offset {
-                Some(Ok(Some(progress.chunk.clone())))
-            } else {
-                let reason = format!("the offset is {offset}, but must be {} or {next}", progress.offset);
-                Some(Err(in_doubt(Cause::InvalidRequest, &reason)))
-            }
-        })
-        .await?
+        self.or_cancel(self.wait_for_chunk(offset)).await
     }
 
     /// For the bindings' own use: the whole response, of up to 64 MiB. A caller that gives up must cancel the call.
@@ -127,44 +125,12 @@ impl Call {
     /// One that is cancelled has sent all of `bytes` or none. Once the call or its upload has ended, it fails, and
     /// the body can no longer be finished.
     pub async fn write(&self, bytes: Vec<u8>) -> Result<(), RequestError> {
-        if self.offer(bytes).await? {
-            return Ok(());
-        }
-        Err(match self.progress.borrow().end {
-            Some(Ok(_)) => {
-                in_doubt(Cause::Server, "the server has ended its response, and takes no more of the request")
-            }
-            _ => in_doubt(Cause::Network, "the stream takes no more of the request: its response says why"),
-        })
+        self.or_cancel(self.wait_to_write(bytes)).await
     }
 
     /// `write`, but it gives `false` if the server has answered and takes no more, as with a 401. The response says why.
     pub async fn offer(&self, bytes: Vec<u8>) -> Result<bool, RequestError> {
-        let ended = self.wait_for(|progress| progress.end.clone());
-        let written = async {
-            let Some(Some(writer)) = self.writer.get() else {
-                return Err(in_doubt(
-                    Cause::InvalidRequest,
-                    "only a call from `open` or `upload` can be written to",
-                ));
-            };
-            match runtime::for_app(writer.write(bytes)).await {
-                Ok(()) => Ok(true),
-                Err(Refused::Finished) => {
-                    Err(in_doubt(Cause::InvalidRequest, "the request's body has been finished"))
-                }
-                // Only a failure that comes in place of the head can say that nothing ran.
-                Err(Refused::Abandoned) => self.head().await.map(|_| false),
-            }
-        };
-        tokio::select! {
-            biased;
-            end = ended => {
-                self.abandon_body();
-                end?.map(|_| false)
-            }
-            written = written => written,
-        }
+        self.or_cancel(self.wait_to_offer(bytes)).await
     }
 
     /// Ends the body of a call from `open` or `upload`. The response goes on, or may have ended already.
@@ -199,11 +165,14 @@ impl Call {
             _ if progress.head.is_some() && !self.is_stream => Some(Ok(())),
             end => end.clone().map(|end| end.map(drop)),
         });
-        tokio::select! {
-            biased;
-            end = is_over => end??,
-            _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => {}
-        }
+        self.or_cancel(async {
+            tokio::select! {
+                biased;
+                end = is_over => end?,
+                _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => Ok(()),
+            }
+        })
+        .await?;
         Ok(self.uploaded())
     }
 
@@ -214,7 +183,14 @@ impl Call {
 
     /// The 401, once `head` has failed with the cause `Unauthorized`.
     pub fn challenge(&self) -> Option<Challenge> {
-        self.challenge.get().cloned()
+        let (fields, body) = self.failure.get()?.refusal()?;
+        Some(Challenge { headers: headers(fields), body: body.to_vec() })
+    }
+
+    /// The status of the refusal with which `head` has failed, such as a resumed payment's 402. It speaks only for the
+    /// last attempt.
+    pub fn refusal_status(&self) -> Option<i32> {
+        Some(self.failure.get()?.status()?.as_u16().into())
     }
 
     /// The timings and sizes so far, once the head has come.
@@ -244,8 +220,8 @@ impl Call {
     {
         let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
         extensions.insert(sent.clone());
-        let challenge = ChallengeSlot::default();
-        extensions.insert(challenge.clone());
+        let failure = FailureSlot::default();
+        extensions.insert(failure.clone());
         let urgency = UrgencyHandle::default();
         extensions.insert(urgency.clone());
         let response = send(extensions);
@@ -264,8 +240,81 @@ impl Call {
             urgency,
             upload,
             is_stream,
-            challenge,
+            failure,
             _check: check,
+        }
+    }
+
+    /// An app's wait. If it is given up before the head has come, so is the request, which could else leave much later.
+    async fn or_cancel<T>(&self, wait: impl Future<Output = T>) -> T {
+        let waiter = Waiter(self);
+        let output = wait.await;
+        std::mem::forget(waiter);
+        output
+    }
+
+    pub(crate) async fn wait_for_head(&self) -> Result<Head, RequestError> {
+        self.wait_for(|progress| match (&progress.head, &progress.end) {
+            (Some(head), _) => Some(Ok(head.clone())),
+            (None, Some(Err(error))) => Some(Err(error.clone())),
+            (None, _) => None,
+        })
+        .await?
+    }
+
+    pub(crate) async fn wait_for_chunk(&self, offset: i64) -> Result<Option<Vec<u8>>, RequestError> {
+        self.wait_for(|progress| {
+            let next = progress.offset + progress.chunk.len() as i64;
+            if offset == next {
+                self.taken.send_replace(next);
+                progress.end.clone().map(|end| end.map(|_| None))
+            } else if offset == progress.offset {
+                Some(Ok(Some(progress.chunk.clone())))
+            } else {
+                let reason = format!("the offset is {offset}, but must be {} or {next}", progress.offset);
+                Some(Err(in_doubt(Cause::InvalidRequest, &reason)))
+            }
+        })
+        .await?
+    }
+
+    pub(crate) async fn wait_to_write(&self, bytes: Vec<u8>) -> Result<(), RequestError> {
+        if self.wait_to_offer(bytes).await? {
+            return Ok(());
+        }
+        Err(match self.progress.borrow().end {
+            Some(Ok(_)) => {
+                in_doubt(Cause::Server, "the server has ended its response, and takes no more of the request")
+            }
+            _ => in_doubt(Cause::Network, "the stream takes no more of the request: its response says why"),
+        })
+    }
+
+    async fn wait_to_offer(&self, bytes: Vec<u8>) -> Result<bool, RequestError> {
+        let ended = self.wait_for(|progress| progress.end.clone());
+        let written = async {
+            let Some(Some(writer)) = self.writer.get() else {
+                return Err(in_doubt(
+                    Cause::InvalidRequest,
+                    "only a call from `open` or `upload` can be written to",
+                ));
+            };
+            match runtime::for_app(writer.write(bytes)).await {
+                Ok(()) => Ok(true),
+                Err(Refused::Finished) => {
+                    Err(in_doubt(Cause::InvalidRequest, "the request's body has been finished"))
+                }
+                // Only a failure that comes in place of the head can say that nothing ran.
+                Err(Refused::Abandoned) => self.wait_for_head().await.map(|_| false),
+            }
+        };
+        tokio::select! {
+            biased;
+            end = ended => {
+                self.abandon_body();
+                end?.map(|_| false)
+            }
+            written = written => written,
         }
     }
 

@@ -79,7 +79,7 @@ impl Handle {
         self.inner.stamp().is_some()
     }
 
-    /// Whether it is fresh from `prepare`, so that its payment cannot have run.
+    /// Whether it is fresh from `prepare`, or has only been refused since, so that its payment cannot have run.
     pub fn is_unused(&self) -> bool {
         !self.is_used_beyond(0)
     }
@@ -108,6 +108,13 @@ impl Handle {
     pub(crate) fn begin_use(&self) -> Option<Extensions> {
         let origin = self.origin.as_ref()?;
         (origin.uses.fetch_add(1, Ordering::SeqCst) == 0).then(|| origin.extensions.clone())
+    }
+
+    /// A send has been refused with proof. If that was the only use, the next send is a first one again.
+    pub(crate) fn give_use_back(&self) {
+        if let Some(origin) = &self.origin {
+            _ = origin.uses.compare_exchange(1, 0, Ordering::SeqCst, Ordering::SeqCst);
+        }
     }
 
     pub(crate) fn inner(&self) -> &payment::Handle {

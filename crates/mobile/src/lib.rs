@@ -243,7 +243,7 @@ impl Client {
     }
 
     /// For the bindings' own use: `start` or `open`, but only to servers like `accepted` and to those that `others`
-    /// accepts. The caller times the reads of its body.
+    /// accepts. The caller times the reads of the response's body, and every wait of a body that comes in pieces.
     pub fn start_checked(
         &self,
         request: Request,

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{EdgeHost, Keyed, SafeToRunLate, Status, Streaming};
+use larkwire::client::{EdgeHost, HandleUnused, Keyed, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
@@ -112,8 +112,8 @@ pub struct Challenge {
     pub body: Vec<u8>,
 }
 
-/// A request extension that is given the [`Challenge`].
-pub(crate) type ChallengeSlot = Arc<OnceLock<Challenge>>;
+/// A request extension that is given the client's own error, which may hold a refusal.
+pub(crate) type FailureSlot = Arc<OnceLock<larkwire::Error>>;
 
 /// What the ledger knows of a payment.
 #[derive(uniffi::Enum)]
@@ -164,7 +164,7 @@ impl Request {
                 if unpacks {
                     gzip::ask(request.headers_mut())?;
                 }
-                let slot = extensions.get::<ChallengeSlot>().cloned();
+                let slot = extensions.get::<FailureSlot>().cloned();
                 request.extensions_mut().extend(extensions);
                 let sent = match (&handle, first_use) {
                     (Some(handle), None) => client.resume(handle.inner(), request).await,
@@ -175,10 +175,13 @@ impl Request {
                     }
                     (None, None) => client.send(request).await,
                 };
-                if let (Some(slot), Some((fields, body))) =
-                    (slot, sent.as_ref().err().and_then(|it| it.refusal()))
+                if let (Some(slot), Err(error)) = (slot, &sent) {
+                    _ = slot.set(error.clone());
+                }
+                if let (Some(handle), Ok(response)) = (&handle, &sent)
+                    && response.extensions().get::<HandleUnused>().is_some()
                 {
-                    _ = slot.set(Challenge { headers: headers(fields), body: body.to_vec() });
+                    handle.give_use_back();
                 }
                 Ok(if unpacks { gzip::unpack(sent?) } else { sent? })
             };

@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use larkwire::Deadline;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -54,18 +55,18 @@ thread_local! {
     static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Parks an app's thread until `future` is ready, or for `wait_ms`.
+/// Parks an app's thread until `future` is ready, or for `wait_ms`. After a suspension it has the client's grace.
 pub(crate) fn block_for<T>(wait_ms: i64, future: impl Future<Output = T>) -> Option<T> {
+    let _timers = runtime().enter();
     let limit = Duration::from_millis(wait_ms.try_into().unwrap_or(0));
-    let began = Instant::now();
+    let mut bounded = pin!(Deadline::after(limit).bound(future));
     let waker = Arc::new(Unpark(thread::current())).into();
-    let mut future = pin!(future);
     let _blocking = Blocking::enter();
     loop {
-        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
-            return Some(output);
+        if let Poll::Ready(output) = bounded.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return output;
         }
-        thread::park_timeout(limit.checked_sub(began.elapsed())?);
+        thread::park();
     }
 }
 

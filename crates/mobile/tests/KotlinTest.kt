@@ -71,6 +71,9 @@ private val suites = listOf(
     ::declarationsThroughOkHttp,
     ::followUpsThroughOkHttp,
     ::installationInOkHttp,
+    ::exitsToOkHttp,
+    ::endingsThroughOkHttp,
+    ::limitsThroughOkHttp,
     ::streams,
     ::latestValuesThroughOkHttp,
     ::urgencyThroughOkHttp,
@@ -165,7 +168,7 @@ suspend fun interceptor() {
     }
     test("OkHttp gets responses unzipped, and redirects followed") { name ->
         assertEquals(name, request("/zipped/$name").text())
-        assertEquals("1", payment("/see-other/$name").text())
+        assertEquals("1", request("/open/see-other/$name").post(NOTHING).text())
     }
     test("OkHttp never gets a short body as a success") {
         assertFailsWith<IOException> { request("/cut/short").text() }

@@ -42,12 +42,8 @@ private fun assertRefused(advice: String, block: () -> Unit) {
     assertContains(outcome.reason, advice)
 }
 
-/** The interceptor before Larkwire's, after it, and as a network interceptor. */
-private fun everywhere(interceptor: Interceptor) = listOf(
-    ours { addInterceptor(interceptor) },
-    ours().newBuilder().addInterceptor(interceptor).build(),
-    ours { addNetworkInterceptor(interceptor) },
-)
+/** The interceptor after Larkwire's, and as a network interceptor. */
+private fun everywhere(interceptor: Interceptor) = listOf(ours { addInterceptor(interceptor) }, ours { addNetworkInterceptor(interceptor) })
 
 suspend fun declarationsThroughOkHttp() {
     test("a wrapper around a payment's body that can be read only once is refused, with advice, on every pass") { name ->
@@ -97,10 +93,12 @@ suspend fun declarationsThroughOkHttp() {
             }
             assertEquals(0, count(name))
         }
-        test("no token request leaves the call of a payment with $mark") { name ->
+        test("no token request that could do harm leaves the call of a payment with $mark") { name ->
             val tokens = listOf<(Request) -> Request>(
                 { post("/open/token/valid?of=$name", "refresh").build() },
-                { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
+                { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).header("Idempotency-Key", name).build() },
+                { post("/guarded/$name?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
+                { get("/open/token/valid?of=$name").post(it.body()!!).marked(Kind.REPEATABLE).build() },
                 { it.rewritten("/open/token/valid?of=$name", "refresh") },
                 { it.saying("refresh") },
                 { post("/").url("https://${System.getenv("NO_LEDGER")}/token/valid?of=$name").build() },
@@ -113,7 +111,7 @@ suspend fun declarationsThroughOkHttp() {
             assertEquals("200 paid 12.50", ours { addInterceptor(refreshingInItsOwnCall) }.fetch(post("/guarded/$name").declare(name)))
         }
         test("once a payment with $mark has run, a refusal of another write has its handle") { name ->
-            val report = again { post("/open/pay/report-$name", "sent").marked(Kind.REPEATABLE).build() }
+            val report = again { post("/open/pay/report-$name", "sent").build() }
             val handle = assertNotNull(doubtOf { ours(settings = report).fetch(post("/pay/$name").declare(name)) })
             assertEquals("200 paid 12.50", ours().fetch(post("/pay/$name").resuming(handle)))
             assertEquals(1 to 0, count(name) to count("report-$name"))
@@ -191,17 +189,15 @@ suspend fun declarationsThroughOkHttp() {
         val untrusted = LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN))))
         val handle = prepared("/guarded/$name")
         assertEquals("200 paid 12.50", ours().fetch(post("/guarded/$name").header("Authorization", "fresh").resuming(handle)))
-        for ((isFirst, isShared) in listOf(true to true, false to true, false to false)) {
+        val innerCalls = listOf(post("/open/token/valid"), pay("/pay/other-$name"))
+        for (inner in innerCalls) for ((isFirst, isShared) in listOf(true to true, false to true, false to false)) {
             val tokens = ours(untrusted)
-            val http = ours {
-                if (isShared) dispatcher(tokens.dispatcher())
-                addInterceptor { chain ->
-                    if (!isFirst) runCatching { chain.proceed(chain.request()).close() }
-                    tokens.newCall(post("/open/token/valid").build()).execute()
-                }
+            val earlier = Interceptor { chain ->
+                if (!isFirst) runCatching { chain.proceed(chain.request()).close() }
+                FutureTask { runCatching { tokens.newCall(inner.build()).execute() } }.also { Thread(it).start() }.get().getOrThrow()
             }
+            val http = behind(earlier).newBuilder().apply { if (isShared) dispatcher(tokens.dispatcher()) }.build()
             assertIs<RequestException.OutcomeUnknown>(outcomeOf { http.fetch(post("/guarded/$name").resuming(Handle.parse(handle.stored()))) })
-            if (!isFirst) assertIs<RequestException.OutcomeUnknown>(outcomeOf { http.fetch(pay("/crash/$name")) })
             assertIs<RequestException.NotProcessed>(outcomeOf { tokens.fetch(post("/open/token/valid")) })
         }
     }

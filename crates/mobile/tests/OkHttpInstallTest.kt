@@ -22,15 +22,15 @@ import okhttp3.*
 /** The backend itself, which is not behind the edge. */
 private val origin: String = System.getenv("NO_LEDGER")
 
-private fun installed(phone: Client, fallback: String? = origin, settings: Settings = {}) =
+fun installed(phone: Client, fallback: String? = origin, settings: Settings = {}) =
     plain(settings).newBuilder().also { LarkwireInterceptor.install(it, phone, "api.test", fallback) }.build()
 
-private fun api(path: String) = post("/").url(URL + path)
+fun api(path: String) = post("/").url(URL + path)
 
-private fun OkHttpClient.hostOf(request: Request.Builder) = newCall(request.build()).execute().use { it.request().url().host() }
+private fun OkHttpClient.hostInUse() = fetch(request("/header/host")).removePrefix("200 ")
 
 /** A client whose only edge is silent while the flag is set. */
-private fun cutOff(block: suspend (Client, AtomicBoolean) -> Unit) {
+fun cutOff(block: suspend (Client, AtomicBoolean) -> Unit) {
     val isCut = AtomicBoolean(true)
     withoutTcp(isCut::get) { edge, _ -> runBlocking { block(Client(config.copy(edges = listOf(edge), tcpFallback = false)), isCut) } }
 }
@@ -67,11 +67,11 @@ suspend fun installationInOkHttp() {
         cutOff { phone, isCut ->
             val http = installed(phone) { readTimeout(if (returnsToEdge) 3 else 30, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
             assertEquals("200 paid 12.50" to 1, http.fetch(api("/open/pay/$name")) to count(name))
-            assertEquals("127.0.0.1", http.hostOf(request("/count/$name")))
+            assertEquals(origin, http.hostInUse())
             assertTrue(phone.isOffline())
             isCut.set(false)
             phone.offline().first { !it }
-            if (returnsToEdge) assertEquals("api.test", http.hostOf(request("/count/$name")))
+            if (returnsToEdge) assertEquals("api.test", http.hostInUse())
         }
     }
     test("nothing with a key or a handle goes there") { name ->

@@ -117,7 +117,7 @@ suspend fun repeatsThroughOkHttp() {
     }
     test("a PUT is repeated only if it is tagged so") { name ->
         val put = get("/open/fail/$name").put(RequestBody.create(null, "here"))
-        assertEquals("500 failed" to 1, ours(settings = again { it }).fetch(put) to count(name))
+        assertEquals(500 to 1, statusInDoubt { ours(settings = again { it }).fetch(put) } to count(name))
         assertEquals("500 failed" to 3, ours(settings = again { it }).fetch(put.marked(Kind.REPEATABLE)) to count(name))
     }
     for (route in listOf("", "/open")) for (drawsKeys in listOf(false, true)) {
@@ -166,8 +166,8 @@ suspend fun repeatsThroughOkHttp() {
     }
     test("a write keeps an interceptor's key although others tag it as REPEATABLE and change its path and body") { name ->
         for ((route, key) in listOf("" to "a-$name", "/open" to "b-$name")) {
-            val http = plain {
-                addInterceptor(rewriting { it.newBuilder().header("Idempotency-Key", key).build() }).addInterceptor(shared)
+            val http = ours {
+                addInterceptor(rewriting { it.newBuilder().header("Idempotency-Key", key).build() })
                 addInterceptor(rewriting { it.rewritten("$route/pay/$key", "sealed").newBuilder().marked(Kind.REPEATABLE).build() })
             }
             repeat(2) { assertEquals("200 paid sealed" to 1, http.fetch(post("/old/orders").header("Authorization", "fresh")) to count(key)) }

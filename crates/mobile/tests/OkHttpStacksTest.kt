@@ -79,7 +79,8 @@ private data class Stack(
     val drawsEachKey = mark == Mark.NONE && all.lastOrNull { it == Change.KEY || it == Change.DRAWN_KEY } == Change.DRAWN_KEY
     private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
     private val isKeyed = mark != Mark.NONE || Change.KEY in all && Change.TAG_PAYMENT !in all
-    val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
+    val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound } && place == 0
+    val mayFetchToken = parts.any { it is Token && !it.isAtPayment && it.isTagged }
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()
@@ -210,8 +211,9 @@ private class Purchase(val stack: Stack) {
                 charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
                 result.getOrNull() == "200 fresh" -> "it got the token's answer"
                 stack.mustBeAnswered && !answered.startsWith(answer) -> "it did not get $answer"
+                stack.mark != Mark.NONE && stack.place > 0 && records.isNotEmpty() -> "it paid behind another interceptor"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
-                records.any { it != charge } -> "another write left a payment's call"
+                records.any { it != charge && !(stack.mayFetchToken && it.target.startsWith("/open/") && it.key == "none") } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"
                 (handles.map(Handle::key) + listOfNotNull(appsKey, charge?.key)).distinct().size > 1 -> "it has the wrong key or handle"
                 charge != null && handles.size != (if (outcome is RequestException.OutcomeUnknown) 2 else 1) -> "it lacks its handle"
@@ -238,7 +240,9 @@ private fun Random.stack(): Stack {
     val mark = if (nextInt(4) == 0) Mark.NONE else Mark.entries.random(this)
     // The route requires a key of a POST or a PATCH, and of no DELETE.
     val body = Body.entries.filter { it != Body.NONE || mark != Mark.NONE }.random(this)
-    return Stack(parts, nextInt(parts.size + 1), network, nextBoolean(), nextBoolean(), body, mark, Fault.entries.random(this))
+    // Any other place than the first ends a payment at once.
+    val place = if (nextInt(5) == 0) nextInt(parts.size + 1) else 0
+    return Stack(parts, place, network, nextBoolean(), nextBoolean(), body, mark, Fault.entries.random(this))
 }
 
 private fun Random.redirected(stack: Stack): Stack {

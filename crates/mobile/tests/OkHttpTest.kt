@@ -49,7 +49,7 @@ fun OkHttpClient.Builder.trust(manager: X509TrustManager) =
 fun plain(settings: Settings = {}) = OkHttpClient.Builder().trust(trustIn(config.rootPem!!)).apply(settings).build()
 
 fun ours(interceptor: Interceptor = shared, settings: Settings = {}) =
-    plain(settings).newBuilder().addInterceptor(interceptor).build()
+    plain { addInterceptor(interceptor).settings() }
 
 fun get(path: String) = Request.Builder().url(edge + path)
 
@@ -61,6 +61,10 @@ fun OkHttpClient.fetch(request: Request.Builder) =
     newCall(request.build()).execute().use { "${it.code()} ${it.body()!!.string()}" }
 
 fun outcomeOf(block: () -> Unit) = assertFailsWith<LarkwireException>(block = block).outcome
+
+/** The status that comes with the unknown outcome that [block] must end with. */
+fun statusInDoubt(block: () -> Unit) =
+    assertFailsWith<LarkwireException>(block = block).also { assertIs<RequestException.OutcomeUnknown>(it.outcome) }.status
 
 /** Both clients must give [expected]: a result, or the name of an exception. */
 suspend fun same(
@@ -84,12 +88,12 @@ suspend fun same(
     }
 }
 
-private class Jar : CookieJar {
+class Jar : CookieJar {
     private var cookies = emptyList<Cookie>()
 
     override fun saveFromResponse(url: HttpUrl, cookies: List<Cookie>) = run { this.cookies = cookies }
 
-    override fun loadForRequest(url: HttpUrl) = cookies
+    override fun loadForRequest(url: HttpUrl) = cookies.filter { it.matches(url) }
 }
 
 private fun pinned(pin: String): Settings = { certificatePinner(CertificatePinner.Builder().add("127.0.0.1", pin).build()) }
@@ -172,13 +176,14 @@ suspend fun paymentsThroughOkHttp() {
         test("a payment that ran is never reported as not processed (keyed: $isKeyed)") { name ->
             for (interceptor in listOf(withoutEdges, onlyTheEdge)) {
                 val http = ours(interceptor) { readTimeout(3, TimeUnit.SECONDS) }
-                val outcome = outcomeOf { http.fetch(write("/send-on/$name", "https://127.0.0.1:$closedPort/")) }
-                assertEquals(isKeyed, assertIs<RequestException.OutcomeUnknown>(outcome).handle != null)
+                val sentOn = write("/send-on/$name", "https://127.0.0.1:$closedPort/")
+                if (isKeyed) assertEquals("303 ", http.fetch(sentOn)) else assertNull(doubtOf { http.fetch(sentOn) })
             }
         }
-        for ((action, expected) in listOf("pay" to "200 paid 12.50", "fail" to "500 failed", "see-other" to "200 1")) {
-            test("a retry interceptor gets the first answer to $action (keyed: $isKeyed)") { name ->
-                assertEquals(expected, ours(settings = retrying()).fetch(write("/$action/$name")))
+        for ((action, expected) in listOf("pay" to "200 paid 12.50", "fail" to "500 failed", "see-other" to "303 ")) {
+            test("a retry interceptor gets the ledger's answer to $action, or else a refusal with its status (keyed: $isKeyed)") { name ->
+                val retried = { ours(settings = retrying()).fetch(write("/$action/$name")) }
+                if (isKeyed) assertEquals(expected, retried()) else assertEquals(expected.take(3).toInt(), statusInDoubt { retried() })
                 assertEquals(1, count(name))
             }
         }
@@ -263,7 +268,7 @@ suspend fun eventsThroughOkHttp() {
         assertEquals(listOf(1L, 5L, 10L), shared.metrics(call).run { listOf(attempts, requestBodyBytes, responseBodyBytes) })
     }
     test("a call ends once, after its last body") { name ->
-        for ((request, last) in listOf(get("/cut/short") to "failed", get("/bytes/9").head() to "end", pay("/see-other/$name") to "end")) {
+        for ((request, last) in listOf(get("/cut/short") to "failed", get("/bytes/9").head() to "end", post("/open/see-other/$name") to "end")) {
             val recorder = Recorder()
             runCatching { ours { eventListener(recorder) }.fetch(request) }
             assertEquals(listOf(last), recorder.events.dropWhile { it != "end" && it != "failed" })

@@ -185,6 +185,12 @@ suspend fun streams() {
         }
         doubtOf { ours().fetch(get("/open/echo/$name").post(copying)) }
     }
+    test("a duplex body that an interceptor keys, or copies into another, is refused") { name ->
+        for (interceptor in listOf(keying, rewriting { it.withContent { start -> start } })) {
+            val call = ours { addInterceptor(interceptor).callTimeout(10, TimeUnit.SECONDS) }.open("/open/upload/$name", Duplex("hello"))
+            assertTrue("isDuplex" in assertIs<RequestException.NotProcessed>(outcomeOf { call.execute() }).reason)
+        }
+    }
     test("a duplex body is the call's one write, is no payment, and gets its edge's refusal") { name ->
         val twice: Settings = { addInterceptor { it.proceed(it.request()).close().run { it.proceed(it.request()) } } }
         doubtOf { ours(settings = twice).open("/open/echo/$name", Duplex()).execute() }

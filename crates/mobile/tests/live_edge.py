@@ -40,10 +40,11 @@ pool.test.backends = ["http://127.0.0.1:{test_port}"]
 pool.test.reads_chunks = true
 pool.fast.backends = ["http://{fast}"]
 route = [
-    {{ path = "/", pool = "test", require_key = true, refused_statuses = [401] }},
+    {{ path = "/", pool = "test", require_key = true, refused_statuses = [401, 402] }},
     {{ path = "/open", pool = "test" }},
     {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
     {{ path = "/open/limited", pool = "test", rate_limit = {{ requests = 1, per = "1h", by = "address" }} }},
+    {{ path = "/cached", pool = "test", hedge = true }},
     {{ path = "/bytes", pool = "fast" }},
 ]
 """
@@ -73,17 +74,19 @@ class Backend(BaseHTTPRequestHandler):
         if action == "token":
             self.strike_edge()
             return self.answer(b"fresh", 200 if name == "valid" else 401)
-        if action.startswith(("guarded", "detour-")) and self.headers["authorization"] != "fresh":
+        if action.startswith(("guarded", "detour-", "declining")) and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
         if action == "challenged" and self.headers["authorization"] != "fresh":
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
+        if action == "declining":
+            return self.answer(b"declined", 402)
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
         if action.startswith("detour-"):
             return self.answer(b"", int(action[-3:]), location=f"../guarded/{name}")
         if action == "moved-to":
             return self.answer(b"", 307, location=self.path.partition("?")[2])
-        if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
+        if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines", "cached"):
             return self.do_GET()
         self.counts[name] += 1
         if action.startswith("guarded"):
@@ -118,6 +121,8 @@ class Backend(BaseHTTPRequestHandler):
             time.sleep(0.2)
         elif action == "pay-and-stall":
             self.answer(b"", 503, **{"retry-after": "0"})
+        elif action == "pay-and-time-out":
+            self.answer(b"", 408)
         elif action == "huge":
             with suppress(ConnectionError):
                 self.answer(bytes(68_000_000))
@@ -298,6 +303,8 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"first\n", **{"content-length": "10"})
             self.wait_for_release(name)
             self.wfile.write(b"last")
+        elif action == "suspend":
+            self.suspend_reader(int(name))
         elif action == "quiet-unsized":
             self.wfile.write(b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n6\r\nfirst\n\r\n")
             with suppress(ConnectionError):
@@ -309,6 +316,15 @@ class Backend(BaseHTTPRequestHandler):
             self.rfile.read()
         else:
             self.stream_events(name, {"events": "text/event-stream", "lines": "text/plain"}[action])
+
+    def suspend_reader(self, process: int) -> None:
+        """Stops the test's own process for 4 s, during which its response ends."""
+        self.answer(b"first\n", **{"content-length": "10"})
+        time.sleep(0.4)
+        os.kill(process, signal.SIGSTOP)
+        threading.Timer(4, os.kill, [process, signal.SIGCONT]).start()
+        time.sleep(0.3)
+        self.wfile.write(b"last")
 
     def stream_events(self, name: str, content_type: str, status: int = 200) -> None:
         """Goes on until the edge hangs up, and counts that."""

@@ -145,6 +145,7 @@ class Binding(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_streamed_body_is_whole_even_if_reads_are_cancelled(self):
         call, body = self.client.start(Request(url=f"{URL}/bytes/3000000")), b""
+        await call.head()
         while True:
             abandoned = asyncio.ensure_future(call.read(len(body)))
             await asyncio.sleep(0)

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use http::Response;
 
-/// A request extension that lifts `body_stall` once the response has been handed over.
+/// A request extension that lifts `body_stall` once the response has been handed over, and `head` from an attempt
+/// that begins before the request's body has ended. No further attempt begins after `head`.
 ///
-/// It is for a caller that reads ahead of its own reader, and times only the waits of that reader.
+/// It is for a caller that times only the waits of its own reader and writer.
 #[derive(Clone, Copy, Debug)]
 pub struct UntimedBody;
 

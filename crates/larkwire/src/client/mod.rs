@@ -74,6 +74,8 @@ pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 pub use self::otel::MintedIds;
 pub use self::oversight::{CheckPeer, Peer, SentHandle};
 pub use self::payments::{Keyed, Status};
+#[doc(hidden)]
+pub use self::prepared::HandleUnused;
 use self::prepared::Prepared;
 pub use self::proxy::ProxyRefused;
 pub use self::repeat::SafeToRunLate;
@@ -122,8 +124,8 @@ impl Client {
     /// The handle names the edge's ledger and its time, so this takes a round trip unless the connection is new. A key
     /// that the request already has is kept.
     ///
-    /// Once a clone of the request has been sent, or this client has resumed the handle, every failure of the first
-    /// `send` is [`Outcome::OutcomeUnknown`].
+    /// Once a clone of the request has been sent and not refused, or this client has resumed the handle, every failure
+    /// of the first `send` is [`Outcome::OutcomeUnknown`].
     pub async fn prepare<B>(&self, request: &mut Request<B>) -> Result<Handle, Error> {
         if let Some(prepared) = request.extensions().get::<Prepared>() {
             return Ok(prepared.handle().clone());

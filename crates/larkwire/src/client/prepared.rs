@@ -12,6 +12,10 @@ use crate::payment::Handle;
 #[derive(Clone)]
 pub(super) struct Prepared(Arc<Shared>);
 
+/// A response extension: the request's prepared handle has met nothing but refusals, so its payment has not run.
+#[derive(Clone, Copy, Debug)]
+pub struct HandleUnused;
+
 struct Shared {
     handle: Handle,
     key_is_drawn: bool,
@@ -40,6 +44,11 @@ impl Prepared {
 
     pub(super) fn begin_call(&self) {
         self.0.calls.fetch_add(1, SeqCst);
+    }
+
+    /// The call has been refused with proof. If it was the only one, the handle is as good as new.
+    pub(super) fn give_back(&self) {
+        _ = self.0.calls.compare_exchange(1, 0, SeqCst, SeqCst);
     }
 
     /// Whether a call besides the one that asks may have run the payment, or may yet.

@@ -3,6 +3,7 @@ package larkwire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import okhttp3.RequestBody;
@@ -16,19 +17,17 @@ final class BodySink implements Sink {
     private static final long PIECE_BYTES = 64 << 10;
 
     private final BlockingCall call;
-    private final Progress progress;
     private final LongConsumer whenClosed;
     private final Timeout timeout = new Timeout();
     /** What must happen before the body is whole: its close, and the return of a duplex body's {@code writeTo}. */
     private final AtomicInteger stepsToEnd = new AtomicInteger(1);
     private long bodyBytes;
-    private volatile Long closedAt;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile boolean hasFailed;
     private volatile boolean hasTimedOut;
 
-    BodySink(BlockingCall call, long writeTimeoutMs, Progress progress, LongConsumer whenClosed) {
+    BodySink(BlockingCall call, long writeTimeoutMs, LongConsumer whenClosed) {
         this.call = call;
-        this.progress = progress;
         this.whenClosed = whenClosed;
         timeout.timeout(writeTimeoutMs, TimeUnit.MILLISECONDS);
     }
@@ -49,11 +48,6 @@ final class BodySink implements Sink {
         return hasTimedOut;
     }
 
-    /** The read timeout runs only once the request has ended: until then a server may rightly wait. */
-    long closedForMillis() {
-        return closedAt == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedAt);
-    }
-
     @Override
     public void write(Buffer source, long count) throws IOException {
         for (long left = count; left > 0; left -= PIECE_BYTES) {
@@ -65,7 +59,7 @@ final class BodySink implements Sink {
     private void send(byte[] piece) throws IOException {
         LarkwireException refusal;
         try {
-            refusal = call.write(piece, progress.during(BodySource.within(BodySource.patience(timeout))));
+            refusal = call.write(piece, timeout);
         } catch (InterruptedIOException late) {
             hasTimedOut = true;
             throw late;
@@ -87,8 +81,7 @@ final class BodySink implements Sink {
 
     @Override
     public void close() {
-        if (closedAt == null) {
-            closedAt = System.nanoTime();
+        if (isClosed.compareAndSet(false, true)) {
             stepTowardsEnd();
         }
     }

@@ -2,6 +2,7 @@ package larkwire;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import okio.Timeout;
 
 /** Whether an OkHttp call is to stop. OkHttp gives an interceptor no callback for that, so whatever waits looks. */
 final class Cancellation {
@@ -29,9 +30,25 @@ final class Cancellation {
 
     /** OkHttp stops its call timeout when it hands over a response that has no connection of its own. */
     boolean isLate() {
-        long limit = call.timeout().timeoutNanos();
+        Timeout timeout = call.timeout();
+        long now = System.nanoTime();
+        boolean isPastLimit = timeout.timeoutNanos() != 0 && now - startedAt > timeout.timeoutNanos();
         // okhttp-sse lifts the timeout once its stream is open.
-        return limit != 0 && !isTimeoutLifted && System.nanoTime() - startedAt > limit && !Internals.isSet(call, "timeoutEarlyExit");
+        return (isPastLimit || isPastDeadline(timeout, now)) && !isTimeoutLifted && !Internals.isSet(call, "timeoutEarlyExit");
+    }
+
+    private static boolean isPastDeadline(Timeout timeout, long now) {
+        try {
+            return timeout.hasDeadline() && now - timeout.deadlineNanoTime() > 0;
+        } catch (IllegalStateException clearedMeanwhile) {
+            return false;
+        }
+    }
+
+    void check() throws LarkwireException {
+        if (isDue() || Thread.currentThread().isInterrupted()) {
+            throw new LarkwireException(new RequestException.Cancelled());
+        }
     }
 
     <T> T await(Wait<T> wait) throws IOException {

@@ -55,7 +55,7 @@ final class EdgeConnection implements Connection {
             throws IOException, Objection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
-                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url), false, null,
+                null, connectLimitMs(chain), null, null, false, owner.eligibility().lists(url), false, null,
                 owner.placeOf(chain, client));
         Client larkwire = owner.client();
         // Network interceptors could check only the remembered certificates, and the server may have renewed them.
@@ -84,6 +84,12 @@ final class EdgeConnection implements Connection {
             approval = Approval.find(chain, client, peer);
         }
         return new EdgeConnection(larkwire, client, chain, cancellation, peer, approval.await(peer, cancellation));
+    }
+
+    /** OkHttp's default is there to give up a dead address, which Larkwire does by itself. It would not outlast a tunnel. */
+    private static long connectLimitMs(Chain chain) {
+        int chosen = chain.connectTimeoutMillis();
+        return chosen == 0 || chosen == LarkwireInterceptor.OKHTTP_TIMEOUT_MS ? chain.readTimeoutMillis() : chosen;
     }
 
     private static Peer peer(LarkwireInterceptor owner, HttpUrl url, Request origin, boolean isLive, Cancellation cancellation)

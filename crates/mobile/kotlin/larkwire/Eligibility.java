@@ -34,6 +34,7 @@ final class Eligibility {
     private final Predicate<HttpUrl> takes;
     private final Supplier<List<String>> edges;
     private final Set<String> pins;
+    final Roots roots;
     private final Set<String> warned = ConcurrentHashMap.newKeySet();
     private final Set<String> foreign = ConcurrentHashMap.newKeySet();
 
@@ -47,6 +48,7 @@ final class Eligibility {
         this.takes = takes;
         this.edges = edges;
         pins = config.getPins().stream().map(String::trim).collect(Collectors.toSet());
+        roots = new Roots(config.getRootPem());
     }
 
     private boolean looksUpNames() {
@@ -75,6 +77,20 @@ final class Eligibility {
         }
     }
 
+    /** Fails unless OkHttp would hold a request that is left to it to {@code Config.pins}. */
+    void checkPinner(Chain chain, OkHttpClient client, Objection objection) throws LarkwireException {
+        if (pins.isEmpty()) {
+            return;
+        }
+        String host = chain.request().url().host();
+        Set<String> allowed = pinsFor(chain, client, host);
+        if (allowed == null || allowed.isEmpty() || !pins.containsAll(allowed)) {
+            String reason = "a request to " + host + " would be left to OkHttp, which lacks Config.pins: " + objection.getMessage()
+                    + ". Give the certificatePinner the same pins, and install the interceptor only for the edges' hosts";
+            throw new LarkwireException(new RequestException.NotProcessed(Cause.TLS, reason));
+        }
+    }
+
     /** Logs why a request is left to OkHttp, once for each origin and reason. */
     void logLeft(HttpUrl url, Objection objection) {
         String message = "A request to " + url.scheme() + "://" + url.host() + ":" + url.port() + " is left to OkHttp: " + objection.getMessage();
@@ -89,7 +105,7 @@ final class Eligibility {
         if (pins.isEmpty()) {
             return true;
         }
-        List<?> required = pinsFor(setting(chain, CertificatePinner.class, client.certificatePinner()), host);
+        Set<String> required = pinsFor(chain, client, host);
         boolean isPinned = required != null && !required.isEmpty();
         if (!isPinned && warned.add("fallback")) {
             Logger.getLogger("larkwire").warning("The fallback host " + host + " is not used, since Config.pins is set"
@@ -128,7 +144,7 @@ final class Eligibility {
         if (setting(chain, HostnameVerifier.class, client.hostnameVerifier()) != Defaults.CLIENT.hostnameVerifier()) {
             return "hostnameVerifier";
         }
-        if (!keepsPins(setting(chain, CertificatePinner.class, client.certificatePinner()), url.host())) {
+        if (!keepsPins(pinsFor(chain, client, url.host()))) {
             return "certificatePinner: give Config.pins the same pins";
         }
         return null;
@@ -145,18 +161,15 @@ final class Eligibility {
     }
 
     /** Pins are checked in the handshake, before anything is sent, so Larkwire's own must be at least as strict. */
-    private boolean keepsPins(CertificatePinner pinner, String host) {
-        List<?> required = pinsFor(pinner, host);
-        if (required == null) {
-            return false;
-        }
-        Set<String> allowed = required.stream().map(Object::toString).collect(Collectors.toSet());
-        return allowed.isEmpty() || !pins.isEmpty() && allowed.containsAll(pins);
+    private boolean keepsPins(Set<String> allowed) {
+        return allowed != null && (allowed.isEmpty() || !pins.isEmpty() && allowed.containsAll(pins));
     }
 
-    /** Null if this build of OkHttp does not say. */
-    private static List<?> pinsFor(CertificatePinner pinner, String host) {
+    /** Those of the {@code certificatePinner}, or null if this build of OkHttp does not say. */
+    private static Set<String> pinsFor(Chain chain, OkHttpClient client, String host) {
+        CertificatePinner pinner = setting(chain, CertificatePinner.class, client.certificatePinner());
         Class<?>[] types = {String.class};
-        return (List<?>) Internals.call(pinner, CertificatePinner.class, "findMatchingPins", types, host);
+        List<?> found = (List<?>) Internals.call(pinner, CertificatePinner.class, "findMatchingPins", types, host);
+        return found == null ? null : found.stream().map(Object::toString).collect(Collectors.toSet());
     }
 }

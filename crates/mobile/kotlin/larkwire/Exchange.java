@@ -41,22 +41,10 @@ final class Exchange {
     private Writes.Attempt attempt;
     /** These are set when it leaves. */
     private BlockingCall call;
-    private Progress progress;
     private long sentAt;
     /** Null unless the request's body leaves as it is written. */
     private BodySink sink;
     private boolean isDuplex;
-
-    /** A whole response, for an interceptor that sends its request again. */
-    static final class Kept {
-        final okhttp3.Response head;
-        final ByteString body;
-
-        Kept(okhttp3.Response head, ByteString body) {
-            this.head = head;
-            this.body = body;
-        }
-    }
 
     Exchange(LarkwireInterceptor owner, EdgeConnection connection, Events events, Writes writes, Cancellation cancellation) {
         this.owner = owner;
@@ -97,8 +85,16 @@ final class Exchange {
         return headers.build();
     }
 
-    boolean wasKeyed() {
-        return wasKeyed;
+    /** What OkHttp may make of its response, which has this status. */
+    FollowUp followUp(int status) {
+        if (attempt == null) {
+            return FollowUp.ANY;
+        }
+        // A key cannot follow: its handle would then be for a URL that the app has never seen.
+        if (attempt.isPayment() || wasKeyed && Writes.keepsMethod(status)) {
+            return FollowUp.NONE;
+        }
+        return attempt.isLast() ? FollowUp.REDIRECT : FollowUp.ANY;
     }
 
     /** With a null {@code key} it stays as it is. */
@@ -128,11 +124,7 @@ final class Exchange {
         ResponseStart start;
         try {
             send(chain, appsBody, isFollowUp);
-            if (attempt.replay != null) {
-                okhttp3.Response again = attempt.replay.head.newBuilder().request(request).build();
-                return withBody(again, attempt.replay.body.size(), new Buffer().write(attempt.replay.body)).build();
-            }
-            start = awaitHead(chain);
+            start = awaitHead();
         } catch (IOException | RuntimeException | Error failed) {
             if (call != null) {
                 call.close();
@@ -147,7 +139,7 @@ final class Exchange {
             attempt.wasAnswered(received.getStatus(), received.getHandle());
         }
         try {
-            progress.end();
+            call.tellProgress();
             return noteChallenge(attempt, respond(chain, head(chain, received, start.getMetrics())));
         } catch (IOException failed) {
             call.close();
@@ -158,14 +150,14 @@ final class Exchange {
         }
     }
 
-    /** Has the request admitted, and unless it is answered from memory, sends it with all of a body that is not duplex. */
+    /** Has the request admitted, and sends it with all of a body that is not duplex. */
     private void send(Chain chain, RequestBody appsBody, boolean isFollowUp) throws IOException {
         okhttp3.Request request = chain.request();
-        Marks marks = writes.check(request);
-        Payment payment = marks.isWrite ? writes.payment() : null;
+        Marks marks = new Marks(request);
+        Payment payment = writes.paymentIn(request, appsBody);
         isDuplex = Eligibility.isDuplex(request.body());
         if (payment != null || request.body() == null) {
-            leave(chain, appsBody, isFollowUp, payment == null ? ByteString.EMPTY : payment.contentOf(request));
+            leave(chain, appsBody, isFollowUp, payment == null ? ByteString.EMPTY : payment.contentOf(request, cancellation));
             return;
         }
         try {
@@ -175,12 +167,12 @@ final class Exchange {
                 return;
             }
             boolean isNeededWhole = writes.compares() || writes.isKeyed() || marks.key != null;
-            Outbox outbox = new Outbox(isNeededWhole ? Outbox.MAX_WHOLE_BYTES : Outbox.SMALL_BYTES, () -> {
+            Outbox outbox = new Outbox(isNeededWhole ? Outbox.MAX_WHOLE_BYTES : Outbox.SMALL_BYTES, cancellation, () -> {
                 leave(chain, appsBody, isFollowUp, null);
-                return attempt.replay == null ? sink : Okio.blackhole();
+                return sink;
             });
             boolean isCopied = Upload.isNeededFor(appsBody);
-            ByteString content = outbox.take(request.body(), writes.isAside(request) ? new Lengths() : writes.lengths, isCopied);
+            ByteString content = outbox.take(request.body(), writes.lengthsOf(request), isCopied);
             if (content == null) {
                 write.hasEnded(outbox.sha256());
             } else {
@@ -203,9 +195,6 @@ final class Exchange {
         okhttp3.Request request = chain.request();
         write = Write.byLarkwire(request, appsBody, content);
         attempt = writes.admit(request, write, isFollowUp);
-        if (attempt.replay != null) {
-            return;
-        }
         sentAt = System.currentTimeMillis();
         events.requestBegan(request);
         if (request.body() != null && content != null) {
@@ -213,44 +202,34 @@ final class Exchange {
         }
         Urgency urgency = Marks.tag(request, Urgency.class);
         Request converted = convert(chain, content, urgency == null ? null : urgency.get());
-        if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
-            throw new LarkwireException(new RequestException.Cancelled());
-        }
+        cancellation.check();
         attempt.leaves();
         BodyShape shape = content != null ? BodyShape.WHOLE : isDuplex ? BodyShape.DUPLEX : BodyShape.UPLOAD;
-        call = new BlockingCall(connection.start(converted, shape), cancellation::isDue);
+        UploadListener listener = isDuplex ? null : Marks.tag(request, UploadListener.class);
+        call = new BlockingCall(connection.start(converted, shape), shape, chain.readTimeoutMillis(), listener, cancellation::isDue);
         if (urgency != null) {
             urgency.govern(call, converted.getUrgency());
         }
-        progress = new Progress(call, isDuplex ? null : Marks.tag(request, UploadListener.class));
         if (content == null) {
-            sink = new BodySink(call, chain.writeTimeoutMillis(), progress, events::requestBodyEnded);
+            sink = new BodySink(call, chain.writeTimeoutMillis(), events::requestBodyEnded);
         }
     }
 
-    private ResponseStart awaitHead(Chain chain) throws IOException {
-        // The library keeps the deadline of any request that is not duplex.
-        long limitMs = isDuplex ? chain.readTimeoutMillis() : 0;
+    private ResponseStart awaitHead() throws IOException {
         try {
-            ResponseStart start = call.head(progress.during(() -> {
-                long leftMs = limitMs == 0 ? Long.MAX_VALUE : limitMs - sink.closedForMillis();
-                if (leftMs <= 0) {
-                    String reason = "no response came within the read timeout";
-                    throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
-                }
-                return leftMs;
-            }));
+            ResponseStart start = call.head();
             if (isDuplex) {
                 cancellation.liftTimeout();
             }
             return start;
-        } catch (LarkwireException failed) {
-            attempt.failed(failed.getOutcome(), call.handle());
+        } catch (LarkwireException ended) {
+            LarkwireException failed = new LarkwireException(ended.getOutcome(), call.refusalStatus());
+            attempt.failed(failed.getOutcome(), call.handle(), failed.getStatus());
             challenge = call.challenge();
             events.responseFailed(failed);
             throw failed;
         } catch (RuntimeException ofTheListener) {
-            attempt.failed(new RequestException.Cancelled(), call.handle());
+            attempt.failed(new RequestException.Cancelled(), call.handle(), null);
             throw ofTheListener;
         }
     }
@@ -309,17 +288,11 @@ final class Exchange {
                 owner.record(chain.call(), call.metrics());
                 events.bodyEnded(connection, bodyBytes, failure);
             }
-
-            @Override
-            public void cameWhole(ByteString body) {
-                attempt.keep(head, body);
-            }
         };
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && LENGTH.matcher(stated).matches() ? Long.parseLong(stated) : -1;
-        BodySource body = new BodySource(call, cancellation, listener, !isDuplex && attempt.needsKeeping(),
-                chain.readTimeoutMillis(), () -> isDuplex ? sink.closedForMillis() : Long.MAX_VALUE);
+        BodySource body = new BodySource(call, cancellation, listener);
         if (length == 0 && !isDuplex) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);

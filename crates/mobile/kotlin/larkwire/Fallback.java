@@ -5,6 +5,8 @@ import okhttp3.HttpUrl;
 
 /** The host that OkHttp itself takes a request to while no edge can be reached. */
 final class Fallback {
+    /** That of the app's URLs. */
+    private final HttpUrl own;
     private final HttpUrl origin;
 
     /** Nothing of the request has left, and it may go to the fallback. */
@@ -17,7 +19,8 @@ final class Fallback {
         }
     }
 
-    Fallback(String host) {
+    Fallback(HttpUrl own, String host) {
+        this.own = own;
         origin = originOf(host);
     }
 
@@ -41,7 +44,23 @@ final class Fallback {
         return isAt(origin, url);
     }
 
+    boolean standsInFor(HttpUrl url) {
+        return isAt(own, url);
+    }
+
     okhttp3.Request moved(okhttp3.Request request) {
-        return request.newBuilder().url(request.url().newBuilder().host(origin.host()).port(origin.port()).build()).build();
+        return at(origin, request);
+    }
+
+    okhttp3.Request movedBack(okhttp3.Request request) {
+        return at(own, request);
+    }
+
+    private static okhttp3.Request at(HttpUrl origin, okhttp3.Request request) {
+        okhttp3.Request.Builder moved = request.newBuilder();
+        if (request.header("Host") != null) {
+            moved.header("Host", Exchange.authority(origin));
+        }
+        return moved.url(request.url().newBuilder().host(origin.host()).port(origin.port()).build()).build();
     }
 }

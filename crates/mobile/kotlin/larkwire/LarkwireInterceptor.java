@@ -28,15 +28,15 @@ public final class LarkwireInterceptor implements Interceptor {
         /**
          * A write that does no harm if it runs twice or late, such as a GraphQL query. The app's interceptors can
          * repeat it, and Larkwire repeats such a PUT or DELETE when its edge fails. It means nothing beside a key, or
-         * in a payment's call.
+         * on a payment.
          */
         REPEATABLE,
     }
 
     /** Above the calls that a phone has open. OkHttp's own limit is five a host, so a ride's call would queue behind tiles. */
     private static final int CALLS_AT_ONCE = 256;
-    /** OkHttp's default read and write timeouts. They are there to find a dead connection, which Larkwire does by itself. */
-    private static final int OKHTTP_TIMEOUT_MS = 10_000;
+    /** OkHttp's default timeouts. They are there to find a dead connection, which Larkwire does by itself. */
+    static final int OKHTTP_TIMEOUT_MS = 10_000;
     /** Larkwire's own default. It outlasts a tunnel, and an edge's wait for its backend. */
     private static final int TIMEOUT_MS = 75_000;
 
@@ -86,7 +86,7 @@ public final class LarkwireInterceptor implements Interceptor {
         if (fallbackHost != null && client.edges().isEmpty()) {
             throw new IllegalArgumentException("a fallback host needs a client with edges");
         }
-        Fallback fallback = fallbackHost == null ? null : new Fallback(fallbackHost);
+        Fallback fallback = fallbackHost == null ? null : new Fallback(origin, fallbackHost);
         LarkwireInterceptor interceptor = new LarkwireInterceptor(client, url -> Fallback.isAt(origin, url), fallback);
         builder.interceptors().add(0, interceptor);
         Trust.setUnlessChosen(builder);

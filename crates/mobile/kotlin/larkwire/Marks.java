@@ -28,6 +28,11 @@ final class Marks {
         return handle != null || key != null || kind == Kind.PAYMENT;
     }
 
+    /** A key or a handle says that a second run would do harm, whatever the tag says. */
+    boolean isRepeatable() {
+        return kind == Kind.REPEATABLE && key == null && handle == null;
+    }
+
     private static boolean isRead(String method) {
         return IS_READ.size() < MAX_METHODS ? IS_READ.computeIfAbsent(method, LarkwireKt::isRead) : LarkwireKt.isRead(method);
     }

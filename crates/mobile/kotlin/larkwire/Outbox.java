@@ -19,6 +19,7 @@ final class Outbox implements Sink {
     static final long SMALL_BYTES = 32 << 10;
 
     private final long limit;
+    private final Cancellation cancellation;
     private final Overflow overflow;
     private final Buffer held = new Buffer();
     private long declared;
@@ -34,13 +35,14 @@ final class Outbox implements Sink {
         Sink open() throws IOException;
     }
 
-    Outbox(long limit, Overflow overflow) {
+    Outbox(long limit, Cancellation cancellation, Overflow overflow) {
         this.limit = limit;
+        this.cancellation = cancellation;
         this.overflow = overflow;
     }
 
-    static ByteString readPayment(RequestBody body) throws IOException {
-        return body == null ? ByteString.EMPTY : new Outbox(MAX_WHOLE_BYTES, () -> {
+    static ByteString readPayment(RequestBody body, Cancellation cancellation) throws IOException {
+        return body == null ? ByteString.EMPTY : new Outbox(MAX_WHOLE_BYTES, cancellation, () -> {
             throw new LarkwireException(new RequestException.NotProcessed(Cause.TOO_LARGE, "a payment's body is over 8 MiB"));
         }).take(body, new Lengths(), true);
     }
@@ -89,6 +91,7 @@ final class Outbox implements Sink {
         if (declared >= 0 && written > declared) {
             throw wrongLength();
         }
+        checkWanted();
         if (written > limit && held.size() >= SMALL_BYTES) {
             passOn();
         }
@@ -96,8 +99,24 @@ final class Outbox implements Sink {
 
     @Override
     public void flush() throws IOException {
+        checkWanted();
         if (onward != null) {
             passOn();
+        }
+    }
+
+    /** Once the body is passed on, its call sees a cancellation, and says what that means for the request. */
+    private void checkWanted() throws IOException {
+        checkNoFailure();
+        try {
+            if (onward == null) {
+                cancellation.check();
+            } else if (cancellation.isDue()) {
+                passOn();
+            }
+        } catch (LarkwireException cancelled) {
+            failure = cancelled;
+            throw cancelled;
         }
     }
 

@@ -2,19 +2,30 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.HttpUrl;
 import okhttp3.RequestBody;
 import okio.ByteString;
 
-/** The method, URL and body that the app gave a payment. They are the only write that its call may send. */
+/** The method, URL and body that the app gave a payment. No other write that could do harm leaves its call. */
 final class Payment {
-    private static final String ADVICE = ". Fetch a token, or send any other write, in a call of its own. Give a payment"
-            + " its final URL and body, signed or encrypted if need be, before newCall";
+    private static final String ADVICE = ". Send any other write in a call of its own. A token request may instead have"
+            + " the tag REPEATABLE, a path and a body of its own, and no key or handle. Give a payment its final URL and"
+            + " body, signed or encrypted if need be, before newCall";
 
     private final okhttp3.Request own;
     /** It is not the app's only under a stored handle that has a {@link Handle#location}. */
     private final HttpUrl url;
+    /** Those that have been seen on a write which may be the payment. */
+    private final Set<RequestBody> bodies = Collections.newSetFromMap(new IdentityHashMap<>());
+    /** The payment itself has been tagged as REPEATABLE, so that tag no longer tells another write from it. */
+    private boolean wasTagged;
     private ByteString content;
+    /** Why its one reading has stopped. A second could give only the rest. */
+    private Exception failure;
     /** The app's body states no length, and may have been used up before it was first read here. */
     private boolean mayBeSpent;
 
@@ -22,6 +33,29 @@ final class Payment {
         String location = handle == null ? null : handle.location(own.url().toString());
         this.own = own;
         url = location == null ? own.url() : HttpUrl.parse(location);
+        note(own, own.body());
+    }
+
+    /** Follows the payment from one interceptor to the next. {@code body} is that of {@code write}, or was before. */
+    synchronized void note(okhttp3.Request write, RequestBody body) {
+        if (new Marks(write).kind != Kind.REPEATABLE) {
+            bodies.add(body);
+        } else if (bodies.contains(body) || hasItsPath(write)) {
+            wasTagged = true;
+        }
+    }
+
+    /** Whether {@code write} is harmless and is not made of the payment, as a token request is. */
+    synchronized boolean isBeside(okhttp3.Request write) {
+        return new Marks(write).isRepeatable() && !wasTagged && !hasItsPath(write);
+    }
+
+    private boolean hasItsPath(okhttp3.Request write) {
+        return write.url().pathSegments().equals(own.url().pathSegments()) || write.url().equals(url);
+    }
+
+    boolean isTargetOf(okhttp3.Request request) {
+        return request.method().equals(own.method()) && (request.url().equals(url) || request.url().equals(own.url()));
     }
 
     /** Where {@code request} is to be redirected to, if it is the payment and that was first sent elsewhere, or null. */
@@ -37,7 +71,7 @@ final class Payment {
     }
 
     /** The payment's bytes, if {@code write} is the payment. The app's body is read once, since it may not last. */
-    ByteString contentOf(okhttp3.Request write) throws IOException {
+    ByteString contentOf(okhttp3.Request write, Cancellation cancellation) throws IOException {
         checkTarget(write);
         RequestBody body = write.body();
         if (Eligibility.isDuplex(body)) {
@@ -47,7 +81,7 @@ final class Payment {
             throw Writes.refusal(write, "an interceptor has replaced a payment's body, and may have used it up" + ADVICE);
         }
         if (Upload.sourceOf(body) == own.body()) {
-            return fixedBy(body);
+            return fixedBy(body, cancellation);
         }
         if (Upload.isOneShot(own.body())) {
             throw Writes.refusal(write, "an interceptor has replaced a payment's one-shot body, which cannot be read twice"
@@ -55,7 +89,7 @@ final class Payment {
         }
         boolean isFirstReading = content == null;
         try {
-            if (fixedBy(own.body()).equals(Outbox.readPayment(body))) {
+            if (fixedBy(own.body(), cancellation).equals(Outbox.readPayment(body, cancellation))) {
                 return content;
             }
         } catch (ProtocolException spent) {
@@ -66,9 +100,15 @@ final class Payment {
         throw Writes.refusal(write, "its call is a payment with another body" + ADVICE);
     }
 
-    private ByteString fixedBy(RequestBody body) throws IOException {
-        if (content == null) {
-            content = Outbox.readPayment(body);
+    private ByteString fixedBy(RequestBody body, Cancellation cancellation) throws IOException {
+        if (failure != null) {
+            throw failure instanceof IOException ? (IOException) failure : new IOException(failure);
+        }
+        try {
+            content = content == null ? Outbox.readPayment(body, cancellation) : content;
+        } catch (IOException | RuntimeException stopped) {
+            failure = stopped;
+            throw stopped;
         }
         return content;
     }

@@ -2,6 +2,7 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
+import okio.ByteString;
 
 /**
  * The stage of one OkHttp call that would open a connection.
@@ -38,8 +40,18 @@ final class Transport implements Interceptor {
     private Way way;
     /** Where the request goes while its way is {@link Way#FALLBACK}. */
     private Fallback fallback;
-    /** Where a payment has been redirected to. It is hidden from the follow-ups. */
-    private String heldLocation;
+    /** The request in hand goes there. */
+    private boolean isAtFallback;
+    /** Those whose trust the request in hand is held to, if it is left to OkHttp. */
+    private final List<Eligibility> trusts = new ArrayList<>();
+    /** What OkHttp may make of the response to the request in hand. */
+    private FollowUp followUp;
+    /** The true headers of a response that is disguised from the follow-ups, or null. */
+    private Headers heldHeaders;
+    /** The status that the follow-ups have been given for the request in hand, or 0. */
+    private int status;
+    /** They have been given a response since the way was chosen. */
+    private boolean wasAnswered;
     /** The last response of this pass was a 307 or 308. */
     private boolean isFollowUp;
     /** How many 401s have stood for a payment in doubt, so that the app could get a new token. */
@@ -55,7 +67,7 @@ final class Transport implements Interceptor {
         }
     }
 
-    private Transport(okhttp3.Call call, OkHttpClient client, Interceptor connect, Events events) {
+    private Transport(okhttp3.Call call, OkHttpClient client, Interceptor connect, Events events) throws IOException {
         this.client = client;
         this.connect = connect;
         this.events = events;
@@ -95,9 +107,11 @@ final class Transport implements Interceptor {
             if (stage.getClass().getName().endsWith(".connection.ConnectInterceptor")) {
                 Transport transport = new Transport(chain.call(), client.get(), stage, events);
                 stages.set(index, transport);
-                stages.add(index + 1, inner -> inner.proceed(transport.withUpload(inner.request())));
+                stages.add(index + 1, transport::afterConnecting);
                 stages.add(stages.size() - 1, transport::sendByOkHttp);
+                stages.add(index, transport::afterCache);
                 int first = client.get().interceptors().size();
+                stages.add(first + 1, transport::afterFollowUps);
                 stages.add(first, transport::follow);
                 for (int apps = 0; apps < first; apps++) {
                     stages.set(apps, transport.watching(stages.get(apps)));
@@ -126,21 +140,29 @@ final class Transport implements Interceptor {
 
     /** One pass through the interceptor. Those after it may answer a 401, but only its own answer ends a payment in doubt. */
     okhttp3.Response pass(Chain chain, LarkwireInterceptor owner) throws IOException {
+        // Only the outermost sees how the call ends. The others may be passing a token request.
+        boolean isOutermost = owner == owners.get(owners.size() - 1);
         int earlier = challenges;
         okhttp3.Response response = null;
         IOException failure = null;
         try {
+            if (isOutermost && !Unguarded.isGuarded(client)) {
+                writes.comesUnwatched(chain.request());
+            }
             response = chain.proceed(chain.request());
         } catch (IOException failed) {
             failure = failed;
         } finally {
             owner.record(chain.call(), writes.handle());
         }
+        if (!isOutermost && failure == null) {
+            return response;
+        }
         boolean isUnauthorized = challenges > earlier && writes.isUnauthorized();
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
-            throw writes.payment() == null ? Unguarded.safeToPassOn(asOwn(failure)) : asOwn(failure);
+            throw Unguarded.safeToPassOn(asOwn(failure), chain, writes);
         }
-        if (!isUnauthorized && !(writes.owesAnswer() && couldPassForAnswer(chain.request(), response))) {
+        if (!isUnauthorized && !couldPassForAnswer(response)) {
             return response;
         }
         if (response != null && response.body() != null) {
@@ -151,10 +173,12 @@ final class Transport implements Interceptor {
                 : writes.inDoubt(Cause.REJECTED, "the payment may have run, and the " + response.code() + " is not its answer", null);
     }
 
-    /** An interceptor before Larkwire's may also make a read, which gets its response unless that is a refusal. */
-    private boolean couldPassForAnswer(okhttp3.Request request, okhttp3.Response response) {
-        boolean isPayment = writes.payment() != null && new Marks(request).isWrite;
-        return isPayment || response.code() / 100 == 4 && response.networkResponse() != null;
+    /** Whether it is not the answer of a keyed write that may have run. Beside an interceptor's key, only a refusal misleads. */
+    private boolean couldPassForAnswer(okhttp3.Response response) {
+        if (!writes.owesAnswer()) {
+            return writes.isBeliedBy(response);
+        }
+        return writes.payment() != null || response.code() / 100 == 4 && response.networkResponse() != null;
     }
 
     /** An interceptor may pass on the failure of another call, such as a token request, whose outcome is not this one's. */
@@ -185,36 +209,48 @@ final class Transport implements Interceptor {
             writes.check(chain.request());
             okhttp3.Response response = byEdgesOrFallback(chain);
             events.passEnds();
-            return heldLocation == null ? response : response.newBuilder().header("Location", heldLocation).build();
+            return undisguised(response);
         } catch (Final carrier) {
             IOException failure = (IOException) carrier.getCause();
             IOException concluded = writes.conclude(failure);
             // Any other is the app's own, from a network interceptor or a request's body.
             throw failure instanceof LarkwireException ? concluded : failure;
         } catch (IOException failure) {
-            throw writes.conclude(failure);
+            throw isTheAuthenticators(failure) ? asOwn(failure) : writes.conclude(failure);
         } finally {
             turn.unlock();
         }
     }
 
+    /** An interceptor may send a response's request again, so that has the app's own URL. */
+    private okhttp3.Response undisguised(okhttp3.Response shown) {
+        okhttp3.Response response = heldHeaders == null ? shown : shown.newBuilder().headers(heldHeaders).build();
+        return isAtFallback ? response.newBuilder().request(fallback.movedBack(response.request())).build() : response;
+    }
+
+    /** After a 401, the follow-ups themselves fail only if the call is cancelled, or if they are too many. */
+    private boolean isTheAuthenticators(IOException failure) {
+        return status == 401 && !cancellation.isDue() && failure.getClass() != ProtocolException.class;
+    }
+
     /** If the fallback cannot be reached either, the phone is offline, and the request waits for an edge after all. */
     private okhttp3.Response byEdgesOrFallback(Chain chain) throws IOException {
-        Fallback wanted;
         try {
             return proceed(chain, chain.request(), Way.EDGES_IF_REACHABLE);
         } catch (Final carrier) {
             if (!(carrier.getCause() instanceof Fallback.Wanted)) {
                 throw carrier;
             }
-            wanted = ((Fallback.Wanted) carrier.getCause()).fallback;
+            fallback = ((Fallback.Wanted) carrier.getCause()).fallback;
         }
         int earlier = writes.mayHaveRun();
         try {
-            fallback = wanted;
-            return proceed(chain, wanted.moved(chain.request()), Way.FALLBACK);
+            // A redirect in the cache may have led here from another host.
+            if (fallback.standsInFor(chain.request().url())) {
+                return proceed(chain, fallback.moved(chain.request()), Way.FALLBACK);
+            }
         } catch (IOException failure) {
-            if (writes.mayHaveRun() > earlier || cancellation.isDue()) {
+            if (failure instanceof Final || wasAnswered || writes.mayHaveRun() > earlier || cancellation.isDue()) {
                 throw failure;
             }
         }
@@ -223,9 +259,33 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response proceed(Chain chain, okhttp3.Request request, Way chosen) throws IOException {
         way = chosen;
-        heldLocation = null;
+        wasAnswered = false;
+        status = 0;
         isFollowUp = false;
         return chain.proceed(request);
+    }
+
+    /** The stage between the follow-ups and the cookies. The jar and the cache know a request by the app's own URL. */
+    private okhttp3.Response afterFollowUps(Chain chain) throws IOException {
+        okhttp3.Request request = chain.request();
+        isAtFallback = way == Way.FALLBACK && fallback.serves(request.url());
+        followUp = FollowUp.ANY;
+        status = 0;
+        okhttp3.Response response = isAtFallback ? proceedAs(chain, fallback.movedBack(request)) : chain.proceed(request);
+        okhttp3.Response shown = followUp.disguise(response);
+        heldHeaders = shown == response ? null : response.headers();
+        status = response.code();
+        wasAnswered = true;
+        return shown;
+    }
+
+    private okhttp3.Response afterCache(Chain chain) throws IOException {
+        return isAtFallback ? proceedAs(chain, fallback.moved(chain.request())) : chain.proceed(chain.request());
+    }
+
+    /** The stages before this one see nothing of {@code other}. */
+    private static okhttp3.Response proceedAs(Chain chain, okhttp3.Request other) throws IOException {
+        return chain.proceed(other).newBuilder().request(chain.request()).build();
     }
 
     @Override
@@ -239,45 +299,63 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Response sendByEither(Chain chain) throws IOException {
-        okhttp3.Request request = chain.request();
-        if (way == Way.FALLBACK && fallback.serves(request.url())) {
-            return connect.intercept(chain);
-        }
+        trusts.clear();
         try {
-            Payment payment = writes.check(request).isWrite ? writes.payment() : null;
-            if (payment != null) {
-                HttpUrl location = payment.locationFor(request);
-                if (location != null) {
-                    return Exchange.standIn(request, 307, Headers.of("Location", location.toString()), new byte[0]);
-                }
-                payment.checkTarget(request);
-            }
-            if (upload != null && Upload.isNeededFor(body)) {
-                upload.checkNotCutShort();
-            }
-            Objection objection = null;
-            for (LarkwireInterceptor owner : owners) {
+            if (!isAtFallback) {
                 try {
-                    return sendByLarkwire(chain, owner);
-                } catch (Objection raised) {
-                    if (!raised.isForeign) {
-                        writes.becomeOurs();
-                    }
-                    // The owner of its host knows best.
-                    objection = objection == null || objection.isForeign ? raised : objection;
+                    return sendByAnyOwner(chain);
+                } catch (Objection objection) {
+                    checkLeaving(chain, objection);
                 }
             }
-            if (payment != null) {
-                throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
-            }
-            if (request.header(Places.HEADER) != null) {
-                throw neverLeft(Places.HEADER, objection);
-            }
-            owners.get(0).eligibility().logLeft(request.url(), objection);
         } catch (IOException failure) {
             throw new Final(failure);
         }
         return connect.intercept(chain);
+    }
+
+    private okhttp3.Response sendByAnyOwner(Chain chain) throws IOException, Objection {
+        okhttp3.Request request = chain.request();
+        Payment payment = writes.paymentIn(request, body);
+        if (payment != null) {
+            HttpUrl location = payment.locationFor(request);
+            if (location != null) {
+                return Exchange.standIn(request, 307, Headers.of("Location", location.toString()), new byte[0]);
+            }
+            payment.checkTarget(request);
+        }
+        if (upload != null && Upload.isNeededFor(body)) {
+            upload.checkNotCutShort();
+        }
+        Objection objection = null;
+        for (LarkwireInterceptor owner : owners) {
+            try {
+                return sendByLarkwire(chain, owner);
+            } catch (Objection raised) {
+                if (!raised.isForeign) {
+                    writes.becomeOurs();
+                    trusts.add(owner.eligibility());
+                }
+                // The owner of its host knows best.
+                objection = objection == null || objection.isForeign ? raised : objection;
+            }
+        }
+        throw objection;
+    }
+
+    /** Fails if OkHttp would set aside something that the app has asked of Larkwire. */
+    private void checkLeaving(Chain chain, Objection objection) throws LarkwireException {
+        okhttp3.Request request = chain.request();
+        if (writes.paymentIn(request, body) != null) {
+            throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
+        }
+        if (request.header(Places.HEADER) != null) {
+            throw neverLeft(Places.HEADER, objection);
+        }
+        for (Eligibility trust : trusts) {
+            trust.checkPinner(chain, client, objection);
+        }
+        owners.get(0).eligibility().logLeft(request.url(), objection);
     }
 
     private static LarkwireException neverLeft(String mark, Objection objection) {
@@ -285,24 +363,49 @@ final class Transport implements Interceptor {
         return new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));
     }
 
-    /** The stage between the network interceptors and OkHttp's own exchange. */
-    private okhttp3.Response sendByOkHttp(Chain chain) throws IOException {
-        okhttp3.Request request = chain.request();
-        Writes.Attempt attempt;
+    /** The stage between OkHttp's own connection and the network interceptors. */
+    private okhttp3.Response afterConnecting(Chain chain) throws IOException {
         try {
-            if (way == Way.FALLBACK && new Marks(request).key != null) {
-                throw Writes.refusal(request, "its key holds only at its own host");
+            for (Eligibility trust : trusts) {
+                trust.roots.check(chain.request().url().host(), chain.connection().handshake());
             }
-            attempt = writes.admit(request, Write.byOkHttp(request, body), isFollowUp);
         } catch (LarkwireException refusal) {
             throw new Final(refusal);
         }
-        if (attempt.replay != null) {
-            throw new Final(Writes.refusal(request, "its call has already sent it through Larkwire"));
+        return chain.proceed(withUpload(chain.request()));
+    }
+
+    /** The stage between the network interceptors and OkHttp's own exchange. */
+    private okhttp3.Response sendByOkHttp(Chain chain) throws IOException {
+        okhttp3.Request request = chain.request();
+        Marks marks = new Marks(request);
+        if (isAtFallback && marks.key != null) {
+            throw new ProtocolException("a key holds only at its own host, and not at the fallback host");
+        }
+        boolean isCompared = writes.isOurs() && !marks.isRepeatable() && request.body() != null && !Eligibility.isDuplex(request.body());
+        okhttp3.Request asked = isAtFallback ? fallback.movedBack(request) : request;
+        ByteString content = null;
+        Write write;
+        Writes.Attempt attempt;
+        try {
+            if (isCompared && writes.comparesBytesOf(body)) {
+                content = new Outbox(Outbox.MAX_WHOLE_BYTES, cancellation, () -> {
+                    throw Writes.refusal(request, "it may repeat its call's write, and is too long to compare. Send it in a new call");
+                }).take(request.body(), writes.lengthsOf(asked), false);
+            }
+            write = Write.byOkHttp(asked, body, content);
+            attempt = writes.admit(asked, write, isFollowUp);
+        } catch (IOException refusal) {
+            throw new Final(refusal);
+        }
+        okhttp3.Request leaving = Exchange.withKey(request, attempt.key);
+        if (isCompared) {
+            leaving = leaving.newBuilder().method(request.method(), new OkHttpBody(request.body(), content, write)).build();
         }
         attempt.leaves();
-        okhttp3.Response response = chain.proceed(Exchange.withKey(request, attempt.key));
+        okhttp3.Response response = proceedAs(chain, leaving);
         attempt.wasAnswered(response.code(), null);
+        followUp = attempt.isLast() ? FollowUp.REDIRECT : FollowUp.ANY;
         return Exchange.noteChallenge(attempt, response);
     }
 
@@ -321,11 +424,7 @@ final class Transport implements Interceptor {
         Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
         okhttp3.Response response = NetworkChain.run(
                 chain, withUpload(chain.request()), client.networkInterceptors(), connection, last -> send(exchange, last));
-        // A key cannot follow: its handle would then be for a URL that the app has never seen.
-        if (exchange.wasKeyed() && Writes.keepsMethod(response.code())) {
-            heldLocation = response.header("Location");
-            return response.newBuilder().removeHeader("Location").build();
-        }
+        followUp = exchange.followUp(response.code());
         return response;
     }
 

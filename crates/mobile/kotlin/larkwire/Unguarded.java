@@ -3,20 +3,20 @@ package larkwire;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import okhttp3.Dispatcher;
-import okhttp3.Interceptor;
+import okhttp3.Interceptor.Chain;
 import okhttp3.OkHttpClient;
 
 /**
- * The running payments whose client has an interceptor before Larkwire's.
+ * The running calls whose client has an interceptor before Larkwire's.
  *
- * <p>Such an interceptor can end its payment with another call's failure, such as a token request's, and Larkwire never
- * sees that. So while one of them may have run, no call that could be its token request says "not processed".
+ * <p>Their payments are refused. But such an interceptor can end a resumed payment with another call's failure, such as a
+ * token request's, before Larkwire has seen it. So no call that could be its token request says "not processed".
  */
 final class Unguarded {
+    static final String ADVICE = ". Put Larkwire's interceptor first, as LarkwireInterceptor.install does";
     private static final Set<Dispatcher> DISPATCHERS = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     private Unguarded() {}
@@ -26,16 +26,39 @@ final class Unguarded {
         DISPATCHERS.add(dispatcher);
     }
 
-    /** The failure of a call that is no payment, in a form that is true of those payments too. */
-    static IOException safeToPassOn(IOException failure) {
+    static boolean isGuarded(OkHttpClient client) {
+        return client.interceptors().get(0) instanceof LarkwireInterceptor;
+    }
+
+    /** The failure of the chain's call, in a form that is true of those payments too. */
+    static IOException safeToPassOn(IOException failure, Chain chain, Writes writes) {
         RequestException outcome = failure instanceof LarkwireException ? ((LarkwireException) failure).getOutcome() : null;
-        if (!(outcome instanceof RequestException.NotProcessed) || !anyMayHaveRun()) {
+        if (!(outcome instanceof RequestException.NotProcessed) || !anyMayHaveRun() && !isInsideOne(chain)) {
             return failure;
         }
         RequestException.NotProcessed denial = (RequestException.NotProcessed) outcome;
         String reason = denial.getReason() + ". That could pass for the outcome of a running payment, whose client has an"
-                + " interceptor before Larkwire's: use LarkwireInterceptor.install";
-        return new LarkwireException(new RequestException.OutcomeUnknown(denial.getKind(), reason, null));
+                + " interceptor before Larkwire's" + ADVICE;
+        return writes.inDoubt(denial.getKind(), reason, null);
+    }
+
+    /** Where no call of its dispatcher has reached Larkwire, only this thread's stack shows one. It may be a payment. */
+    private static boolean isInsideOne(Chain chain) {
+        boolean isOutsideOwn = false;
+        boolean wasChain = false;
+        String stage = "";
+        for (StackTraceElement frame : new Throwable().getStackTrace()) {
+            String type = frame.getClassName();
+            if (wasChain && type.startsWith(chain.call().getClass().getName())) {
+                if (isOutsideOwn && !stage.equals(LarkwireInterceptor.class.getName())) {
+                    return true;
+                }
+                isOutsideOwn = true;
+            }
+            wasChain = type.equals(chain.getClass().getName());
+            stage = wasChain ? stage : type;
+        }
+        return false;
     }
 
     private static boolean anyMayHaveRun() {
@@ -50,17 +73,11 @@ final class Unguarded {
     }
 
     private static boolean isOneThatMayHaveRun(okhttp3.Call call) {
-        Marks marks = new Marks(call.request());
-        if (!marks.declarePayment()) {
+        Handle handle = new Marks(call.request()).handle;
+        if (handle == null || handle.isUnused()) {
             return false;
         }
-        List<Interceptor> stages = Internals.<OkHttpClient>find(call, OkHttpClient.class, 0).get().interceptors();
-        for (Interceptor stage : stages) {
-            if (stage instanceof LarkwireInterceptor) {
-                boolean mayHaveRun = marks.handle != null ? !marks.handle.isUnused() : ((LarkwireInterceptor) stage).handle(call) != null;
-                return mayHaveRun && stage != stages.get(0);
-            }
-        }
-        return false;
+        OkHttpClient client = Internals.<OkHttpClient>find(call, OkHttpClient.class, 0).get();
+        return client.interceptors().stream().anyMatch(LarkwireInterceptor.class::isInstance) && !isGuarded(client);
     }
 }

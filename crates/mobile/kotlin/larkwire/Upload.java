@@ -2,6 +2,7 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.concurrent.TimeUnit;
 import okhttp3.MediaType;
 import okhttp3.RequestBody;
 import okio.Buffer;
@@ -12,10 +13,14 @@ import okio.Okio;
 /**
  * Stands in for a request's body that is one-shot, or of unknown length.
  *
- * <p>Such a body can often be written just once, and need not say so. So it is read to its end, even if its request fails,
- * and a copy answers a retry. One that is too long for that is written again only if its length is known by then.
+ * <p>Such a body can often be written just once, and need not say so. So a copy answers a retry, and if its request fails it
+ * is read on for a moment. If it has not ended by then, it bars a retry.
+ * One that is too long for that is written again only if its length is known by then.
  */
 final class Upload extends RequestBody {
+    /** Enough for a file or for memory. A live source, such as a recording, has to hear of the failure. */
+    private static final long READ_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final RequestBody body;
     private final Cancellation cancellation;
     private final Buffer copy = new Buffer();
@@ -90,6 +95,7 @@ final class Upload extends RequestBody {
         private long written;
         /** The sink's. It is thrown once there is no more to copy, and again if the body catches it. */
         private IOException failure;
+        private long failedAt;
 
         Pass(BufferedSink sink) {
             super(sink);
@@ -117,7 +123,7 @@ final class Upload extends RequestBody {
         }
 
         private void checkWanted() throws IOException {
-            if (failure != null && (!isCopying() || cancellation.isDue())) {
+            if (failure != null && (!isCopying() || cancellation.isDue() || System.nanoTime() - failedAt > READ_ON_NANOS)) {
                 throw failure;
             }
         }
@@ -148,6 +154,7 @@ final class Upload extends RequestBody {
                 }
             } catch (IOException failed) {
                 failure = failed;
+                failedAt = System.nanoTime();
             }
             checkWanted();
         }

@@ -27,8 +27,8 @@ final class Write {
         return new Write(request, body, content == null ? null : content.sha256(), true);
     }
 
-    static Write byOkHttp(okhttp3.Request request, RequestBody body) {
-        return new Write(request, body, null, false);
+    static Write byOkHttp(okhttp3.Request request, RequestBody body, ByteString content) {
+        return new Write(request, body, content == null ? null : content.sha256(), false);
     }
 
     /** Its body has left as it was written, to its end. */
@@ -38,6 +38,10 @@ final class Write {
 
     boolean isByLarkwire() {
         return isByLarkwire;
+    }
+
+    boolean has(RequestBody other) {
+        return body == other;
     }
 
     boolean hasTargetOf(okhttp3.Request request) {

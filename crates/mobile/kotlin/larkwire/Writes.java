@@ -3,7 +3,7 @@ package larkwire;
 import java.io.IOException;
 import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.HttpUrl;
-import okio.ByteString;
+import okhttp3.RequestBody;
 
 /**
  * Decides which writes of one OkHttp call may leave, and what the call's failures then mean.
@@ -22,12 +22,13 @@ final class Writes {
         CHALLENGED,
         /** Its write has got a 307 or 308. Many servers act first, so only OkHttp's follow-up may leave. */
         REDIRECTED,
-        /** Its write may have run. A repeat is answered by the ledger or from memory. */
+        /** Its write may have run. Only a ledger can answer a repeat. */
         TAKEN,
     }
 
-    final Lengths lengths = new Lengths();
+    private final Lengths lengths = new Lengths();
     private final okhttp3.Request own;
+    private final long ownLength;
     private final Marks declared;
     /** Null unless the app's own request declares one. */
     private final Payment payment;
@@ -43,17 +44,21 @@ final class Writes {
     private Handle handle;
     /** What the app is to store, if a redirect has moved its handle to another host. */
     private Handle moved;
-    /** The whole response to a write with no key, which has no ledger to replay it. */
-    private Exchange.Kept kept;
     /** That of the holder's last attempt, or 0 if none came. */
     private int status;
+    /** The same, or that of the refusal with which that attempt has failed. Null if there is neither. */
+    private Integer lastStatus;
     /** The holder may have run, and its last attempt got a 401. */
     private boolean isUnauthorized;
 
     /** How many attempts at any write are not known to be unprocessed. */
     private int mayHaveRun;
-    /** How many attempts have taken the place and left through Larkwire. Each is one use of the app's handle. */
+    /** How many attempts have taken the place and left through Larkwire. */
     private int sends;
+    /** How many of those an edge has refused. Each of the others is one use of the app's handle. */
+    private int refusals;
+    /** An interceptor before Larkwire's has replaced a request, and may have dropped its handle. */
+    private boolean wasReplacedUnseen;
     /** An interceptor has shown a handle that an earlier call may have paid with. */
     private boolean hasSeenUsedHandle;
     /** A duplex body has had its turn. Nothing keeps what it wrote, so a second could send only the rest. */
@@ -71,15 +76,12 @@ final class Writes {
         /** What it is sent with in place of its own key, or null to send it as it is. */
         final String key;
         final Handle handle;
-        /** What it gets in place of being sent, or null. */
-        final Exchange.Kept replay;
 
-        private Attempt(Write write, boolean takesPlace, String key, Handle handle, Exchange.Kept replay) {
+        private Attempt(Write write, boolean takesPlace, String key, Handle handle) {
             this.write = write;
             this.takesPlace = takesPlace;
             this.key = key;
             this.handle = handle;
-            this.replay = replay;
         }
 
         boolean isPayment() {
@@ -101,7 +103,7 @@ final class Writes {
                 if (takesPlace) {
                     place = Place.TAKEN;
                     holder = write;
-                    kept = null;
+                    lastStatus = null;
                     status = 0;
                     isUnauthorized = false;
                     Writes.this.key = key != null ? key : Writes.this.key;
@@ -123,8 +125,11 @@ final class Writes {
         }
 
         /** It has ended with no response. {@code sent} is the handle that it had, or null. */
-        void failed(RequestException outcome, Handle sent) {
+        void failed(RequestException outcome, Handle sent, Integer refusalStatus) {
             synchronized (Writes.this) {
+                if (takesPlace) {
+                    lastStatus = refusalStatus;
+                }
                 if (outcome instanceof RequestException.NotProcessed) {
                     wasNotProcessed();
                 } else if (takesPlace) {
@@ -142,6 +147,8 @@ final class Writes {
                     return;
                 }
                 Writes.this.status = status;
+                lastStatus = status;
+                refusals++;
                 moved = handle != null ? sent : null;
                 // A token request must not take the key with the place.
                 if (status == 401 && place != Place.TAKEN) {
@@ -158,6 +165,7 @@ final class Writes {
                     return;
                 }
                 Writes.this.status = status;
+                lastStatus = status;
                 Writes.this.handle = handle != null ? handle : sent;
                 if (keepsMethod(status) && sent == null && placeBefore != Place.TAKEN) {
                     place = Place.REDIRECTED;
@@ -185,24 +193,17 @@ final class Writes {
             }
         }
 
-        /** Whether only {@link #keep} can answer a repeat. */
-        boolean needsKeeping() {
+        /** Whether its answer is the last that the write can get: a repeat would be refused, or get it from the ledger. */
+        boolean isLast() {
             synchronized (Writes.this) {
-                return takesPlace && place == Place.TAKEN && Writes.this.handle == null;
-            }
-        }
-
-        void keep(okhttp3.Response head, ByteString body) {
-            synchronized (Writes.this) {
-                if (holder == write) {
-                    kept = new Exchange.Kept(head, body);
-                }
+                return takesPlace && isOurs && place == Place.TAKEN;
             }
         }
     }
 
-    Writes(okhttp3.Request own) {
+    Writes(okhttp3.Request own) throws IOException {
         this.own = own;
+        ownLength = own.body() == null ? 0 : own.body().contentLength();
         declared = new Marks(own);
         payment = declared.declarePayment() ? new Payment(own, declared.handle) : null;
         isOurs = payment != null;
@@ -232,8 +233,29 @@ final class Writes {
         return payment;
     }
 
+    /** The payment that {@code request} has to be, or null. {@code appsBody} is its body from before the network interceptors. */
+    Payment paymentIn(okhttp3.Request request, RequestBody appsBody) throws LarkwireException {
+        if (!check(request).isWrite || payment == null) {
+            return null;
+        }
+        payment.note(request, appsBody);
+        return payment.isBeside(request) ? null : payment;
+    }
+
     synchronized void becomeOurs() {
         isOurs = true;
+    }
+
+    synchronized boolean isOurs() {
+        return isOurs;
+    }
+
+    /** The request comes from interceptors that Larkwire cannot watch. */
+    synchronized void comesUnwatched(okhttp3.Request request) throws LarkwireException {
+        if (payment != null) {
+            throw refusal(request, "its call is a payment, and an interceptor stands before Larkwire's" + Unguarded.ADVICE);
+        }
+        wasReplacedUnseen |= request != own;
     }
 
     /** Refuses marks that are not the app's to act on. It sees a request at each stage, since a later one may drop them. */
@@ -247,6 +269,9 @@ final class Writes {
         if (marks.kind == Kind.PAYMENT && payment == null) {
             throw refusal(request, "an interceptor has tagged it as PAYMENT. Tag the request before newCall");
         }
+        if (marks.isWrite && payment != null) {
+            payment.note(request, request.body());
+        }
         return marks;
     }
 
@@ -258,17 +283,23 @@ final class Writes {
         Marks marks = check(request);
         admitBody(request, write);
         if (!marks.isWrite) {
-            return new Attempt(null, false, null, null, null);
+            return new Attempt(null, false, null, null);
+        }
+        if (wasReplacedUnseen && isOurs) {
+            throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + Unguarded.ADVICE);
+        }
+        if (payment == null ? marks.isRepeatable() : payment.isBeside(request)) {
+            return new Attempt(write, false, null, null);
         }
         if (payment != null && !write.isByLarkwire()) {
             throw refusal(request, "no write of a payment's call is left to OkHttp. Send it in a call of its own");
         }
-        // A key says that a second run would do harm, whatever the tag says.
-        if (payment == null && marks.kind == Kind.REPEATABLE && marks.key == null) {
-            return new Attempt(write, false, null, null, null);
-        }
         if (!isOurs) {
-            return new Attempt(write, true, null, null, null);
+            return new Attempt(write, true, null, null);
+        }
+        if (marks.key != null && Eligibility.isDuplex(request.body())) {
+            throw refusal(request, "an interceptor has given its duplex body an " + Marks.KEY + ", so an edge would wait for"
+                    + " the body's end. Add no key where isDuplex() is true");
         }
         boolean isRepeat = payment != null || holder != null && write.repeats(holder);
         switch (place) {
@@ -292,9 +323,6 @@ final class Writes {
                 if (status != 0 && status < 400 && payment == null && !write.hasTargetOf(own)) {
                     throw refusal(request, "one just like it has succeeded in its call" + ADVICE);
                 }
-                if (kept != null) {
-                    return new Attempt(write, true, null, null, kept);
-                }
                 if (handle == null || !write.isByLarkwire() || Eligibility.isDuplex(request.body())) {
                     throw refusal(request, "its call has already sent it, and no ledger holds it to one run. Make it a"
                             + " payment before newCall, or tag it as REPEATABLE if it does no harm when it runs twice");
@@ -303,7 +331,7 @@ final class Writes {
             default:
                 throw new AssertionError(place);
         }
-        return new Attempt(write, true, keyFor(marks, isRepeat), handle, null);
+        return new Attempt(write, true, keyFor(marks, isRepeat), handle);
     }
 
     /** Refuses a body of which an earlier try may have left only the rest. */
@@ -313,6 +341,9 @@ final class Writes {
                 throw refusal(request, "an earlier try has taken the start of its duplex body. Open the stream again in a new call");
             }
             hasStreamed = true;
+        } else if (request.body() != null && Eligibility.isDuplex(own.body()) && !isAside(request) && isOurs) {
+            throw refusal(request, "an interceptor has replaced its duplex body with one that would end early. Leave a body"
+                    + " alone where isDuplex() is true");
         } else if (request.body() != null && Upload.isOneShot(own.body()) && !isAside(request)) {
             if (oneShot == null) {
                 oneShot = write;
@@ -323,8 +354,19 @@ final class Writes {
     }
 
     /** Whether it is beside the app's own request, as a token request is. */
-    boolean isAside(okhttp3.Request request) {
+    private boolean isAside(okhttp3.Request request) {
         return new Marks(request).kind == Kind.REPEATABLE && !request.url().equals(own.url());
+    }
+
+    /** Those of the earlier tries of {@code request}. */
+    Lengths lengthsOf(okhttp3.Request request) {
+        if (isAside(request)) {
+            return new Lengths();
+        }
+        if (new Marks(request).isRepeatable()) {
+            lengths.allowOthersBeside(own.body(), ownLength);
+        }
+        return lengths;
     }
 
     /** An interceptor may draw another key on each pass, or drop it. */
@@ -354,6 +396,11 @@ final class Writes {
         return place == Place.CHALLENGED || place == Place.TAKEN || oneShot != null;
     }
 
+    /** The same, unless it has the very {@code body} that the earlier one had. */
+    synchronized boolean comparesBytesOf(RequestBody body) {
+        return compares() && (holder == null || !holder.has(body));
+    }
+
     synchronized int mayHaveRun() {
         return mayHaveRun;
     }
@@ -367,9 +414,17 @@ final class Writes {
         return place == Place.TAKEN && handle != null && status == 0;
     }
 
+    /** Whether {@code response} is another request's, and could mislead about a payment that may have run. A receipt cannot. */
+    synchronized boolean isBeliedBy(okhttp3.Response response) {
+        if (payment == null || place != Place.TAKEN || payment.isTargetOf(response.request())) {
+            return false;
+        }
+        return status >= 400 || !response.isSuccessful();
+    }
+
     /** Whether the app's handle may have run, in this call or in another. */
     private boolean isResumed() {
-        return declared.handle != null && (place == Place.TAKEN || declared.handle.isUsedBeyond(sends));
+        return declared.handle != null && (place == Place.TAKEN || declared.handle.isUsedBeyond(sends - refusals));
     }
 
     /** Turns one request's failure into the call's: "not processed" holds only if it holds for every write. */
@@ -393,8 +448,8 @@ final class Writes {
         return hidesWrite ? inDoubt(Cause.NETWORK, earlier + failure, failure) : failure;
     }
 
-    LarkwireException inDoubt(Cause kind, String reason, IOException failure) {
-        LarkwireException doubt = new LarkwireException(new RequestException.OutcomeUnknown(kind, reason, handle()));
+    synchronized LarkwireException inDoubt(Cause kind, String reason, IOException failure) {
+        LarkwireException doubt = new LarkwireException(new RequestException.OutcomeUnknown(kind, reason, handle()), lastStatus);
         // A search of the causes for a handle must find only the call's.
         if (failure != null && !(failure instanceof LarkwireException)) {
             doubt.addSuppressed(failure);

@@ -17,6 +17,7 @@ import java.lang.ref.WeakReference
 import java.util.concurrent.ConcurrentLinkedQueue
 import java.util.concurrent.CopyOnWriteArrayList
 import java.util.concurrent.TimeUnit
+import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
 import kotlin.test.assertTrue
@@ -28,9 +29,13 @@ import larkwire.LarkwireInterceptor
 import larkwire.Request
 import larkwire.grpc.GrpcChannel
 import okhttp3.Call
+import okhttp3.Dispatcher
 import okhttp3.EventListener
+import okhttp3.Interceptor
 import okhttp3.Protocol
+import okhttp3.RequestBody.Companion.toRequestBody
 import okhttp3.Response
+import okio.Buffer
 
 private object Text : MethodDescriptor.Marshaller<String> {
     override fun stream(value: String) = value.byteInputStream()
@@ -88,9 +93,14 @@ private fun within(seconds: Long) = CallOptions.DEFAULT.withDeadlineAfter(second
 private class Seen : EventListener() {
     val protocols = CopyOnWriteArrayList<Protocol>()
     val calls = CopyOnWriteArrayList<WeakReference<Call>>()
+    val ended = CopyOnWriteArrayList<WeakReference<Call>>()
 
     override fun callStart(call: Call) {
         calls += WeakReference(call)
+    }
+
+    override fun callEnd(call: Call) {
+        ended += WeakReference(call)
     }
 
     override fun responseHeadersEnd(call: Call, response: Response) {
@@ -125,7 +135,7 @@ suspend fun grpcCalls() {
     }
     step("a stream whose listener fails on a message hears no later one, and does not end as OK") {
         val events = ConcurrentLinkedQueue<Runnable>()
-        val open = Open(channel.newCall(split, CallOptions.DEFAULT.withExecutor(events::add)))
+        val open = Open(channel.newCall(split, CallOptions.DEFAULT.withExecutor(events::add).withOption(GrpcChannel.TAG, events)))
         val failing = object : SimpleForwardingClientCallListener<String>(open) {
             override fun onMessage(message: String) = if (message == "b") error("the disk is full") else super.onMessage(message)
         }
@@ -133,9 +143,33 @@ suspend fun grpcCalls() {
         open.call.request(3)
         open.sendAll("a,b,c")
         // The listener is behind: the whole response has been read before it hears of any.
-        until { http.dispatcher.runningCallsCount() == 0 }
-        generateSequence(events::poll).forEach(Runnable::run)
+        until { seen.ended.any { it.get()?.request()?.tag() === events } }
+        until { generateSequence(events::poll).forEach(Runnable::run).run { open.end.isCompleted } }
         assertEquals(listOf("a") to Code.CANCELLED, open.result())
+    }
+    step("a stream whose messages an interceptor has read fails, with or without Larkwire") {
+        val logging = Interceptor { it.request().body!!.writeTo(Buffer()).run { it.proceed(it.request()) } }
+        val signing = Interceptor { chain ->
+            val copy = Buffer().also(chain.request().body!!::writeTo).snapshot().toRequestBody(chain.request().body!!.contentType())
+            chain.proceed(chain.request().newBuilder().post(copy).build())
+        }
+        for (client in listOf(http, plain)) for (reader in listOf(logging, signing)) {
+            val open = GrpcChannel(client.newBuilder().addInterceptor(reader).build(), "https://$edge").open(join, within(20))
+            assertContains("${open.sendAll("a", "b", "c").end.await().first}", "isDuplex")
+        }
+    }
+    step("an interceptor's second try of a unary call is refused with its reason") { name ->
+        val retrying = Interceptor { it.proceed(it.request()).body!!.bytes().run { it.proceed(it.request()) } }
+        val status = GrpcChannel(http.newBuilder().addInterceptor(retrying).build(), "https://$edge").open(one).sendAll("count $name").end.await().first
+        assertEquals(Code.UNAVAILABLE to listOf("ran"), status.code to records(name))
+        assertContains(status.description!!, "REPEATABLE")
+    }
+    step("open streams take none of the dispatcher's places, with or without their heads") { name ->
+        val narrow = GrpcChannel(http.newBuilder().dispatcher(Dispatcher().apply { maxRequests = 1 }).build(), "https://$edge")
+        val streams = listOf(narrow.open(both).apply { call.sendMessage("open") }, narrow.open(join), narrow.open(split).sendAll("hang $name"))
+        assertEquals("open", streams[0].messages.receive())
+        assertEquals(listOf("paid") to Code.OK, narrow.open(one, within(20)).sendAll("paid").result())
+        streams.forEach { it.call.cancel("enough", null) }
     }
     step("all of gRPC went over HTTP/3, and no call is left running or in memory") {
         assertEquals(listOf(Protocol.QUIC), seen.protocols)

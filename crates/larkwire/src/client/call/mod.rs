@@ -27,7 +27,7 @@ use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
 use super::oversight::{self, Peer, SentHandle};
 use super::payments::{self, Ledger};
-use super::prepared::Prepared;
+use super::prepared::{HandleUnused, Prepared};
 use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
@@ -111,7 +111,9 @@ impl Call {
                 "a payment cannot be a latest value, since a newer one would replace it: give it no name";
             return Err(call.fail(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)));
         }
-        call.write = Write::of(&call.head, &body, call.accepted, call.timeouts.head);
+        let is_untimed = call.is_timed_by_caller() && body.as_bytes().is_none();
+        let limit = if is_untimed { Duration::MAX } else { call.timeouts.head };
+        call.write = Write::of(&call.head, &body, call.accepted, limit);
         call.has_body = !body.is_end_stream();
         call.body = Upload::new(body, call.head.extensions.get().copied().unwrap_or_default());
         Ok(call)
@@ -190,6 +192,12 @@ impl Call {
                 End::Refused(_) | End::Unknown => return Err(error),
             },
         };
+        if let Some(prepared) = &self.prepared
+            && self.is_refused_for_certain(&response)
+        {
+            prepared.give_back();
+            response.extensions_mut().insert(HandleUnused);
+        }
         self.past = Past::Answered;
         // A later attempt begins only when the response is read, and the writer of an open upload cannot wait for that.
         if !self.may_duplicate() {
@@ -418,7 +426,10 @@ impl Call {
             self.route.context.stats.lock().retries += 1;
         }
 
-        let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
+        let (mut timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
+        if self.is_timed_by_caller() && !self.body.has_ended() {
+            timeouts.head = Duration::MAX;
+        }
         let profile = self.profile;
         let mut attempt = Box::pin(async move {
             let mut response = match early {
@@ -537,6 +548,17 @@ impl Call {
         let was_on_detour = self.detour.take().is_some();
         let give_up = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
         !was_on_detour && timeout_at(give_up, self.route.leaves(&overloaded.target)).await.is_ok()
+    }
+
+    fn is_timed_by_caller(&self) -> bool {
+        self.head.extensions.get::<untimed::UntimedBody>().is_some()
+    }
+
+    /// Whether `response` is a ledger's refusal, and no attempt of any call with this handle may have run.
+    fn is_refused_for_certain(&self, response: &Response<Body>) -> bool {
+        self.safeguard() == Safeguard::Ledger
+            && !self.may_have_run()
+            && payment::Verdict::from_headers(response.headers()) == Some(payment::Verdict::Invalid)
     }
 
     fn remaining(&self) -> Timeouts {
