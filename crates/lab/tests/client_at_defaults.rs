@@ -4,6 +4,10 @@
 mod balancing;
 #[path = "client/battery.rs"]
 mod battery;
+#[path = "client/changing_links.rs"]
+mod changing_links;
+#[path = "client/changing_networks.rs"]
+mod changing_networks;
 #[path = "client/chaos.rs"]
 mod chaos;
 #[path = "client/city.rs"]
@@ -34,6 +38,10 @@ mod payments;
 mod rests;
 #[path = "client/retries.rs"]
 mod retries;
+#[path = "client/rider.rs"]
+mod rider;
+#[path = "client/rough_trips.rs"]
+mod rough_trips;
 #[path = "client/scope.rs"]
 mod scope;
 #[path = "client/spare_ids.rs"]

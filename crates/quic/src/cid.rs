@@ -206,7 +206,11 @@ impl PeerIds {
         self.spare.first().map(|spare| spare.id)
     }
 
-    /// Retires that ID unused.
+    pub(crate) fn has_had_a_spare(&self) -> bool {
+        self.sequence.max(self.discarded) > 0 || !self.spare.is_empty()
+    }
+
+    /// Retires the next ID unused.
     pub(crate) fn discard_next(&mut self) {
         if !self.spare.is_empty() {
             self.discarded = self.spare.remove(0).sequence;

@@ -19,6 +19,7 @@ mod progress;
 mod refusals;
 mod rests;
 mod retries;
+mod rider;
 mod scope;
 mod steering;
 mod suspension;

@@ -5,65 +5,14 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use http::{Request, Response};
+use http::Response;
+use larkwire::Outcome;
 use larkwire::client::{DeviceNetwork, Metering};
 use larkwire::net::{Network, Socket};
-use larkwire::{Body, Outcome};
-use tokio::time::Instant;
 
 use crate::network::Radio;
-use crate::world::{Phone, Visit, World, get, pass, slowly, unkeyed_post};
-
-struct Rider {
-    phone: Phone,
-    cellular: Radio,
-}
-
-impl Rider {
-    fn new(world: &World) -> Self {
-        let rider = Self { phone: world.phone(), cellular: Radio::new(&world.internet, &world.link, 1000) };
-        rider.phone.client.set_networks([rider.wi_fi(), rider.cellular()]);
-        rider
-    }
-
-    async fn connected(world: &World) -> Self {
-        let rider = Self::new(world);
-        rider.phone.client.connect().await.unwrap();
-        pass(2000).await;
-        assert_eq!(rider.open_paths(), 2);
-        rider
-    }
-
-    fn wi_fi(&self) -> DeviceNetwork {
-        DeviceNetwork::new("wi-fi", Metering::Unmetered, Arc::new(self.phone.radio.clone()))
-    }
-
-    fn cellular(&self) -> DeviceNetwork {
-        DeviceNetwork::new("cellular", Metering::Metered, Arc::new(self.cellular.clone()))
-    }
-
-    fn open_paths(&self) -> usize {
-        self.phone.client.connection().unwrap().open_paths()
-    }
-
-    async fn time(&self, request: Request<Body>) -> Duration {
-        let start = Instant::now();
-        self.phone.fetch(request).await.unwrap().unwrap();
-        start.elapsed()
-    }
-
-    async fn browse(&self, seconds: u64) {
-        let start = Instant::now();
-        while start.elapsed().as_secs() < seconds {
-            self.time(get()).await;
-            pass(1000).await;
-        }
-    }
-}
-
-async fn tile(_: Visit, _: Request<Body>) -> Response<Body> {
-    Response::new(vec![7; 20_000].into())
-}
+use crate::rider::{Rider, tile};
+use crate::world::{World, get, pass, slowly, unkeyed_post};
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_path_is_no_dead_edge() {

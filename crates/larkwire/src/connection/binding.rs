@@ -68,8 +68,7 @@ impl Binding {
     pub(super) fn follow(&mut self, cx: &Context<'_>, driver: &mut Driver, session: &Session) {
         self.waker.register(cx.waker());
         let version = self.networks.version();
-        // RFC 9000 section 9: the server follows no move until the handshake is confirmed.
-        if version == self.version || !session.lock().h3.quic().is_confirmed() {
+        if version == self.version || !follows_moves(session) {
             return;
         }
         self.version = version;
@@ -82,7 +81,7 @@ impl Binding {
         match &self.sockets {
             None => driver.replace_socket(plain),
             // The app's list says which networks are gone. These are not, so it is no reason to end the connection.
-            Some(_) if !session.lock().h3.quic().can_move() => return,
+            Some(_) if !would_survive_a_move(session.lock().h3.quic()) => return,
             Some(sockets) => sockets.reopen(),
         }
         session.update(|state, now| state.h3.network_changed(now));
@@ -106,6 +105,16 @@ impl Binding {
         self.sockets
             .get_or_insert_with(|| Sockets::new(self.remote, self.networks.clone(), self.system.clone()))
     }
+}
+
+/// RFC 9000 section 9: a server follows no move until the handshake is confirmed, unless it is Larkwire's.
+pub(super) fn follows_moves(session: &Session) -> bool {
+    let state = session.lock();
+    state.h3.quic().is_confirmed() || state.h3.quic().can_escape()
+}
+
+fn would_survive_a_move(quic: &Quic) -> bool {
+    quic.can_move() || quic.can_escape()
 }
 
 fn warn_of(error: &io::Error) {

@@ -138,8 +138,7 @@ impl Future for Task {
         let Self { driver, binding, announcer, answered_at, phase } = self.get_mut();
         let Announcer { session, control } = &*announcer;
         binding.follow(cx, driver, session);
-        // RFC 9000 section 9: the server follows no move until the handshake is confirmed.
-        let next_socket = control.next_socket.lock().take_if(|_| session.lock().h3.quic().is_confirmed());
+        let next_socket = control.next_socket.lock().take_if(|_| super::binding::follows_moves(session));
         if let Some(socket) = next_socket {
             binding.rebind(socket, driver, session);
         }

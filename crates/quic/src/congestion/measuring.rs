@@ -28,6 +28,8 @@ const OUTAGE_ROUNDS: f64 = 2.0;
 const LEAST_OUTAGE_ROUND: f64 = 0.1;
 /// The round trips for which a signal may flicker before it is gone.
 const FAULT_ONSET_ROUNDS: f64 = 4.0;
+/// A link that fails again at once, more often than this, is failed by what it is sent.
+const EXCUSED_RELAPSES: u8 = 1;
 /// A sender that offers less than this share of the link's rate has little to send.
 const LIGHT_SHARE: f64 = 0.25;
 
@@ -117,6 +119,10 @@ impl Controller {
         self.competitors.on_lost(now, sent.at, self.loss.share(), &self.delay);
         self.tail_drops.on_lost(now, sent);
         self.notice_outage(now);
+        // Counted, an outage's losses would pass for a policer's.
+        if self.relapses <= EXCUSED_RELAPSES && self.faulty_until.is_some_and(|until| sent.at <= until) {
+            return self.sampler.on_delivered(sent);
+        }
         if self.loss.on_lost(&self.review(sent)) {
             if self.may_have_caused(now, sent) {
                 self.back_off(now, sent.at);
@@ -139,9 +145,13 @@ impl Controller {
         if self.loss.is_swamped() {
             return;
         }
-        self.faulty_until = Some(now);
-        // A ceiling that was set as the fault began is its doing too.
         let began = self.acked_at - Span::from_secs_f64(FAULT_ONSET_ROUNDS * self.round_time());
+        match self.faulty_until.replace(now) {
+            Some(until) if until > self.acked_at => {}
+            Some(until) if until >= began => self.relapses = self.relapses.saturating_add(1),
+            Some(_) | None => self.relapses = 0,
+        }
+        // A ceiling that was set as the fault began is its doing too.
         if self.backed_off_at.take_if(|at| *at >= began).is_some() {
             self.ceiling = None;
         }

@@ -106,6 +106,8 @@ pub(crate) struct Controller {
     backed_off_at: Option<Time>,
     /// When the last outage, or fall of the MTU, ended. The losses of packets sent before then are no sign of congestion.
     faulty_until: Option<Time>,
+    /// How many such faults in a row began just as the one before had ended.
+    relapses: u8,
     /// When the path began to be measured. Older packets took another path.
     started_at: Time,
     acked_at: Time,
@@ -148,6 +150,7 @@ impl Controller {
             round: Round::new(now),
             backed_off_at: None,
             faulty_until: None,
+            relapses: 0,
             started_at: now,
             acked_at: now,
             hurried_at: now,

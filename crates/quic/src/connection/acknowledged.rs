@@ -65,8 +65,8 @@ impl Quic {
             largest_sent_at.filter(|_| is_progress && ack.largest >= self.path.first_on_route)
         {
             self.path.contact.acked_sent_at = self.path.contact.acked_sent_at.max(sent_at);
-            if self.path.rtt.times(sent_at) {
-                self.path.rtt.update(now - sent_at, delay.min(self.path.peer_ack_delay));
+            if sent_at >= self.woke_at && self.path.rtt.times(sent_at) {
+                self.path.rtt.update(now, now - sent_at, delay.min(self.path.peer_ack_delay));
             }
         }
         self.path.contact.on_progress();
@@ -82,9 +82,11 @@ impl Quic {
         if let Some((number, sent)) = newest {
             self.path.written_off = 0;
             // A delay well past the peer's own limit is not to be trusted either way.
-            let delay =
-                Some(delay).filter(|delay| number == ack.largest && *delay <= 2 * self.path.peer_ack_delay);
-            let delay = delay.filter(|delay| !self.waited_on_uplink(sent.at, *delay));
+            let is_timed = number == ack.largest
+                && delay <= 2 * self.path.peer_ack_delay
+                && sent.at >= self.woke_at
+                && !self.waited_on_uplink(sent.at, delay);
+            let delay = is_timed.then_some(delay);
             self.path.controller.on_ack_frame(now, &sent, delay, timestamp.filter(|_| number == ack.largest));
             self.streams.on_congestion_window(self.path.controller.window());
             self.qlog.metrics(

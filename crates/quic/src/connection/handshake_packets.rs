@@ -247,8 +247,10 @@ impl Quic {
         })?;
         if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
             self.path.contact.acked_sent_at = self.path.contact.acked_sent_at.max(sent_at);
-            self.path.rtt.update(arrived - sent_at, delay);
-            self.path.controller.seed_rtt(self.now, self.path.rtt.smoothed());
+            if sent_at >= self.woke_at {
+                self.path.rtt.update(arrived, arrived - sent_at, delay);
+                self.path.controller.seed_rtt(self.now, self.path.rtt.smoothed());
+            }
         }
         // RFC 9002 section 6.2.1.
         if is_progress && is_validated {

@@ -21,7 +21,7 @@ impl Quic {
     /// ends with [`ConnectionError::CannotMove`], and no packet leaves from the new address.
     pub fn network_changed(&mut self, now: Instant) {
         self.advance(now);
-        if !self.is_confirmed() || self.is_closed() {
+        if !(self.is_confirmed() || self.can_escape()) || self.is_closed() {
             return;
         }
         self.move_main_path();
@@ -35,7 +35,13 @@ impl Quic {
     }
 
     pub(super) fn move_main_path(&mut self) {
-        if self.can_move() { self.start_afresh() } else { self.abort(ConnectionError::CannotMove) }
+        if self.can_move() {
+            self.start_afresh()
+        } else if self.can_escape() {
+            self.start_afresh_with_finished()
+        } else {
+            self.abort(ConnectionError::CannotMove)
+        }
     }
 
     /// The path at hand leaves from a new address.

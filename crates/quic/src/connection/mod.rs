@@ -54,6 +54,8 @@ pub struct Quic {
     clock: Clock,
     /// The latest time that the caller has given.
     now: Time,
+    /// When the process last woke from a suspension. The answer to an older packet may have lain unread.
+    woke_at: Time,
     /// TLS has finished.
     established: bool,
     /// No event has told of that yet.
@@ -120,6 +122,7 @@ impl Quic {
             state: State::Open,
             clock: Clock(now),
             now: Time::START,
+            woke_at: Time::START,
             established: false,
             announces_connected: false,
             tls: Some(Box::new(tls)),
@@ -300,7 +303,9 @@ impl Quic {
     /// Takes in the caller's time, which never runs backwards here.
     #[inline]
     fn advance(&mut self, now: Instant) -> Time {
-        self.now = self.now.max(self.clock.time(now));
-        self.now
+        let now = self.now.max(self.clock.time(now));
+        self.notice_suspension(now);
+        self.now = now;
+        now
     }
 }

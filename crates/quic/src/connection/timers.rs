@@ -8,6 +8,9 @@ use crate::error::ConnectionError;
 use crate::path::Probe;
 use crate::time::{Span, Time, earliest};
 
+/// A timer that is this late tells of a suspended process, and not of a busy one.
+const SUSPENSION: Span = Span::from_secs(1);
+
 /// Ends a connection that has been silent for too long (RFC 9000 section 10.1).
 #[derive(Debug)]
 pub(super) struct IdleTimer {
@@ -48,7 +51,19 @@ impl IdleTimer {
 impl Quic {
     /// When [`Quic::handle_timeout`] and [`Quic::poll_transmit`] are next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let due = if self.is_closed() {
+        self.next_timer().map(|due| self.clock.instant(due))
+    }
+
+    /// Call it before the connection's time moves on to `now`.
+    #[inline]
+    pub(super) fn notice_suspension(&mut self, now: Time) {
+        if now >= self.now + SUSPENSION && self.next_timer().is_some_and(|due| now >= due + SUSPENSION) {
+            self.woke_at = now;
+        }
+    }
+
+    fn next_timer(&self) -> Option<Time> {
+        if self.is_closed() {
             self.state.due()
         } else {
             let ours = earliest(self.wake_at, self.idle_deadline());
@@ -56,8 +71,7 @@ impl Quic {
                 earliest(ours, self.loss_timeout()),
                 earliest(self.handshake_timeout(), self.path.validation_deadline()),
             )
-        };
-        due.map(|due| self.clock.instant(due))
+        }
     }
 
     /// Runs the timers that are due.

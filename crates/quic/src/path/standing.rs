@@ -130,15 +130,15 @@ impl Path {
         first.map(|packet| packet.sent.at)
     }
 
-    /// How long an answer may take before urgent frames try another path. It goes by the shortest round trip,
+    /// How long an answer may take before urgent frames try another path. It goes by the shortest recent round trip,
     /// since the smoothed one follows a failing link all the way down.
     pub(crate) fn late_after(&self) -> Span {
-        self.rtt.min() + self.peer_ack_delay + LATE_MARGIN.max(self.rtt.min() / 4)
+        self.rtt.recent_min() + self.peer_ack_delay + LATE_MARGIN.max(self.rtt.recent_min() / 4)
     }
 
     /// The same before all data does. By then a ping that left when the path was late is overdue too.
     pub(crate) fn failing_after(&self) -> Span {
-        (self.late_after() + self.rtt.min() * 5 / 4).max(self.rtt.min() + FAILING_MARGIN)
+        (self.late_after() + self.rtt.recent_min() * 5 / 4).max(self.rtt.recent_min() + FAILING_MARGIN)
     }
 
     pub(crate) fn late_at(&self) -> Option<Time> {

@@ -26,7 +26,8 @@ const EARLY_PING_GAP: Duration = Duration::from_millis(25);
 const UNANSWERED_PINGS: u32 = 3;
 /// A ping is acknowledged at once, so it is overdue this much sooner than other packets.
 const ACK_DELAY: Duration = Duration::from_millis(20);
-/// How long a burst waits for another edge to answer. The client may have entered another tunnel since.
+/// How long a burst waits for another edge to answer, beyond what its own pings are given. The client may have entered
+/// another tunnel since.
 const EVIDENCE_LIFETIME: Duration = Duration::from_millis(1500);
 /// The least time between two hellos that are sent on suspicion alone.
 const BLIND_DIAL_INTERVAL: Duration = Duration::from_secs(30);
@@ -61,6 +62,8 @@ pub(super) struct Suspicion {
 /// Pings leave in bursts: one as the silence begins, and another whenever the radio proves to be back.
 struct Burst {
     began: Instant,
+    /// How long the answer took that set it off. The link may have become that slow since the silent edge was last heard.
+    round_trip: Duration,
     pings: u32,
     next_ping: Instant,
     gap: Duration,
@@ -91,8 +94,16 @@ impl Standby {
 }
 
 impl Burst {
-    fn new(began: Instant) -> Self {
-        Self { began, pings: 0, next_ping: began, gap: FIRST_PING_GAP, pinged_at: None, has_evidence: false }
+    fn new(began: Instant, round_trip: Duration) -> Self {
+        Self {
+            began,
+            round_trip,
+            pings: 0,
+            next_ping: began,
+            gap: FIRST_PING_GAP,
+            pinged_at: None,
+            has_evidence: false,
+        }
     }
 }
 
@@ -120,7 +131,7 @@ impl Suspicion {
             }
         };
         let search = if doubts_udp { search.tcp_first() } else { search };
-        Self { link, began: now, burst: Burst::new(now), search, other }
+        Self { link, began: now, burst: Burst::new(now, Duration::ZERO), search, other }
     }
 
     /// Whether the link has been heard.
@@ -136,17 +147,21 @@ impl Suspicion {
             self.other = Some(link);
         }
         let own = board.vitals(self.link).hearing;
-        for echo in &board.news.echoes {
-            self.on_answer(&own, echo.sent, echo.sent + echo.rtt);
-        }
         self.other.take_if(|other| !board.is_usable(*other));
+        let patience = self.patience(board, &own);
+        let lifetime = EVIDENCE_LIFETIME + patience.max(self.burst.round_trip);
+        for echo in &board.news.echoes {
+            self.on_answer(&own, lifetime, echo.sent, echo.sent + echo.rtt);
+        }
         if let Some(other) = self.other {
             // TCP shows no acknowledgements, so its handshake has to stand for both.
             let Hearing { answered_sent_at: sent, answered_at, transport, .. } = board.vitals(other).hearing;
             let arrived = if transport == Transport::Quic { answered_at } else { sent };
-            if sent >= self.began && board.now < arrived + EVIDENCE_LIFETIME {
-                self.on_answer(&own, sent, arrived);
-                if self.is_proven(board, &own, other) {
+            if sent >= self.began && board.now < arrived + lifetime {
+                self.on_answer(&own, lifetime, sent, arrived);
+                if self.burst.has_evidence
+                    && self.burst.pinged_at.is_some_and(|at| board.is_due(at + patience))
+                {
                     return Some(other);
                 }
             }
@@ -194,7 +209,7 @@ impl Suspicion {
     }
 
     /// Another edge has answered a packet that left at `sent`.
-    fn on_answer(&mut self, own: &Hearing, sent: Instant, arrived: Instant) {
+    fn on_answer(&mut self, own: &Hearing, lifetime: Duration, sent: Instant, arrived: Instant) {
         let burst = &mut self.burst;
         if sent < burst.began {
             return;
@@ -203,20 +218,24 @@ impl Suspicion {
         let counts = if burst.began == self.began {
             arrived < burst.began + own.rtt + BESIDE && !own.is_prone_to_stalls()
         } else {
-            arrived < burst.began + EVIDENCE_LIFETIME
+            arrived < burst.began + lifetime
         };
         if counts || own.transport == Transport::Tcp {
             burst.has_evidence = true;
-        } else if !burst.has_evidence || arrived >= burst.began + EVIDENCE_LIFETIME {
-            *burst = Burst::new(arrived);
+        } else if !burst.has_evidence || arrived >= burst.began + lifetime {
+            *burst = Burst::new(arrived, arrived - sent);
         }
     }
 
-    fn is_proven(&self, board: &mut Board, own: &Hearing, other: LinkId) -> bool {
+    /// How long a burst's pings must go unanswered.
+    fn patience(&self, board: &Board, own: &Hearing) -> Duration {
         // A run of losses can pass for a failure, and should not be enough to send the client to an edge that is sick.
-        let is_poor = board.edges.load(board.target(other).address).is_some_and(Load::is_shut);
-        let wait = if is_poor { 4 * own.answer_time() } else { own.answer_time().saturating_sub(ACK_DELAY) };
-        self.burst.has_evidence && self.burst.pinged_at.is_some_and(|sent| board.is_due(sent + wait))
+        let load = self.other.and_then(|other| board.edges.load(board.target(other).address));
+        if load.is_some_and(Load::is_shut) {
+            4 * own.answer_time()
+        } else {
+            own.answer_time().saturating_sub(ACK_DELAY)
+        }
     }
 }
 

@@ -19,6 +19,9 @@ const LATE_PING_GAP: Span = Span::from_millis(5);
 const ECHO: Span = Span::from_millis(500);
 /// The least time between the pings that try a path which stands by.
 const PROBE_GAP: Span = Span::from_millis(100);
+/// It grows with the path's silence, but only to these while the main path is failing, or is the second choice.
+const LONGEST_PROBE_GAP_IN_NEED: Span = Span::from_millis(500);
+const LONGEST_PROBE_GAP_IF_PREFERRED: Span = Span::from_secs(4);
 /// A path is failing too once its backlog would take `CRAWL_BACKLOG` seconds, if another is `FASTER` times as fast.
 /// One that has not been measured counts as that only beside a path below `CRAWL_RATE` bytes a second.
 const CRAWL_RATE: f64 = 100_000.0;
@@ -74,6 +77,7 @@ impl Quic {
         let now = self.now;
         let Some(second) = self.second_path() else { return };
         let is_failing = self.path.is_failing(now) || self.crawls_beside(second);
+        let is_wanted_back = second.standing.is_on_trial() && self.crawling_rate().is_some();
         let is_preferred = self.rank(second) < self.rank(&self.path);
         let id = second.id;
         self.act_on_lateness();
@@ -86,6 +90,9 @@ impl Quic {
         let is_fit = second.standing.stage == Stage::Open && !second.is_late(now);
         let has_just_answered = doubted_since.is_some_and(|since| second.contact.acked_sent_at >= since)
             && second.rtt.latest() < second.failing_after();
+        // However late that answer was, the main path has yet to give one for a packet that was overdue before.
+        let has_overtaken = second.standing.stage == Stage::Open
+            && self.path.failing_at().is_some_and(|at| second.contact.acked_sent_at >= at);
         // A short stall of a fast path costs less than a move to a slow one.
         let is_worth_waiting_for = is_far_faster(&self.path, second)
             && self.path.failing_at().is_some_and(|at| now < at + PATIENCE_BEFORE_A_SLOW_PATH);
@@ -102,7 +109,7 @@ impl Quic {
             self.settle_paths();
         } else if needs_a_challenge && second.challenge_due().is_none() {
             self.on_path(id, Self::challenge_path);
-        } else if is_fit && has_just_answered && !is_worth_waiting_for {
+        } else if (has_overtaken || is_fit && has_just_answered) && !is_worth_waiting_for {
             self.path.standing.on_failed(now);
             self.resend_oldest(usize::MAX);
             self.make_main(id);
@@ -110,10 +117,15 @@ impl Quic {
             self.make_main(id);
         } else if doubted_since == Some(now) && second.sent.timed_from != Some(now) {
             second.contact.pings = true;
-        } else if is_failing || second.is_late(now) || is_preferred {
+        } else if is_failing || second.is_late(now) || is_preferred || is_wanted_back {
             // Only beside other traffic, so that an idle connection stays silent.
             let silence = second.awaited_since().map_or(Span::ZERO, |since| now - since);
-            let gap = PROBE_GAP.max(if is_failing { silence.min(Span::from_secs(2)) } else { silence } / 4);
+            let mut gap = PROBE_GAP.max(silence / 4);
+            if is_failing || is_wanted_back {
+                gap = gap.min(LONGEST_PROBE_GAP_IN_NEED);
+            } else if is_preferred {
+                gap = gap.min(LONGEST_PROBE_GAP_IF_PREFERRED);
+            }
             second.contact.pings |=
                 second.sent.timed_from.map(|last| last + gap) <= self.path.sent.timed_from;
         }
@@ -160,11 +172,15 @@ impl Quic {
         (path.standing.is_backup(), path.place_among(&self.local_addresses))
     }
 
+    /// The main path's rate, if that is too low for its backlog.
+    fn crawling_rate(&self) -> Option<f64> {
+        let rate = self.path.controller.limited_rate()?;
+        (self.streams.has_waiting() && self.streams.held() as f64 > CRAWL_BACKLOG * rate).then_some(rate)
+    }
+
     fn crawls_beside(&self, second: &Path) -> bool {
-        let Some(rate) = self.path.controller.limited_rate() else { return false };
-        self.streams.has_waiting()
-            && self.streams.held() as f64 > CRAWL_BACKLOG * rate
-            && !second.standing.is_on_trial()
+        let Some(rate) = self.crawling_rate() else { return false };
+        !second.standing.is_on_trial()
             && second.controller.limited_rate().map_or(rate < CRAWL_RATE, |other| other > FASTER * rate)
     }
 

@@ -7,10 +7,11 @@ use crate::connection::Quic;
 use crate::connection::receive::Datagram;
 use crate::packet::{Header, SpaceId};
 use crate::path::{BackOff, Stage};
+use crate::path_id::PathId;
 use crate::time::Time;
 
-/// So many moves to and fro outlast a short stall of both networks. After a longer one either will do.
-const MOST_ESCAPES: u8 = 4;
+/// The wait between moves to and fro doubles so many times. They go on, since only one network may ever return.
+const MOST_DOUBLINGS: u8 = 3;
 
 #[derive(Debug)]
 pub(super) struct Escapes {
@@ -34,7 +35,7 @@ impl Quic {
                 .other_paths()
                 .iter()
                 .all(|path| path.standing.stage == Stage::Unused && path.peer_ids.is_awaited());
-        if !is_stranded || count == MOST_ESCAPES || !self.allows_escapes() {
+        if !is_stranded || !self.allows_escapes() {
             return None;
         }
         let earliest = since + self.path.failing_after() * (1 << count);
@@ -43,10 +44,25 @@ impl Quic {
 
     pub(super) fn escape(&mut self) {
         let Some(multipath) = &mut self.multipath else { return };
-        multipath.escapes = Escapes { since: self.now, count: multipath.escapes.count + 1 };
+        multipath.escapes =
+            Escapes { since: self.now, count: (multipath.escapes.count + 1).min(MOST_DOUBLINGS) };
         let here = self.path.route.addresses.local_ip;
         self.path.route.addresses.local_ip =
             self.local_addresses.iter().copied().find(|ip| Some(*ip) != here);
+        self.start_afresh_with_finished();
+    }
+
+    /// Whether a client may send from a new address now, though not as [`Quic::can_move`] has it: its handshake has
+    /// finished, but the server's answer to that has yet to come.
+    pub fn can_escape(&self) -> bool {
+        self.side.is_client()
+            && self.established
+            && self.path.id == PathId::FIRST
+            && self.allows_escapes()
+            && !(self.is_confirmed() && self.path.peer_ids.has_had_a_spare())
+    }
+
+    pub(in crate::connection) fn start_afresh_with_finished(&mut self) {
         self.start_afresh();
         self.resend_oldest(usize::MAX);
         if let Some(finished) = self.crypto_mut(SpaceId::Handshake) {

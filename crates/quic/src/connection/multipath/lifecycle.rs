@@ -143,7 +143,7 @@ impl Quic {
         if !self.local_addresses.is_empty() && self.can_have_paths() {
             self.start_multipath();
         }
-        if self.is_confirmed() {
+        if self.is_confirmed() || self.can_escape() {
             self.leave_lost_addresses();
         }
         if self.path.standing.has_ended() {
@@ -154,9 +154,7 @@ impl Quic {
         }
         self.on_other_paths(|path| matches!(path.standing.stage, Stage::Ending(_)), Self::abandon_path);
         self.replace_abandoned_paths();
-        if self.is_confirmed() {
-            self.open_missing_path();
-        }
+        self.open_missing_path();
     }
 
     /// Drops the frames that wait to be sent and are out of date, so that their number stays bounded.
@@ -190,18 +188,25 @@ impl Quic {
                 path.standing.end(AbandonReason::AddressGone);
             }
         }
-        if is_lost(&self.path) {
-            if !self.can_move() {
-                self.open_missing_path();
-            }
-            match self.heir() {
-                Some(_) => self.path.standing.end(AbandonReason::AddressGone),
-                None => self.move_path_to(first),
-            }
+        if !is_lost(&self.path) {
+            return;
         }
+        // The server may not yet know of a path that is opening, so that is the heir only for want of an ID to move with.
+        let has_heir = if self.can_move() {
+            self.other_paths().iter().any(|path| path.standing.stage == Stage::Open)
+        } else {
+            self.open_missing_path();
+            self.heir().is_some()
+        };
+        if has_heir { self.path.standing.end(AbandonReason::AddressGone) } else { self.move_path_to(first) }
     }
 
+    /// The main path takes the place of any that is opening there.
     fn move_path_to(&mut self, address: IpAddr) {
+        self.on_other_paths(
+            |path| path.standing.is_live() && path.route.addresses.local_ip == Some(address),
+            |quic| quic.path.standing.end(AbandonReason::AddressGone),
+        );
         self.path.route.addresses.local_ip = Some(address);
         self.move_main_path();
     }
@@ -214,9 +219,11 @@ impl Quic {
         self.path.migration = None;
         self.path.standing.stage = Stage::Abandoning(reason);
         self.control.push(Control::Path(PathControl::Abandon(self.path.id, reason)));
+        // Otherwise a farewell could outrun the heir's first packet, and leave the server with no path.
+        let is_heir_known = self.open_paths() > 0;
         let Some(multipath) = &mut self.multipath else { return };
         match reason {
-            AbandonReason::AddressGone => multipath.farewell = Some(self.path.id),
+            AbandonReason::AddressGone => multipath.farewell = is_heir_known.then_some(self.path.id),
             _ => multipath.reopening.on_failure(self.now),
         }
     }
@@ -267,7 +274,7 @@ impl Quic {
     /// No timer asks for this, so an idle client stays silent.
     fn open_missing_path(&mut self) {
         let Some(multipath) = &self.multipath else { return };
-        if !self.can_have_paths() {
+        if !self.is_confirmed() || !self.can_have_paths() {
             return;
         }
         let has_path = |ip| {

@@ -1,0 +1,91 @@
+//! What a link was like a moment ago must not decide how the client behaves now.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::{Request, Response};
+use larkwire::Body;
+use larkwire_lab::link::{LinkSpec, Rates};
+use tokio::time::{Instant, advance, timeout};
+
+use crate::world::{Phone, Visit, World, get, ok, pass};
+
+pub(crate) async fn swallow(_: Visit, request: Request<Body>) -> Response<Body> {
+    _ = request.into_body().bytes(usize::MAX).await;
+    ok()
+}
+
+pub(crate) fn upload(bytes: usize) -> Request<Body> {
+    Request::post("https://api.test/photos").body(vec![7; bytes].into()).unwrap()
+}
+
+async fn is_served_within(phone: &Phone, seconds: u64) -> bool {
+    timeout(Duration::from_secs(seconds), phone.fetch(get())).await.is_ok_and(|read| read.unwrap().is_ok())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspension_is_no_round_trip_and_does_not_keep_a_phone_at_a_dead_edge() {
+    for seconds in [2, 4, 6, 60] {
+        let mut world = World::new(2, swallow);
+        let phone = world.connected_phone().await;
+        pass(2000).await;
+        let read = phone.fetch(get());
+        phone.radio.suspend_sockets();
+        pass(100).await;
+        world.kill(phone.edge());
+        advance(Duration::from_secs(seconds)).await;
+        pass(1).await;
+        phone.radio.resume_sockets();
+        read.await.unwrap().unwrap();
+        assert!(is_served_within(&phone, 2).await, "after {seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_edge_is_left_though_round_trips_were_long_or_have_become_so() {
+    for (before_ms, after_ms, seconds) in [(1700, 0, 7), (4000, 0, 14), (1700, 1700, 20), (0, 1700, 20)] {
+        let mut world = World::new(2, swallow);
+        let phone = world.connected_phone().await;
+        phone.radio.set_place(move |_| Duration::from_millis(before_ms));
+        for _ in 0..4 {
+            phone.fetch(get()).await.unwrap().unwrap();
+        }
+        phone.radio.set_place(move |_| Duration::from_millis(after_ms));
+        world.kill(phone.edge());
+        assert!(is_served_within(&phone, seconds).await, "from {before_ms} to {after_ms} ms more");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_begins_in_a_tunnel_on_a_lossy_link_is_not_slowed_after_it() {
+    let mut world = World::new(1, swallow);
+    let rates = Rates { up_kbit: 10_000, down_kbit: 10_000 };
+    world.link = LinkSpec { rtt: Duration::from_millis(150), loss: 0.07, rates, ..LinkSpec::clean() };
+    let slow_upload = async |tunnel_ms| {
+        let mut times = join_all((0..20).map(async |_| {
+            let phone = world.connected_phone().await;
+            for _ in 0..10 {
+                phone.fetch(upload(500)).await.unwrap().unwrap();
+                pass(200).await;
+            }
+            phone.radio.set_in_tunnel(tunnel_ms > 0);
+            let photo = phone.fetch(upload(500_000));
+            pass(tunnel_ms).await;
+            phone.radio.set_in_tunnel(false);
+            let left = Instant::now();
+            photo.await.unwrap().unwrap();
+            left.elapsed()
+        }))
+        .await;
+        times.sort();
+        times[17]
+    };
+    let usual = slow_upload(0).await;
+    for tunnel_ms in [1000, 3000, 20_000] {
+        let time = slow_upload(tunnel_ms).await;
+        assert!(
+            time < usual + Duration::from_millis(1500),
+            "{time:?} after {tunnel_ms} ms, against {usual:?}"
+        );
+    }
+}
