@@ -116,13 +116,16 @@ fn key(row: &Row<'_>) -> Result<Vec<u8>> {
 fn outcome(row: &Row<'_>, status: u16) -> Result<Resolution> {
     let (body, is_json) = match row.field("body")? {
         Some(Field::Json(source)) if source.starts_with(['{', '[']) => (source, true),
-        _ if row.word("body")?.is_none() => return Ok(Resolution::RanUnstored(status)),
+        Some(Field::Text(text)) => (utf8("body", text)?, false),
+        _ if row.word("body")?.is_none() => match status {
+            204 | 205 => ("", false),
+            _ => return Ok(Resolution::RanUnstored(status)),
+        },
         Some(Field::Inexact(_, how)) => {
             bail!(
                 "its `body` may be {how}, which this form of file does not tell; export JSON, or CSV with empty fields for nulls"
             )
         }
-        Some(Field::Text(text)) => (utf8("body", text)?, false),
         _ => (row.text("body")?.unwrap_or_default(), false),
     };
     let kind = row.text("content_type")?.or(is_json.then_some("application/json"));
@@ -150,7 +153,8 @@ fn check_is_text(body: &str, kind: Option<&str>) -> Result<()> {
     let essence = kind.split(';').next().unwrap_or(kind).trim().to_ascii_lowercase();
     ensure!(essence.contains('/'), "its `content_type` is {kind:?}, and no media type; leave a null empty");
     ensure!(
-        !(essence.ends_with("/json") || essence.ends_with("+json"))
+        body.is_empty()
+            || !(essence.ends_with("/json") || essence.ends_with("+json"))
             || serde_json::from_str::<IgnoredAny>(body.trim_start_matches('\u{feff}')).is_ok(),
         "its `body` is not the JSON that its `content_type` says, so it may be encoded or cut; export it whole, as text"
     );

@@ -332,3 +332,12 @@ async fn the_flag_names_the_host_of_a_users_record() {
         .unwrap();
     assert_eq!(desk.ledger.status(&of_user("bob", "17")).await, Ok(RAN));
 }
+
+#[tokio::test]
+async fn a_response_that_is_known_to_be_empty_is_replayed() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    desk.reconcile(&json!({"key": A, "status": 201, "body": ""}).to_string(), "").await.unwrap();
+    desk.reconcile(&format!("key,status,body\n{B},204,\n"), "").await.unwrap();
+    let no_content = Status::Completed(Response { status: 204, headers: vec![], body: "".into() });
+    assert_eq!(desk.statuses([A, B]).await, [receipt("", false), no_content]);
+}

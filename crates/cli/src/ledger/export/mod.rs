@@ -23,6 +23,8 @@ pub(super) enum Field<'a> {
     Text(&'a [u8]),
     /// Text that the file's form may have changed, as by padding or escapes, and how.
     Inexact(&'a [u8], &'static str),
+    /// A table's blank cell, which may be a null.
+    Blank,
     /// The source of a JSON value that is not a string.
     Json(&'a str),
     /// The file's last bytes, with no line end after them.
@@ -75,7 +77,7 @@ impl<'a> Row<'a> {
     /// A field without the spaces around it, unless it is missing or empty.
     pub(super) fn word(&self, name: &str) -> Result<Option<&'a [u8]>> {
         Ok(match self.field(name)? {
-            None | Some(Field::Json("null")) => None,
+            None | Some(Field::Blank | Field::Json("null")) => None,
             Some(Field::Text(text) | Field::Inexact(text, _)) => {
                 Some(text.trim_ascii()).filter(|text| !text.is_empty())
             }

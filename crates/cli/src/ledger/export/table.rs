@@ -102,6 +102,7 @@ impl Form {
                     .context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
                 ensure!(cells.len() == names.len(), "it has {} fields, and not {}", cells.len(), names.len());
                 let field = |(cell, is_quoted): (&'a [u8], bool)| match cell {
+                    _ if cell.trim_ascii().is_empty() => Field::Blank,
                     _ if *is_padded => Field::Inexact(cell, "padded with spaces"),
                     _ if !is_quoted && is_null(cell) => Field::Inexact(cell, "a null"),
                     _ if self.quotes => Field::Text(cell),
