@@ -9,10 +9,11 @@ as it begins, unless a write or a purge of that name is under way. It loses the 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | Finding all spellings | An index from names to keys, which each slot leaves as it is dropped. Hits do not read it, and keys keep the text that 0.4.0 hands over. | A generation in a slot of its own: each hit would fold its URL and look twice, and removed bodies would keep their memory. A fixed table of generations by hash, where writes would keep removing strangers. |
-| A write of unknown outcome | Store nothing for 60 s. A backend's 202, 502 or 504 counts as one, and so does a client's leaving. | Removing again after that time, which serves the old body until then. |
+| A write of unknown outcome | Store nothing for 60 s. A backend's 202, 502 or 504 counts as one, and so does a stream that its client cancels. | Removing again after that time, which serves the old body until then. |
 | A route whose cache is off | Its writes remove too. | Purging at each reload, which misses the requests that are under way. |
 | A range of what cannot be stored | Cut it from the one response. | Passing the 200 on, which is valid, but sends a phone all of an archive. |
 
 One second request remains. If the edge's own condition gets a 304 that names another response, there is nothing to give the client. That read has not run, so it is sent as it came.
 
 **Limits.** During a take-over, a write on a route with no cache is reported to the other edge only if it removed something. An heir does not learn of the 60 s that began before it did.
+Whoever may write a URL can keep it out of the cache with one cancelled stream a minute.

@@ -26,6 +26,8 @@ pub(crate) struct Write {
     /// `None` once it has ended.
     target: Option<Key>,
     is_route_cached: bool,
+    /// Whether another of its kind sees it to its end.
+    is_followed: bool,
 }
 
 /// The body of a write's response. Its last frame waits until the write has ended.
@@ -45,16 +47,18 @@ enum Stage {
 
 impl Write {
     pub(super) fn new(store: Arc<Store>, target: Key, is_route_cached: bool) -> Self {
-        Self { store, target: Some(target), is_route_cached }
+        Self { store, target: Some(target), is_route_cached, is_followed: false }
     }
 
-    /// Has `call` end it, which may outlast the client. To a client that leaves, the outcome is unknown from then on.
+    /// Has `call` end it, which may outlast the client. A client that leaves may read next, so that removes too.
     pub(crate) async fn run<F: Future<Output = Answer>>(mut self, call: impl FnOnce(Self) -> F) -> Answer {
         let at_backend = Self {
             store: self.store.clone(),
             target: self.target.clone(),
             is_route_cached: self.is_route_cached,
+            is_followed: false,
         };
+        self.is_followed = true;
         let answer = call(at_backend).await;
         self.target = None;
         answer
@@ -104,7 +108,8 @@ impl Write {
 
 impl Drop for Write {
     fn drop(&mut self) {
-        let _spreads_by_itself = self.conclude(Effect::Unsettled);
+        let effect = if self.is_followed { Effect::Over } else { Effect::Unsettled };
+        let _spreads_by_itself = self.conclude(effect);
     }
 }
 

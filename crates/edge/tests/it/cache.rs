@@ -291,6 +291,8 @@ async fn a_write_that_may_have_run_removes_its_targets_response() {
     rig.miss("/t", &[], PUBLIC, "old").await;
     unanswered.respond(response(200, "x: y", "")).await;
     rig.0.metric("larkwire_cache_bytes 0").await;
+    rig.miss("/t", &[], PUBLIC, "new").await;
+    assert_eq!(rig.hit("/t", &[]).await.body, "new");
 }
 
 #[tokio::test]
