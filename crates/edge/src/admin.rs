@@ -1,6 +1,7 @@
 //! Metrics, health, readiness and purges, over plain HTTP on the admin address.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
@@ -23,6 +24,7 @@ use crate::running::Running;
 
 const PURGE_FORM: &str =
     "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
+const PURGE_CREDENTIAL: &str = "send `authorization: Bearer TOKEN` with the token in `purge_token_file`, or if none is set purge over loopback\n";
 
 /// Accepts until it is dropped. Its `connections` outlast it.
 pub(crate) async fn serve(
@@ -31,13 +33,13 @@ pub(crate) async fn serve(
     connections: &mut JoinSet<hyper::Result<()>>,
 ) -> Infallible {
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             // Most likely the process is out of file descriptors, so trying again at once would spin.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
         let edge = edge.clone();
-        let service = service_fn(move |request| respond(request, edge.clone()));
+        let service = service_fn(move |request| respond(request, peer.ip(), edge.clone()));
         connections.spawn(
             http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
         );
@@ -45,7 +47,11 @@ pub(crate) async fn serve(
     }
 }
 
-async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Response<String>, Infallible> {
+async fn respond(
+    request: Request<Incoming>,
+    peer: IpAddr,
+    edge: Arc<Running>,
+) -> Result<Response<String>, Infallible> {
     let (status, text) = match request.uri().path() {
         "/metrics" => (StatusCode::OK, metrics(&edge).await),
         "/health" => (StatusCode::OK, "alive\n".into()),
@@ -54,6 +60,9 @@ async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Respo
         "/ready" if edge.is_stopping() => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
         "/ready" => (StatusCode::OK, "ready\n".into()),
         "/purge" if request.method() != Method::POST => (StatusCode::METHOD_NOT_ALLOWED, PURGE_FORM.into()),
+        "/purge" if !edge.purgers.lock().admit(peer, request.headers()) => {
+            (StatusCode::FORBIDDEN, PURGE_CREDENTIAL.into())
+        }
         "/purge" => match purge_scope(request.uri().query().unwrap_or_default()) {
             Some(scope) => (StatusCode::OK, format!("purged {}\n", edge.cache.purge(scope).await)),
             None => (StatusCode::BAD_REQUEST, PURGE_FORM.into()),

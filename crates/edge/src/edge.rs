@@ -232,6 +232,7 @@ impl Edge {
             disk,
             payments,
             metrics,
+            purgers: config.purgers.into(),
             key_rules: key_rules.into(),
             setup: Setup::new(&config.tls).into(),
             draining: CancellationToken::new(),
@@ -315,6 +316,7 @@ impl Edge {
         self.running.server.set_tls(config.tls.clone());
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
         install_routes(config, workers, backends, rate_limits, disk, metrics);
+        *self.running.purgers.lock() = config.purgers;
         *self.running.key_rules.lock() = key_rules(config);
         self.running.directory.follow(config);
         self.running.announce();

@@ -32,6 +32,7 @@ mod metrics;
 mod payments;
 mod progress;
 mod proxy;
+mod purgers;
 mod rate_limit;
 mod refusal;
 mod routes;

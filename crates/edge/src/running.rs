@@ -15,6 +15,7 @@ use crate::directory::Served;
 use crate::metrics::{Metrics, Setup};
 use crate::payments::Payments;
 use crate::proxy::Live;
+use crate::purgers::Purgers;
 use crate::rate_limit::RateLimits;
 use crate::spool::Disk;
 
@@ -24,6 +25,7 @@ pub(crate) struct Running {
     pub(crate) backends: Backends,
     pub(crate) rate_limits: RateLimits,
     pub(crate) cache: Cache,
+    pub(crate) purgers: Mutex<Purgers>,
     pub(crate) directory: Served,
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
-use http::header::AUTHORIZATION;
 use jsonwebtoken::Validation;
 use larkwire::BoxError;
 use quick_cache::sync::Cache;
@@ -19,6 +18,7 @@ use serde_json::{Map, Value};
 use toml::Spanned;
 
 use crate::head::Head;
+use crate::headers::bearer_token;
 use crate::key_set::{self, PublicKey};
 
 const DEFAULT_CLAIM: &str = "sub";
@@ -139,11 +139,6 @@ fn user_id(claim: &RawValue) -> Option<String> {
         Value::Number(_) => Some(claim.get().into()),
         _ => None,
     }
-}
-
-fn bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 /// As they are written, since a float would make two large numbers one.

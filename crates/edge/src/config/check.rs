@@ -17,6 +17,7 @@ use super::{
     BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
     RouteSettings, STATE_REFUSALS,
 };
+use crate::purgers::Purgers;
 use crate::users::Users;
 
 /// Where settings came from, to resolve their paths and to place their errors.
@@ -69,6 +70,10 @@ impl Source<'_> {
             listed_as: listed_as.transpose()?,
             qlog_dir: qlog_dir.transpose()?,
             spool_dir: self.spool_dir(&file),
+            purgers: match &file.purge_token_file {
+                Some(path) => self.read(path, Purgers::with_token_in)?,
+                None => Purgers::Loopback,
+            },
             pools,
             routes,
             settings: file,

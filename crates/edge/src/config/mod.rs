@@ -28,6 +28,7 @@ pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings};
 use self::values::{CacheBudget, Prefix, RefusedStatus};
 pub(crate) use self::values::{Header, host_name};
+use crate::purgers::Purgers;
 use crate::users::Users;
 
 /// The choice that only an operator can make.
@@ -48,6 +49,7 @@ pub struct Config {
     listed_as: Option<larkwire::directory::file::Address>,
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
+    pub(crate) purgers: Purgers,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
     pub(crate) routes: Vec<RouteConfig>,
     /// The settings that need no more work.

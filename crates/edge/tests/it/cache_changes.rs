@@ -1,7 +1,7 @@
 //! Only a fetch that began after a resource's last change may store it.
 
 use crate::cache::{CACHED, PUBLIC, Rig, response};
-use crate::support::{Answer, config, get, one_route, payment, request};
+use crate::support::{Answer, config, get, one_route, payment, request, round_trip};
 
 const DONE: &str = "HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n";
 
@@ -104,4 +104,22 @@ async fn a_write_counts_while_its_routes_cache_is_off() {
     rig.forward(request("PUT", "/t", &[], "new"), DONE).await;
     rig.0.edge.reload(&config(rig.0.folder.path(), &one_route(&[&rig.1.url], CACHED))).unwrap();
     rig.miss("/t", &[], PUBLIC, "new").await;
+}
+
+#[tokio::test]
+async fn a_purge_needs_the_token_once_there_is_one() {
+    let mut rig = Rig::start().await;
+    rig.miss("/t", &[], PUBLIC, "tile").await;
+    std::fs::write(rig.0.folder.path().join("token"), "\u{feff}0123456789abcdef\r\n").unwrap();
+    let settings = format!("purge_token_file = 'token'\n{}", one_route(&[&rig.1.url], CACHED));
+    rig.0.edge.reload(&config(rig.0.folder.path(), &settings)).unwrap();
+    for (field, expected) in [
+        ("x: y", "403 Forbidden"),
+        ("authorization: Bearer 0123456789abcde", "403 Forbidden"),
+        ("authorization: Bearer 0123456789abcdef", "purged 1"),
+    ] {
+        let tcp = tokio::net::TcpStream::connect(rig.0.edge.admin_addr()).await.unwrap();
+        let answer = round_trip(tcp, &format!("POST /purge?prefix=/ HTTP/1.0\r\n{field}\r\n\r\n")).await;
+        assert!(answer.contains(expected), "{field}: {answer}");
+    }
 }

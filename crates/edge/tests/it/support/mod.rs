@@ -271,7 +271,10 @@ pub(crate) fn client_tls(folder: &Path) -> ClientTls {
     ClientTls::from_pem_file(folder.join("cert.pem")).unwrap()
 }
 
-async fn round_trip(mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin, request: &str) -> String {
+pub(crate) async fn round_trip(
+    mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin,
+    request: &str,
+) -> String {
     stream.write_all(request.as_bytes()).await.unwrap();
     stream.flush().await.unwrap();
     let mut response = String::new();
