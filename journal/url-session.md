@@ -10,8 +10,8 @@ run, and its source was read for each point below. Nothing has met Apple's. Bran
 | It does this | So |
 | --- | --- |
 | After a 401 with `Basic`, it sends the request again through curl, or never finishes | That header is hidden from it. A payment would have left as a plain POST |
-| `suspend` calls `stopLoading`, and `resume` calls `startLoading` again | A second start fails, unless it is a read of which the app has nothing. A write would have run twice |
-| A completion handler gets only the last `didLoad` | A body is handed over whole, unless it is a declared stream |
+| `suspend` calls `stopLoading`, and `resume` calls `startLoading` again | A task has one exchange, whose news is held while it is suspended. At first a second start failed or sent a read again, which doubled bodies |
+| A completion handler gets only the last `didLoad` | A body is handed over whole, unless it is a declared stream that a delegate reads |
 | An upload task's body is not in its request | It is refused. It would have been sent empty |
 | A download task and `wasRedirectedTo` crash | The first is refused, and redirects are followed inside the protocol |
 | Copying a request drops its protocol properties | See below |
@@ -25,4 +25,24 @@ run, and its source was read for each point below. Nothing has met Apple's. Bran
 - **A payment's redirect goes to the app,** as in OkHttp. A follow-up that failed would read as the payment's failure. A plain write's follow-up can fail only as unknown.
 - **gzip is unpacked in Rust.** `URLSession` apps get it unasked, and a protocol's bytes are passed on as they are. Asking for no coding would cost JSON its compression.
 - **A body's stream is read on a queue.** We first polled `hasBytesAvailable`, so that a cancel could free everything. That adds up to 16 ms to a message and wakes an idle
-  phone. We also blamed it for a hang, wrongly: the test's backend could not take an empty body. A blocked read now keeps its thread after a cancel, until the app writes or closes.
+  phone. We also blamed it for a hang, wrongly: the test's backend could not take an empty body. On Linux polling would not help either: a file's stream always claims to have bytes. There a cancel interrupts the read with a signal.
+
+## Reading what Foundation keeps private
+
+The outside test of the bindings found four bugs with one cause: the protocol guessed what only its task knows. It took the session's settings from the
+configuration that `install` saw, spoke from any thread, called delegates off their queue, and took a session's delegate for the reader of every task.
+
+| Option | Result |
+| --- | --- |
+| Copy the configuration in `install` | Settings made after `install` are lost, and a copy's session still sends the first one's token |
+| Have `install` make the session | Every app must change, a library that makes its own session cannot be used, and `session.configuration` still leaks the class into other sessions |
+| A lock of our own around the client | Foundation's own writes to its table of tasks do not take it |
+| Ask the task | Chosen. `TaskContext.swift` has all of it: `Mirror` on Linux, and the key `session` on Apple's systems, which we have not run |
+
+A later Foundation may hide any of these. Then nothing is guessed. With no session or queue, a request goes to the system, or is refused if it is a payment or has pins.
+With no known reader, a body comes whole.
+
+Linux chooses a protocol before it has the task. So the protocol itself hands on to the next class what it would have declined.
+
+Speaking on Foundation's queue brings one fault of the stock session with it. In 6.0, `cancel()` waits for that queue, so cancelling `data(for:)` just as it completes can
+deadlock. Foundation mended that in its commit c5022dea. Before, the same race crashed.

@@ -3,7 +3,7 @@
 # With `time` it times them beside the Rust client instead. By default it runs all but Swift.
 #
 # LARKWIRE names a binary to use as the edge, in place of building one.
-# `test.sh install` fetches all that Python and Kotlin need, and tests nothing.
+# `test.sh install` fetches all that the tests need, after which they need no network.
 # It installs what is missing: JNA, gRPC and OkHttp 3.13 with apt, later OkHttps, Retrofit and R8 with npm, and kotlinc
 # with micromamba.
 # Debian 12 has no Swift, so without swiftc it unpacks Debian 13's into $SWIFT_ROOT, which takes 3 GB and needs root.
@@ -170,28 +170,45 @@ run_ride() {
     each in_city "${allures[@]/#/grpc@}" "${allures[@]/#/ride@}"
 }
 
+swift_root=${SWIFT_ROOT:-$tools/swift}
+command -v swiftc >/dev/null && swift_root=/
+
+# Only a whole tree gets its name, and one run makes it while the others wait.
+install_swift() (
+    has_swift() { [[ $swift_root == / || -e $swift_root/usr/bin/swiftc || -L $swift_root/usr/bin/swiftc ]]; }
+    has_swift && exit
+    mkdir -p "$(dirname "$swift_root")"
+    exec 9>"$swift_root.lock" && flock 9
+    has_swift && exit
+    install debootstrap
+    rm -rf --one-file-system "$swift_root.part"
+    unshare --mount debootstrap --variant=minbase --include=swiftlang,swiftlang-dev,libc6-dev,libstdc++-14-dev \
+        trixie "$swift_root.part" >/dev/null
+    mv -T "$swift_root.part" "$swift_root"
+)
+
 run_swift() {
-    local programs=(tests/*.swift) folder=$work/swift inside=() sources
+    install_swift
+    local programs=(tests/*.swift) sources
     $timing && programs=(timing/Timing.swift)
-    cp "${programs[@]}" "$folder"
-    sources=("$folder"/*.swift)
-    if ! command -v swiftc >/dev/null; then
-        local root=${SWIFT_ROOT:-$tools/swift}
-        if [[ ! -e $root/usr/bin/swiftc && ! -L $root/usr/bin/swiftc ]]; then
-            install debootstrap
-            debootstrap --variant=minbase --include=swiftlang,swiftlang-dev,libc6-dev,libstdc++-14-dev \
-                trixie "$root" >/dev/null
-        fi
-        folder=/larkwire inside=(unshare --root="$root" --mount-proc)
-        rm -rf "${root:?}$folder" && cp -R "$work/swift" "$root$folder"
-    fi
-    "${inside[@]}" swiftc -O -parse-as-library "${sources[@]/#"$work/swift"/$folder}" -o "$folder/main" \
-        -Xcc -fmodule-map-file="$folder/LarkwireFFI.modulemap" -L "$folder" -llarkwire_mobile
-    against_edge "${inside[@]}" env LD_LIBRARY_PATH="$folder" "$folder/main"
+    cp "${programs[@]}" "$work/swift"
+    sources=("$work"/swift/*.swift)
+    mkdir -p "$work/swift/certs" "$swift_root/etc/ssl"
+    # The mounts are this run's own. With them, the stock URLSession trusts the edge too.
+    # shellcheck disable=SC2016
+    local inside=(unshare --map-root-user --mount bash -ec '
+        echo "${ROOT_PEM:-}" >"$1/certs/ca-certificates.crt"
+        for place in mnt etc/ssl; do mount --bind "$1" "$0/$place"; done
+        mount --rbind /proc "$0/proc"
+        export HOME=/mnt TMPDIR=/mnt XDG_CACHE_HOME=/mnt LD_LIBRARY_PATH=/mnt no_proxy="*"
+        exec unshare --root="$0" --wd=/mnt "${@:2}"' "$swift_root" "$work/swift")
+    "${inside[@]}" swiftc -O -wmo -parse-as-library "${sources[@]##*/}" -o main \
+        -Xcc -fmodule-map-file=/mnt/LarkwireFFI.modulemap -L . -llarkwire_mobile
+    against_edge "${inside[@]}" ./main
 }
 
 install openssl iproute2
-if [[ $1 == install ]]; then install_kotlin; exit; fi
+if [[ $1 == install ]]; then install_kotlin; install_swift; exit; fi
 [[ -n ${LARKWIRE:-} ]] || cargo build -q -p larkwire-cli --profile $profile
 ./generate.sh "$work" $profile
 if $timing; then

@@ -4,30 +4,45 @@ import Foundation
 import FoundationNetworking
 #endif
 
-/// Speaks to a protocol's client in order, on the thread that it expects, and not after `stop`.
+/// Speaks to a protocol's client in order, where `startLoading` was called, and not after `stop`.
 final class Delivery: @unchecked Sendable {
+    private typealias News = (URLProtocolClient, URLProtocol) -> Void
+
     private struct State {
         var isStopped = false
-        var hasBegun = false
+        var untold: [News] = []
         var work: Task<Void, Never>?
     }
 
+    /// Linux's Foundation 6.0 gives a completion handler only the last piece of a body.
+    let takesPieces: Bool
     private weak var loader: URLProtocol?
     private let state = Locked(State())
-    #if !canImport(FoundationNetworking)
+    #if canImport(FoundationNetworking)
+    private let queue: DispatchQueue?
+    #else
     private let runLoop: CFRunLoop = CFRunLoopGetCurrent()
     private let modes = Set([RunLoop.Mode.default, RunLoop.current.currentMode ?? .default]).map(\.rawValue)
     #endif
 
     /// Call it from `startLoading`.
-    init(to loader: URLProtocol) { self.loader = loader }
+    init(to loader: URLProtocol) {
+        self.loader = loader
+        takesPieces = isAppleFoundation || loader.request.isStream && loader.task?.isReadByDelegate == true
+        #if canImport(FoundationNetworking)
+        queue = loader.task?.loadingQueue
+        #endif
+    }
 
     var task: URLSessionTask? { loader?.task }
 
-    /// Whether the app has been given a response.
-    var hasBegun: Bool { state.with { $0.hasBegun } }
+    /// Apple's Foundation starts a new protocol after each redirect.
+    var followsRedirect: Bool {
+        guard let first = task?.originalRequest, let request = loader?.request else { return false }
+        return first.url != request.url || first.httpMethod != request.httpMethod
+    }
 
-    var hasDataDelegate: Bool { delegateOnLinux?.delegate is URLSessionDataDelegate }
+    private var followsWrite: Bool { followsRedirect && task?.originalRequest?.isRead == false }
 
     func start(_ work: @escaping () async -> Void) {
         state.with { $0.work = Task { await work() } }
@@ -41,20 +56,45 @@ final class Delivery: @unchecked Sendable {
         work?.cancel()
     }
 
+    /// Tells all that is waiting, unless the task is suspended. Call it only where `startLoading` is called.
+    func resume() {
+        while let loader, let client = loader.client, isAppleFoundation || loader.task?.state ?? .running == .running,
+              let news = state.with({ $0.isStopped || $0.untold.isEmpty ? nil : $0.untold.removeFirst() }) {
+            news(client, loader)
+        }
+    }
+
     func begin(_ response: HTTPURLResponse) {
-        state.with { $0.hasBegun = true }
         tell { $0.urlProtocol($1, didReceive: response, cacheStoragePolicy: .notAllowed) }
     }
 
-    func load(_ data: Data) { tell { $0.urlProtocol($1, didLoad: data) } }
+    /// Waits until it has been told, so that a suspended task's body does not pile up.
+    func load(_ data: Data) async {
+        let _: Void? = await answer { reply in
+            tell {
+                $0.urlProtocol($1, didLoad: data)
+                reply(())
+            }
+        }
+    }
 
     func finish() { tell { $0.urlProtocolDidFinishLoading($1) } }
 
-    func fail(_ outcome: RequestError) {
+    /// - Parameter hasWritten: A server has answered a write of this task, so no failure says that nothing ran.
+    func fail(_ failure: Error, hasWritten: Bool = false) {
+        var outcome = failure as? RequestError ?? .Cancelled
+        if case .NotProcessed(let kind, let reason) = outcome, let request = loader?.request,
+           hasWritten || followsWrite || request.declaresHandle {
+            outcome = .OutcomeUnknown(kind: kind, reason: reason, handle: request.payment)
+        }
         var info: [String: Any] = [URLError.outcomeKey: outcome, NSLocalizedDescriptionKey: outcome.explanation]
         info[NSURLErrorFailingURLErrorKey] = loader?.request.url
         let error = URLError(outcome.urlErrorCode, userInfo: info)
-        tell { $0.urlProtocol($1, didFailWithError: error) }
+        tell {
+            $0.urlProtocol($1, didFailWithError: error)
+            // Linux's Foundation would leave its `send` and `receive` waiting.
+            if !isAppleFoundation { ($1.task as? URLSessionWebSocketTask)?.cancel(with: .abnormalClosure, reason: nil) }
+        }
     }
 
     /// Has Apple's Foundation ask the app about a redirect. It then stops this protocol, or waits for `begin`.
@@ -62,7 +102,7 @@ final class Delivery: @unchecked Sendable {
         tell { $0.urlProtocol($1, wasRedirectedTo: next, redirectResponse: response) }
     }
 
-    /// What the app wants in place of `next`. Linux's Foundation cannot ask it for a protocol, nor name the session.
+    /// What the app wants in place of `next`. Linux's Foundation cannot ask it for a protocol.
     func approve(_ next: URLRequest, after response: HTTPURLResponse) async -> URLRequest? {
         guard let task, let delegate = delegateOnLinux else { return next }
         return await answer { reply in
@@ -89,9 +129,10 @@ final class Delivery: @unchecked Sendable {
 
     private var delegateOnLinux: LinuxDelegate? {
         #if canImport(FoundationNetworking)
-        task?.delegate.map(LinuxDelegate.init)
+        guard let delegate = task?.delegate, let session = task?.owningSession else { return nil }
+        return LinuxDelegate(delegate: delegate, session: session)
         #else
-        nil
+        return nil
         #endif
     }
 
@@ -102,14 +143,12 @@ final class Delivery: @unchecked Sendable {
         return nil
     }
 
-    private func tell(_ news: @escaping (URLProtocolClient, URLProtocol) -> Void) {
-        let unlessStopped = { [self] in
-            if !state.with({ $0.isStopped }), let loader, let client = loader.client { news(client, loader) }
-        }
+    private func tell(_ news: @escaping News) {
+        state.with { $0.untold.append(news) }
         #if canImport(FoundationNetworking)
-        unlessStopped()
+        queue?.async { self.resume() }
         #else
-        CFRunLoopPerformBlock(runLoop, modes as CFArray, unlessStopped)
+        CFRunLoopPerformBlock(runLoop, modes as CFArray) { self.resume() }
         CFRunLoopWakeUp(runLoop)
         #endif
     }
@@ -118,21 +157,26 @@ final class Delivery: @unchecked Sendable {
 /// Apple's delegates have optional methods, so these calls compile only on Linux.
 private struct LinuxDelegate {
     let delegate: URLSessionTaskDelegate
+    let session: URLSession
 
     func ask(_ task: URLSessionTask, willPerformHTTPRedirection response: HTTPURLResponse, newRequest: URLRequest, _ reply: @escaping @Sendable (URLRequest?) -> Void) {
         #if canImport(FoundationNetworking)
-        delegate.urlSession(.shared, task: task, willPerformHTTPRedirection: response, newRequest: newRequest, completionHandler: reply)
+        session.delegateQueue.addOperation {
+            delegate.urlSession(session, task: task, willPerformHTTPRedirection: response, newRequest: newRequest, completionHandler: reply)
+        }
         #endif
     }
 
     func ask(_ task: URLSessionTask, didReceive challenge: URLAuthenticationChallenge, _ sender: ChallengeSender) {
         #if canImport(FoundationNetworking)
-        delegate.urlSession(.shared, task: task, didReceive: challenge) { disposition, credential in
-            switch disposition {
-            case .useCredential: sender.reply(credential)
-            case .performDefaultHandling: sender.performDefaultHandling(for: challenge)
-            case .rejectProtectionSpace: sender.reply(nil)
-            case .cancelAuthenticationChallenge: sender.cancel(challenge)
+        session.delegateQueue.addOperation {
+            delegate.urlSession(session, task: task, didReceive: challenge) { disposition, credential in
+                switch disposition {
+                case .useCredential: sender.reply(credential)
+                case .performDefaultHandling: sender.performDefaultHandling(for: challenge)
+                case .rejectProtectionSpace: sender.reply(nil)
+                case .cancelAuthenticationChallenge: sender.cancel(challenge)
+                }
             }
         }
         #endif

@@ -7,60 +7,54 @@ import FoundationNetworking
 /// One task's request, and those that follow from it.
 final class Exchange {
     private static let mostFollowUps = 20
-    /// Apple's Foundation turns every body into a stream. One of up to this is read back, so that it can follow a 307.
+    /// Apple's Foundation turns every body into a stream. One of up to this is kept, so that it can follow a 307.
     private static let mostBodyInMemory = 8 << 20
 
     private let installation: Installation
+    private let configuration: URLSessionConfiguration
     private let delivery: Delivery
     private var request: URLRequest
-    /// A server has answered a write of this task, so no later failure says that nothing ran.
-    private var hasWritten: Bool
+    private var hasWritten = false
 
-    private var configuration: URLSessionConfiguration { installation.configuration }
     private var cookies: HTTPCookieStorage? { request.httpShouldHandleCookies ? configuration.httpCookieStorage : nil }
-    private var isStream: Bool { request.value(forHTTPHeaderField: "larkwire-stream") == "?1" }
+    private var timeoutMs: Int64 {
+        let limit = request.hasOwnTimeout ? request.timeoutInterval : configuration.timeoutIntervalForRequest
+        return Int64(exactly: (max(limit, 0) * 1000).rounded(.up)) ?? 0
+    }
 
-    init(_ installation: Installation, request: URLRequest, delivery: Delivery) {
+    init(_ installation: Installation, _ configuration: URLSessionConfiguration, request: URLRequest, delivery: Delivery) {
         self.installation = installation
+        self.configuration = configuration
         self.delivery = delivery
         self.request = request
-        let first = delivery.task?.originalRequest ?? request
-        let isFirst = first.url == request.url && first.httpMethod == request.httpMethod
-        hasWritten = !isFirst && !first.isRead
-        for (name, value) in isFirst ? configuration.httpAdditionalHeaders ?? [:] : [:] {
-            if let name = name as? String, request.value(forHTTPHeaderField: name) == nil {
-                self.request.setValue("\(value)", forHTTPHeaderField: name)
-            }
+        for (name, value) in delivery.followsRedirect ? [:] : configuration.httpAdditionalHeaders ?? [:] {
+            if let name = name as? String { self.request.setDefault("\(value)", for: name) }
         }
     }
 
     func run(onCall: (Call) -> Void) async {
-        let payment = request.payment
         do {
             try check()
-            try await takeBodyIntoMemory()
             var failures = 0
             for _ in 0...Self.mostFollowUps {
                 try Task.checkCancellation()
+                let own = ownCookies
+                let source = source()
                 let call = try start()
                 onCall(call)
-                guard let next = try await whileUploading(call, { try await answer(call, &failures) }) else { return }
+                let next = try await whileUploading(source, to: call) { try await answer(call, source, own, &failures) }
+                guard let next else { return }
                 request = next
             }
             throw RequestError.OutcomeUnknown(kind: .server, reason: "too many redirects or passwords", handle: nil)
-        } catch RequestError.NotProcessed(let kind, let reason) where hasWritten || request.declaresHandle {
-            delivery.fail(.OutcomeUnknown(kind: kind, reason: reason, handle: payment))
         } catch {
-            delivery.fail(error as? RequestError ?? .Cancelled)
+            delivery.fail(error, hasWritten: hasWritten)
         }
     }
 
     private func check() throws {
         if request.declaresHandle && request.payment == nil {
             throw refusal("the header larkwire-handle is damaged: set the request's `payment` instead")
-        }
-        if installation.limitsNetworks(request) {
-            throw refusal("Larkwire cannot keep a request off cellular, expensive or constrained networks: allow them all")
         }
         let showsBody = isAppleFoundation && (request.httpBody != nil || request.httpBodyStream != nil)
         if delivery.task is URLSessionUploadTask && !request.isRead && !showsBody {
@@ -71,21 +65,21 @@ final class Exchange {
         }
     }
 
-    private func takeBodyIntoMemory() async throws {
-        guard let stream = request.httpBodyStream, !isStream,
-              let length = request.value(forHTTPHeaderField: "Content-Length").flatMap({ Int($0) }), length <= Self.mostBodyInMemory
-        else { return }
-        var body = Data()
-        do {
-            for try await piece in StreamPieces(stream) {
-                body += piece
-                if body.count > length { break }
-            }
-        } catch {
-            throw refusal("the request's body could not be read: \(error)")
-        }
-        request.httpBodyStream = nil
-        request.httpBody = body
+    private func source() -> StreamPieces? {
+        let length = request.value(forHTTPHeaderField: "Content-Length").flatMap { Int($0) } ?? .max
+        let isKept = !request.isStream && length <= Self.mostBodyInMemory
+        return request.httpBodyStream.map { StreamPieces($0, keeping: isKept ? length : nil) }
+    }
+
+    private func storedCookies(for url: URL?) -> [String] {
+        guard configuration.httpShouldSetCookies, let url, let stored = cookies?.cookies(for: url) else { return [] }
+        return cookiePairs(HTTPCookie.requestHeaderFields(with: stored)["Cookie"])
+    }
+
+    /// The cookies that the app has put on the request. Linux's Foundation, and a redirect, put the storage's there too.
+    private var ownCookies: [String] {
+        let stored = storedCookies(for: request.url)
+        return cookiePairs(request.value(forHTTPHeaderField: "Cookie")).filter { !stored.contains($0) }
     }
 
     private func start() throws -> Call {
@@ -94,54 +88,62 @@ final class Exchange {
         guard request.value(forHTTPHeaderField: "larkwire-latest") == nil else {
             throw refusal("a session keeps no order: send a latest value with Client.start and Request.latest")
         }
-        var fields = request.allHTTPHeaderFields ?? [:]
-        if configuration.httpShouldSetCookies, request.value(forHTTPHeaderField: "Cookie") == nil,
-           let stored = cookies?.cookies(for: url), !stored.isEmpty {
-            fields.merge(HTTPCookie.requestHeaderFields(with: stored)) { own, _ in own }
-        }
-        let headers = fields.filter { $0.key.lowercased() != URLRequest.handleHeader }
-        let hasOwnLimit = request.timeoutInterval != URLRequest(url: url).timeoutInterval
-        let limit = hasOwnLimit ? request.timeoutInterval : configuration.timeoutIntervalForRequest
+        var sent = request
+        sent.setDefault(cookieHeader(storedCookies(for: url)), for: "Cookie")
+        sent.addSystemHeaders()
+        let headers = (sent.allHTTPHeaderFields ?? [:]).filter { $0.key.lowercased() != URLRequest.handleHeader }
         var own = Request(
             url: url.absoluteString, method: request.httpMethod ?? "GET",
             headers: headers.sorted(by: <).map { Header(name: $0.key, value: $0.value) }, body: request.httpBody,
-            timeoutMs: Int64(exactly: (max(limit, 0) * 1000).rounded(.up)) ?? 0, handle: request.payment,
-            isForEdges: installation.lists(url), gzip: true)
+            timeoutMs: timeoutMs, handle: request.payment, isForEdges: installation.lists(url), gzip: true)
         if let priority = delivery.task?.priority, priority != URLSessionTask.defaultPriority, (0...1).contains(priority),
            request.value(forHTTPHeaderField: "Priority") == nil {
             own.urgency = Int32(((1 - priority) * 7).rounded())
         }
         let client = installation.client
         if request.httpBodyStream == nil { return client.start(request: own) }
-        return isStream ? client.open(request: own) : client.upload(request: own)
+        return request.isStream ? client.open(request: own) : client.upload(request: own)
     }
 
-    private func whileUploading(_ call: Call, _ work: () async throws -> URLRequest?) async throws -> URLRequest? {
-        let upload = request.httpBodyStream.map { stream in Task { try await call.writeAll(stream) } }
-        defer {
-            upload?.cancel()
+    private func whileUploading(_ source: StreamPieces?, to call: Call, _ work: () async throws -> URLRequest?) async throws -> URLRequest? {
+        let upload = source.map { source in Task { try await call.writeAll(source) } }
+        let stop = { @Sendable in
             call.cancel()
+            upload?.cancel()
         }
+        defer { stop() }
         do {
-            return try await withTaskCancellationHandler(operation: work) { call.cancel() }
+            return try await withTaskCancellationHandler(operation: work, onCancel: stop)
         } catch RequestError.Cancelled where !Task.isCancelled {
-            guard case .failure(let cause) = await upload?.result else { throw RequestError.Cancelled }
+            stop()
+            guard case .failure(let cause) = await upload?.result, !(cause is CancellationError || cause is RequestError)
+            else { throw RequestError.Cancelled }
             let reason = "the request's body could not be read: \(cause)"
             throw RequestError.OutcomeUnknown(kind: .invalidRequest, reason: reason, handle: request.payment)
         }
     }
 
     /// Hands the response to the app, or gives the request that is to follow it.
-    private func answer(_ call: Call, _ failures: inout Int) async throws -> URLRequest? {
+    private func answer(_ call: Call, _ source: StreamPieces?, _ own: [String], _ failures: inout Int) async throws -> URLRequest? {
         let head = try await call.head()
         hasWritten = hasWritten || !request.isRead
         guard let url = request.url, let response = HTTPURLResponse(head, from: url) else { throw refusal("the request has no URL") }
+        var own = own
         // One at a time, since a cookie's date has a comma.
         for header in head.headers where header.name == "set-cookie" && configuration.httpCookieAcceptPolicy != .never {
+            guard let cookies else { break }
             let new = HTTPCookie.cookies(withResponseHeaderFields: ["Set-Cookie": header.value], for: url)
-            cookies?.setCookies(new, for: url, mainDocumentURL: request.mainDocumentURL)
+            cookies.setCookies(new, for: url, mainDocumentURL: request.mainDocumentURL)
+            if configuration.httpShouldSetCookies { own.removeAll { new.map(\.name).contains(cookieName($0)) } }
         }
-        if let next = request.following(response) {
+        if var next = request.following(response), next.httpBodyStream == nil || source?.isKept == true {
+            if let source, next.httpBodyStream != nil {
+                next.httpBodyStream = nil
+                next.httpBody = try await whole(source)
+            }
+            if !next.hasOrigin(of: request) { own = [] }
+            let stored = storedCookies(for: next.url).filter { !own.map(cookieName).contains(cookieName($0)) }
+            next.setValue(cookieHeader(own + stored), forHTTPHeaderField: "Cookie")
             if isAppleFoundation {
                 delivery.propose(next, after: response)
             } else if let next = await delivery.approve(next, after: response), installation.lists(next.url) {
@@ -153,6 +155,20 @@ final class Exchange {
         }
         try await deliver(response, call.body())
         return nil
+    }
+
+    /// A redirect can come before its request's body has been read. No call is then open to time the rest.
+    private func whole(_ source: StreamPieces) async throws -> Data {
+        let limit = DispatchWorkItem { [weak source] in source?.stop() }
+        if timeoutMs > 0 { DispatchQueue.global().asyncAfter(deadline: .now() + Double(timeoutMs) / 1000, execute: limit) }
+        defer { limit.cancel() }
+        do {
+            return try await source.whole()
+        } catch is CancellationError {
+            throw RequestError.OutcomeUnknown(kind: .timeout, reason: "the request's body stalled after a redirect", handle: nil)
+        } catch {
+            throw refusal("the request's body could not be read: \(error)")
+        }
     }
 
     /// A write's 401 goes to the app, since it does not prove that nothing ran.
@@ -178,19 +194,26 @@ final class Exchange {
     }
 
     private func deliver(_ response: HTTPURLResponse, _ body: BodyChunks) async throws {
-        if isAppleFoundation || isStream && delivery.hasDataDelegate {
+        if delivery.takesPieces {
             delivery.begin(response)
-            for try await chunk in body { delivery.load(chunk) }
+            for try await chunk in body { await delivery.load(chunk) }
         } else {
-            // Linux's Foundation 6.0 gives a completion handler only the last piece.
             var whole = Data()
             for try await chunk in body { whole += chunk }
             delivery.begin(response)
-            delivery.load(whole)
+            await delivery.load(whole)
         }
         delivery.finish()
     }
 }
+
+private func cookiePairs(_ header: String?) -> [String] {
+    (header ?? "").split(separator: ";").map { $0.trimmingCharacters(in: .whitespaces) }.filter { !$0.isEmpty }
+}
+
+private func cookieHeader(_ pairs: [String]) -> String? { pairs.isEmpty ? nil : pairs.joined(separator: "; ") }
+
+private func cookieName(_ pair: String) -> String { String(pair.prefix { $0 != "=" }) }
 
 private extension Header {
     var asksForPassword: Bool {
@@ -200,15 +223,38 @@ private extension Header {
 
 private extension HTTPURLResponse {
     convenience init?(_ head: Head, from url: URL) {
+        let isParsed = !isAppleFoundation && head.status == 401
         // Linux's Foundation would answer such a header by sending the request again itself, a payment too.
-        let shown = head.headers.filter { isAppleFoundation || !$0.asksForPassword }
-        let fields = Dictionary(shown.map { ($0.name, $0.value) }) { "\($0), \($1)" }
+        let shown = head.headers.filter { !(isParsed && $0.asksForPassword) }
+        var fields = Dictionary(shown.map { ($0.name, $0.value) }) { "\($0), \($1)" }
+        // And it reads past the end of one whose last element is a single word, such as `Bearer`.
+        if isParsed, fields["www-authenticate"]?.range(of: #"(^|,) *[^\s,="]+$"#, options: .regularExpression) != nil {
+            fields["www-authenticate"]? += " "
+        }
         let version = head.httpVersion == 1 ? "HTTP/1.1" : "HTTP/\(head.httpVersion)"
         self.init(url: url, statusCode: Int(head.status), httpVersion: version, headerFields: fields)
     }
 }
 
 private extension URLRequest {
+    mutating func setDefault(_ value: String?, for name: String) {
+        if let value, self.value(forHTTPHeaderField: name) == nil { setValue(value, forHTTPHeaderField: name) }
+    }
+
+    /// Those that Foundation's own protocol for HTTP adds.
+    mutating func addSystemHeaders() {
+        setDefault("*/*", for: "Accept")
+        setDefault(Locale.preferredLanguages.first, for: "Accept-Language")
+        setDefault(ProcessInfo.processInfo.processName.addingPercentEncoding(withAllowedCharacters: .urlPathAllowed), for: "User-Agent")
+        if httpMethod == "POST", httpBody?.isEmpty == false || httpBodyStream != nil {
+            setDefault("application/x-www-form-urlencoded", for: "Content-Type")
+        }
+    }
+
+    func hasOrigin(of other: URLRequest) -> Bool {
+        (url?.scheme, url?.host, url?.port) == (other.url?.scheme, other.url?.host, other.url?.port)
+    }
+
     /// The request that a redirect asks for (RFC 9110 section 15.4). A payment's redirect is its result.
     func following(_ response: HTTPURLResponse) -> URLRequest? {
         guard [301, 302, 303, 307, 308].contains(response.statusCode), !isPayment,
@@ -217,16 +263,14 @@ private extension URLRequest {
         else { return nil }
         var next = self
         next.url = target
-        var dropped = ["Cookie"]
+        var dropped: [String] = []
         if response.statusCode == 303 && httpMethod != "HEAD" || response.statusCode < 303 && httpMethod == "POST" {
             next.httpMethod = "GET"
             next.httpBody = nil
             next.httpBodyStream = nil
             dropped += ["Content-Length", "Content-Type", "Content-Encoding"]
-        } else if httpBodyStream != nil {
-            return nil
         }
-        if (target.scheme, target.host, target.port) != (url?.scheme, url?.host, url?.port) {
+        if !next.hasOrigin(of: self) {
             dropped += ["Authorization", "Host"]
         }
         dropped.forEach { next.setValue(nil, forHTTPHeaderField: $0) }

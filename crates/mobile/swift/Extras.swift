@@ -80,47 +80,6 @@ public struct UploadSteps: AsyncSequence, AsyncIteratorProtocol {
     }
 }
 
-/// What an `InputStream` gives. It is read on a queue of its own, since a read may block until its writer writes or closes.
-final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Sendable {
-    typealias Element = Data
-
-    private let stream: InputStream
-    private let queue = DispatchQueue(label: "larkwire.body")
-    private var hasOpened = false
-    private var buffer = [UInt8](repeating: 0, count: 64 * 1024)
-
-    init(_ stream: InputStream) { self.stream = stream }
-
-    deinit { if hasOpened { stream.close() } }
-
-    func makeAsyncIterator() -> StreamPieces { self }
-
-    func next() async throws -> Data? {
-        let reads = AsyncStream<Result<Data?, Error>> { reads in
-            queue.async { reads.yield(Result { try self.read() }) }
-        }
-        for await read in reads { return try read.get() }
-        throw CancellationError()
-    }
-
-    private func read() throws -> Data? {
-        if !hasOpened {
-            // Another reader may have had some of it, and the rest must not pass for the whole.
-            guard stream.streamStatus == .notOpen else { throw UsedStream() }
-            stream.open()
-            hasOpened = true
-        }
-        let count = stream.read(&buffer, maxLength: buffer.count)
-        // On Linux, `streamError` crashes if there is none.
-        if count < 0 { throw (isAppleFoundation ? stream.streamError : nil) ?? CocoaError(.fileReadUnknown) }
-        return count == 0 ? nil : Data(bytes: buffer, count: count)
-    }
-}
-
-private struct UsedStream: Error, CustomStringConvertible {
-    let description = "the stream has been opened before: make a new one for each request"
-}
-
 /// Tells the library where the system has a proxy.
 final class SystemProxy: ProxyLookup {
     /// It runs before the first client is made.

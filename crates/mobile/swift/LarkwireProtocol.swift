@@ -9,27 +9,13 @@ let isAppleFoundation = { false }()
 let isAppleFoundation = { true }()
 #endif
 
-/// What one session's requests are sent with.
+/// What `install` was given. Every other setting is the session's own, since many can be made from one configuration.
 struct Installation {
     let client: Client
     let hosts: Set<String>
-    let configuration: URLSessionConfiguration
 
-    func lists(_ url: URL?) -> Bool {
-        url?.scheme?.lowercased() == "https" && hosts.contains(url?.host?.lowercased() ?? "")
-    }
-
-    /// Only the system knows which networks these settings rule out.
-    func limitsNetworks(_ request: URLRequest) -> Bool {
-        #if canImport(FoundationNetworking)
-        let others: [Bool] = []
-        #else
-        let others = [
-            request.allowsExpensiveNetworkAccess, configuration.allowsExpensiveNetworkAccess,
-            request.allowsConstrainedNetworkAccess, configuration.allowsConstrainedNetworkAccess,
-        ]
-        #endif
-        return !request.allowsCellularAccess || !configuration.allowsCellularAccess || others.contains(false)
+    func lists(_ url: URL?, schemes: [String] = ["https"]) -> Bool {
+        schemes.contains(url?.scheme?.lowercased() ?? "") && hosts.contains(url?.host?.lowercased() ?? "")
     }
 }
 
@@ -43,13 +29,25 @@ public class LarkwireProtocol: URLProtocol {
 
     private static let registry = Locked(Registry())
     private let delivery = Locked<Delivery?>(nil)
+    /// On Linux a protocol is chosen before its session is known. So it hands on what `canInit` would have declined.
+    private lazy var successor: URLProtocol? = {
+        #if canImport(FoundationNetworking)
+        guard let task, !Self.canInit(with: task) else { return nil }
+        let classes = (task.owningSession?.configuration ?? .default).protocolClasses ?? []
+        let later = classes.dropFirst(classes.firstIndex { $0 == Self.self }.map { $0 + 1 } ?? 0)
+        let next = later.compactMap { $0 as? URLProtocol.Type }.first { $0.canInit(with: task) }
+        return next?.init(task: task, cachedResponse: cachedResponse, client: nil)
+        #else
+        return nil
+        #endif
+    }()
 
     /// Has sessions that are made from `configuration` send their `https` requests for `hosts` through `client`.
     ///
-    /// It keeps both for as long as the app runs, so call it once for each kind of session.
+    /// It keeps `client` for as long as the app runs, so call it once for each kind of session.
     public static func install(_ configuration: URLSessionConfiguration, client: Client, hosts: [String]) {
-        let installation = Installation(client: client, hosts: Set(hosts.map { $0.lowercased() }), configuration: configuration)
-        // A protocol is not told its session. So each installation is a class, or sessions would share cookies.
+        let installation = Installation(client: client, hosts: Set(hosts.map { $0.lowercased() }))
+        // `canInit` is not told the session. So each installation is a class, or sessions would share clients.
         let own: LarkwireProtocol.Type = registry.with { registry in
             let own = registry.unusedClass
             registry.installations[ObjectIdentifier(own)] = installation
@@ -65,35 +63,34 @@ public class LarkwireProtocol: URLProtocol {
     }
 
     override public class func canInit(with request: URLRequest) -> Bool {
-        // The system would send a payment as a plain write.
-        if request.declaresHandle { return true }
-        guard let installation, installation.lists(request.url) else { return false }
-        // Nor does it know the client's pins. What neither can send rightly is taken, and refused.
-        return !installation.limitsNetworks(request) || request.isPayment || !installation.client.config().pins.isEmpty
+        request.declaresHandle || installation?.lists(request.url, schemes: hasPins ? ["https", "wss"] : ["https"]) == true
     }
 
     override public class func canInit(with task: URLSessionTask) -> Bool {
-        guard let request = task.currentRequest, !(task is URLSessionWebSocketTask) else { return false }
-        return canInit(with: request)
+        guard let request = task.currentRequest, canInit(with: request) else { return false }
+        // The system would send a payment as a plain write, and knows no pins. What neither can send is taken, and refused.
+        return request.declaresHandle || request.isPayment || hasPins || (try? session(toCarry: task)) != nil
     }
 
     override public class func canonicalRequest(for request: URLRequest) -> URLRequest { request }
 
     override public func startLoading() {
+        if let successor { return successor.startLoading() }
+        // A task has one exchange, although Linux's Foundation calls this at every `resume()`.
+        if let begun = delivery.with({ $0 }) { return begun.resume() }
+        if task?.isOver == true { return }
         let next = Delivery(to: self)
-        // A task that is suspended and resumed is stopped and started again.
-        let earlier = delivery.with { current in
-            defer { current = next }
-            return current
+        delivery.with { $0 = next }
+        let exchange: Exchange
+        do {
+            guard let installation = Self.installation else {
+                throw refusal("add this protocol to a session with LarkwireProtocol.install")
+            }
+            exchange = Exchange(installation, try Self.session(toCarry: task).configuration, request: request, delivery: next)
+        } catch {
+            next.fail(error)
+            return next.resume()
         }
-        if let earlier, earlier.hasBegun || !request.isRead || request.httpBodyStream != nil {
-            let reason = "the task was suspended after its request had begun"
-            return next.fail(RequestError.OutcomeUnknown(kind: .network, reason: reason, handle: request.payment))
-        }
-        guard let installation = Self.installation else {
-            return next.fail(refusal("add this protocol to a session with LarkwireProtocol.install"))
-        }
-        let exchange = Exchange(installation, request: request, delivery: next)
         let key = task.map(ObjectIdentifier.init)
         next.start {
             var shown: Call?
@@ -106,8 +103,26 @@ public class LarkwireProtocol: URLProtocol {
     }
 
     override public func stopLoading() {
-        delivery.with { $0 }?.stop()
+        if let successor { return successor.stopLoading() }
+        // Linux's Foundation also calls this at `suspend()`, which only holds the delivery.
+        if isAppleFoundation || task?.isOver != false { delivery.with { $0 }?.stop() }
     }
+
+    /// The session of `task`, or the reason why Larkwire cannot carry it.
+    private static func session(toCarry task: URLSessionTask?) throws -> URLSession {
+        guard let task, let request = task.currentRequest, let session = task.owningSession,
+              isAppleFoundation || task.loadingQueue != nil
+        else { throw refusal("this Foundation does not show a task's session to a protocol: use Client.start") }
+        if task is URLSessionWebSocketTask {
+            throw refusal("Larkwire carries no WebSocket, and the system would not check Config.pins: open it in another session")
+        }
+        if session.configuration.limitsNetworks(request) {
+            throw refusal("Larkwire cannot keep a request off cellular, expensive or constrained networks: allow them all")
+        }
+        return session
+    }
+
+    private static var hasPins: Bool { installation?.client.config().pins.isEmpty == false }
 
     private static var installation: Installation? { registry.with { $0.installations[ObjectIdentifier(self)] } }
 
@@ -116,6 +131,21 @@ public class LarkwireProtocol: URLProtocol {
 
 private final class LaterProtocol<Earlier>: LarkwireProtocol {
     override class var nextClass: LarkwireProtocol.Type { LaterProtocol<LaterProtocol>.self }
+}
+
+private extension URLSessionConfiguration {
+    /// Only the system knows which networks these settings rule out.
+    func limitsNetworks(_ request: URLRequest) -> Bool {
+        #if canImport(FoundationNetworking)
+        let others: [Bool] = []
+        #else
+        let others = [
+            request.allowsExpensiveNetworkAccess, allowsExpensiveNetworkAccess,
+            request.allowsConstrainedNetworkAccess, allowsConstrainedNetworkAccess,
+        ]
+        #endif
+        return !request.allowsCellularAccess || !allowsCellularAccess || others.contains(false)
+    }
 }
 
 extension URLRequest {
@@ -132,6 +162,7 @@ extension URLRequest {
 
     var declaresHandle: Bool { value(forHTTPHeaderField: Self.handleHeader) != nil }
     var isPayment: Bool { !isRead && (declaresHandle || value(forHTTPHeaderField: "Idempotency-Key") != nil) }
+    var isStream: Bool { value(forHTTPHeaderField: "larkwire-stream") == "?1" }
     var isRead: Bool { hasNoEffect(httpMethod ?? "GET") }
 }
 

@@ -4,10 +4,12 @@ import Foundation
 let url = "https://api.test"
 let environment = ProcessInfo.processInfo.environment
 
+/// With $ONLY, it runs only if its behaviour contains that.
 func test(_ behaviour: String, _ body: (Client, String) async throws -> Bool) async throws {
+    if let part = environment["ONLY"], !behaviour.contains(part) { return }
     let client = try Client(config: Config(edges: [environment["EDGE"]!], rootPem: environment["ROOT_PEM"]))
     guard try await body(client, UUID().uuidString) else { fatalError("failed: \(behaviour)") }
-    print("ok: \(behaviour)")
+    FileHandle.standardOutput.write(Data("ok: \(behaviour)\n".utf8))
 }
 
 func count(_ client: Client, _ name: String) async throws -> Int {
@@ -22,6 +24,8 @@ func untilCounted(_ client: Client, _ name: String) async throws {
 struct SwiftTest {
     static func main() async throws {
         try await testUrlSession()
+        try await testBesideStock()
+        try await testSources()
         try await test("a file is uploaded with its progress") { client, name in
             let call = client.upload(request: Request(url: "\(url)/open/upload/\(name)", method: "POST"))
             let file = FileManager.default.temporaryDirectory.appendingPathComponent(name)

@@ -4,34 +4,39 @@ import Foundation
 import FoundationNetworking
 #endif
 
-private func session(_ client: Client, delegate: URLSessionDelegate? = nil, _ adjust: (URLSessionConfiguration) -> Void = { _ in }) -> URLSession {
+func session(_ client: Client, delegate: URLSessionDelegate? = nil, _ adjust: (URLSessionConfiguration) -> Void = { _ in }) -> URLSession {
     let configuration = URLSessionConfiguration.ephemeral
-    LarkwireProtocol.install(configuration, client: client, hosts: ["api.test", "Backup.test"])
+    LarkwireProtocol.install(configuration, client: client, hosts: ["api.test", "Backup.test", "127.0.0.1"])
     adjust(configuration)
-    return URLSession(configuration: configuration, delegate: delegate, delegateQueue: nil)
+    return session(configuration, delegate: delegate)
 }
 
-private func get(_ path: String, _ headers: [String: String] = [:]) -> URLRequest {
+/// It is never released, since Linux's Foundation can abort when a session that has used curl is.
+func session(_ configuration: URLSessionConfiguration, delegate: URLSessionDelegate? = nil) -> URLSession {
+    Unmanaged.passRetained(URLSession(configuration: configuration, delegate: delegate, delegateQueue: nil)).takeUnretainedValue()
+}
+
+func get(_ path: String, _ headers: [String: String] = [:]) -> URLRequest {
     var request = URLRequest(url: URL(string: url + path)!)
     headers.forEach { request.setValue($1, forHTTPHeaderField: $0) }
     return request
 }
 
-private func post(_ path: String, _ headers: [String: String] = [:], body: String = "12.50", stream: InputStream? = nil) -> URLRequest {
+func post(_ path: String, _ headers: [String: String] = [:], body: String = "12.50", stream: InputStream? = nil) -> URLRequest {
     var request = get(path, headers)
     request.httpMethod = "POST"
     if let stream { request.httpBodyStream = stream } else { request.httpBody = Data(body.utf8) }
     return request
 }
 
-private func payment(_ client: Client, _ path: String) async throws -> URLRequest {
+func payment(_ client: Client, _ path: String) async throws -> URLRequest {
     var request = post(path)
     request.payment = try await client.prepare(request: Request(url: url + path, method: "POST"))
     request.setValue("a later change keeps the handle", forHTTPHeaderField: "x-note")
     return request
 }
 
-private extension URLSession {
+extension URLSession {
     /// The status and the body, or the failure's outcome.
     func ending(_ request: URLRequest) async -> String {
         do {
@@ -43,7 +48,7 @@ private extension URLSession {
     }
 }
 
-private func describe(_ error: Error) -> String {
+func describe(_ error: Error) -> String {
     switch (error as? URLError)?.outcome {
     case .NotProcessed(let kind, _): "not processed: \(kind)"
     case .OutcomeUnknown(_, _, let handle): handle == nil ? "unknown" : "unknown, with a handle"
@@ -51,7 +56,7 @@ private func describe(_ error: Error) -> String {
     }
 }
 
-private func same<Value: Equatable>(_ got: Value, _ wanted: Value) -> Bool {
+func same<Value: Equatable>(_ got: Value, _ wanted: Value) -> Bool {
     if got != wanted { FileHandle.standardError.write(Data("got \(got), and not \(wanted)\n".utf8)) }
     return got == wanted
 }
@@ -124,8 +129,8 @@ func testUrlSession() async throws {
         let plain = session(client) { $0.allowsCellularAccess = false }
         let pinned = session(try Client(config: config)) { $0.allowsCellularAccess = false }
         let endings = await [pinned.ending(get("/bytes/1")), plain.ending(post("/pay/\(name)", ["Idempotency-Key": name]))]
-        let own = plain.configuration.protocolClasses![0] as! URLProtocol.Type
-        return !own.canInit(with: get("/bytes/1")) && same(endings, Array(repeating: "not processed: invalidRequest", count: 2))
+        let carriers = await [carrier(of: plain), carrier(of: session(client))]
+        return same(carriers, ["system", "larkwire"]) && same(endings, Array(repeating: "not processed: invalidRequest", count: 2))
     }
     try await test("a cookie follows a redirect, and stays in its own session") { client, name in
         let rider = session(client)
@@ -188,7 +193,7 @@ func testUrlSession() async throws {
         task.resume()
         _ = await session.ending(get("/release/\(name)"))
         let ending = await delegate.next()
-        return try await count(client, name) == 1 && (isAppleFoundation || same(ending, "unknown"))
+        return try await count(client, name) == 1 && same(ending, "paid 12.50")
     }
     try await test("a streamed body arrives whole, and one that fails or is used up does not arrive") { client, name in
         let session = session(client)

@@ -68,6 +68,11 @@ class Backend(BaseHTTPRequestHandler):
             return self.echo(action, name)
         if action.startswith("early"):
             return self.answer_early(action, name)
+        if action == "moved-early":
+            self.answer(b"", 307, location=f"../pay/{name}")
+            self.counts[name] += 1
+            self.read_upload()
+            return None
         body = self.rfile.read(int(self.headers["content-length"] or 0))
         if asker := re.search(r"of=([\w-]+)", self.path):
             self.record(asker[1], "token", body)
@@ -112,8 +117,10 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 303, location=f"/busy/{name}")
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
-        elif action == "locked":
+        elif action in ("locked", "header"):
             self.do_GET()
+        elif action == "offer":
+            self.answer(b"", 401, **{"www-authenticate": body.decode()})
         elif action == "pay-and-refuse":
             self.answer(b"expired", 401)
         elif action == "cut-refusal":
