@@ -2,8 +2,8 @@
 #
 # Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
 # `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
-# `pg_hba` and the parameters `larkwire.members` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs
-# in bin/, Patroni's Python and PostgreSQL's programs. docs/postgresql.md has an example.
+# `pgpass`, `pg_hba` and the parameters `larkwire.members` and `shared_buffers`. Set no `bin_dir`: PATH must hold the
+# programs in bin/, Patroni's Python and PostgreSQL's programs. docs/postgresql.md has an example.
 scope: larkwire
 
 bootstrap:
@@ -11,13 +11,7 @@ bootstrap:
     - encoding: UTF8
     - locale: C
     - data-checksums
-  # Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect
-  # only once the checkpointer is free, and edges take no payments until then. So the setting gets a default that
-  # no standby matches, in a file that every node inherits. Unsynced, a power cut could leave it unreadable.
-  # The second file shows that this guard has watched over the data from the start.
-  post_bootstrap: >-
-    psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM
-    'cat >> postgresql.base.conf && touch larkwire.guard-2 && sync postgresql.base.conf .'"
+  post_bootstrap: larkwire-guard bootstrap
   dcs:
     # A commit waits for any one standby, even while there is none.
     synchronous_mode: quorum

@@ -68,6 +68,7 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
     start.add_argument("--zones", help="the three nodes' `larkwire.zone`, with commas")
     start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
+    start.add_argument("--etcd", action="append", default=[], metavar="NAME=VALUE", help="a flag of etcd's")
     start.add_argument("--release", type=Path, metavar="FOLDER", help="begin on an earlier bin/ and patroni.yml")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
@@ -159,8 +160,8 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
         hosts, local = [f"{network}.{10 + index}" for index in range(3)], [0, 1, 2]
     if password and not (password.isascii() and password.isalnum()):
         raise ClusterError("LARKWIRE_CLUSTER_PASSWORD may hold only letters and digits")
-    if not all("=" in setting for setting in args.set + args.tag):
-        raise ClusterError("--set and --tag take NAME=VALUE")
+    if not all("=" in setting for setting in args.set + args.tag + args.etcd):
+        raise ClusterError("--set, --tag and --etcd take NAME=VALUE")
     zones = args.zones.split(",") if args.zones else []
     if len(zones) not in (0, 3):
         raise ClusterError("--zones needs three names")
@@ -170,10 +171,12 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
         if subprocess.run(["test", "-x", folder], user=USER, check=False).returncode != 0:
             raise ClusterError(f"the user {USER} cannot reach {folder}; choose a folder under /tmp or /var/tmp")
     relayed = not (args.hosts or args.direct)
-    parameters, tags = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag))
+    parameters, tags, etcd = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag, args.etcd))
     password = password or secrets.token_hex(12)
     release = str(args.release.resolve()) if args.release else None
-    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release, zones)
+    settings = Settings(
+        hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release, zones, etcd
+    )
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster
@@ -191,6 +194,7 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
             node.start_etcd()
         for node in cluster.local_nodes():
             retry(node.check_etcd, START_SECONDS)
+            retry(node.check_relay, START_SECONDS)
         start_members(cluster)
         retry(lambda: check_health(cluster), START_SECONDS)
         for shard in cluster.shards():

@@ -55,6 +55,7 @@ class Settings:
     release: str | None = None
     # Each node's, if they are named.
     zones: list[str] = field(default_factory=list)
+    etcd_flags: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -167,6 +168,8 @@ class Node:
             "initial-advertise-peer-urls": f"http://{self.host}:{ETCD_PEER}",
             "listen-client-urls": f"http://{self.listen(ETCD)}",
             "advertise-client-urls": f"http://{self.host}:{ETCD}",
+            "auto-compaction-retention": "1h",
+            **self.cluster.settings.etcd_flags,
         }
         self.etcd.start([program("etcd"), *(f"--{name}={value}" for name, value in flags.items())], USER)
 
@@ -202,9 +205,18 @@ class Node:
             wrapper.chmod(0o755)
 
     def check_etcd(self) -> None:
-        """Patroni exits if it meets an etcd that has yet to agree on its version."""
-        if not fetch(f"http://{self.listen(ETCD)}/version").get("etcdcluster", "").startswith("3"):
-            raise ClusterError(f"etcd has no quorum; see {self.folder}/etcd.log")
+        """A new etcd has no version, and then 3.0 until its leader has asked all three members.
+
+        Patroni exits on the first. On the second it picks an API that etcd no longer has, and with `use_proxies` keeps it.
+        """
+        version = fetch(f"http://{self.listen(ETCD)}/version").get("etcdcluster", "not_decided")
+        if version in ("not_decided", "3.0.0"):
+            raise ClusterError(f"etcd has yet to agree on its version; see {self.folder}/etcd.log")
+
+    def check_relay(self) -> None:
+        """With `use_proxies`, Patroni exits if its first call to etcd is refused."""
+        if not fetch(f"http://{self.host}:{ETCD}/version"):
+            raise ClusterError(f"the relay does not answer; see {self.cluster.folder}/relay.log")
 
     def change_etcd(self, call: str, **fields: str) -> None:
         body = json.dumps({name: base64.b64encode(value.encode()).decode() for name, value in fields.items()})
@@ -303,7 +315,10 @@ class Member:
     def write_settings(self) -> None:
         settings = self.settings()
         if (release := self.node.cluster.settings.release) and not self.conf.exists():
-            write_conf(self.earlier_conf, Path(release), settings)
+            earlier = self.settings()
+            # Today's edges would take no payments under that release.
+            earlier["postgresql"]["parameters"]["larkwire.safe_failovers"] = "on"
+            write_conf(self.earlier_conf, Path(release), earlier)
         settings["postgresql"]["parameters"].setdefault("larkwire.members", "node0,node1,node2")
         write_conf(self.conf, DEPLOY, settings)
 

@@ -1,7 +1,7 @@
 //! Each rule, taken out by itself.
 
 use crate::search::explore;
-use crate::{FAILOVERS, LOST_RECORD, THREE_ELECTIONS, UPGRADE};
+use crate::{FAILOVERS, LOST_RECORD, OLD_DISKS, THREE_ELECTIONS, UPGRADE};
 
 /// Makes a test of each rule: its name, a scenario, its text in `rules.py`, and the text that takes it out.
 macro_rules! rules {
@@ -61,6 +61,8 @@ rules! {
         "return not awaits_promotion" => "return True";
     positions_prove_nothing_if_a_timeline_is_not_on_record: LOST_RECORD,
         "if self.unrecorded:" => "if False:";
+    a_winner_has_reached_the_watermark: OLD_DISKS,
+        " and not self.is_behind(name)" => "";
     foreign_data_counts_as_none: UPGRADE,
         "return {} if report.origin == Origin.FOREIGN else report.ends" => "return report.ends";
     inherited_data_has_replayed_this_very_upgrade: UPGRADE,

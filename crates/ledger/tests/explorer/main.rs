@@ -15,9 +15,16 @@ use self::search::explore;
 use self::shard::Shard;
 use self::steps::{Scenario, Step};
 
-const FAILOVERS: Scenario = Scenario { start: Shard::healthy, elections: 2, commits: 2, loses_record: false };
+const FAILOVERS: Scenario = Scenario {
+    start: Shard::healthy,
+    elections: 2,
+    commits: 2,
+    loses_record: false,
+    spoils_all_disks: false,
+};
 const THREE_ELECTIONS: Scenario = Scenario { elections: 3, commits: 1, ..FAILOVERS };
 const LOST_RECORD: Scenario = Scenario { loses_record: true, ..FAILOVERS };
+const OLD_DISKS: Scenario = Scenario { spoils_all_disks: true, commits: 1, ..FAILOVERS };
 const UPGRADE: Scenario = Scenario { start: Shard::upgrading, commits: 1, ..FAILOVERS };
 
 fn assert_loses_nothing(scenario: Scenario) {
@@ -30,6 +37,7 @@ fn assert_loses_nothing(scenario: Scenario) {
         assert!(explored.has_taken(step), "no node ever {step:?}");
     }
     assert_eq!(explored.has_taken(Step::SeesEtcdLoseTheRecord), scenario.loses_record);
+    assert_eq!(explored.has_taken(Step::RaisesTheWatermark), scenario.spoils_all_disks);
 }
 
 /// It includes every state of [`FAILOVERS`].
@@ -41,6 +49,11 @@ fn two_elections_lose_nothing_even_if_etcd_loses_the_record() {
 #[test]
 fn three_elections_lose_nothing() {
     assert_loses_nothing(THREE_ELECTIONS);
+}
+
+#[test]
+fn nothing_below_the_watermark_is_lost_however_many_disks_come_back_old() {
+    assert_loses_nothing(OLD_DISKS);
 }
 
 #[test]

@@ -78,7 +78,7 @@ enum Question {
     HasCaughtUp(Position, Position),
     MayReport(Name, Name, bool),
     MayFollow(bool),
-    Elect(Standing, [Option<Report>; 3]),
+    Elect(Standing, Position, [Option<Report>; 3]),
 }
 
 pub(crate) struct Rules {
@@ -151,8 +151,13 @@ impl Rules {
     }
 
     /// The established and the reserved timeline that the holder of the key writes, if those reports prove it.
-    pub(crate) fn elect(&mut self, standing: Standing, reports: [Option<Report>; 3]) -> Option<[u8; 2]> {
-        let [is_proved, established, reserved] = self.ask(Question::Elect(standing, reports));
+    pub(crate) fn elect(
+        &mut self,
+        standing: Standing,
+        watermark: Position,
+        reports: [Option<Report>; 3],
+    ) -> Option<[u8; 2]> {
+        let [is_proved, established, reserved] = self.ask(Question::Elect(standing, watermark, reports));
         (is_proved == 1).then_some([established, reserved])
     }
 
@@ -213,8 +218,8 @@ impl Display for Question {
                 write!(f, "[may_report('{name}', '{candidate}', {})]", u8::from(follows_it))
             }
             Self::MayFollow(awaits_promotion) => write!(f, "[may_follow({})]", u8::from(awaits_promotion)),
-            Self::Elect(standing, reports) => {
-                write!(f, "[(t := Tally(s := {standing}, {{")?;
+            Self::Elect(standing, watermark, reports) => {
+                write!(f, "[(t := Tally(s := replace({standing}, watermark={watermark}), {{")?;
                 for (name, report) in reports.iter().enumerate() {
                     if let Some(Report { ends, is_trusted, mark }) = report {
                         write!(f, "'{name}': Report({ends}, {}, s.origin({mark})), ", u8::from(*is_trusted))?;
@@ -238,7 +243,7 @@ impl Display for Standing {
         let record = format!(
             "Record(('0', '1', '2'), {established}, {reserved}, '{winner}', {winners_key}, '{upgrade}')"
         );
-        write!(f, "Standing({record}, '{holder}', 1)")
+        write!(f, "Standing({record}, '{holder}', 1, Position(0, 0))")
     }
 }
 

@@ -35,7 +35,7 @@ pub(crate) fn explore(scenario: Scenario, change: Option<Change>) -> Result<Expl
         model.expand(&shard, &mut successors);
         for successor in &successors {
             let next = successor.shard.canonical();
-            if let Some(loss) = loss(&shard, &successor.shard) {
+            if let Some(loss) = loss(scenario, &shard, &successor.shard) {
                 queue.push((next, explored.states as u32));
                 return Err(format!("{}{loss:?}", describe(&mut model, &queue)));
             }

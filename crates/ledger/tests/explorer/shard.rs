@@ -45,6 +45,8 @@ pub(crate) struct Shard {
     /// The established and the reserved timeline that the holder has decided on, and has yet to write.
     pub(crate) verdict: Option<[u8; 2]>,
     pub(crate) wal: Wal,
+    /// What a primary last told etcd that a standby had replayed.
+    pub(crate) watermark: Log,
     /// The latest commit that an edge has been told is safe. No node knows this.
     pub(crate) confirmed: Log,
     /// The node that has got an old or empty disk, and has yet to catch up. No node knows this either.
@@ -79,7 +81,15 @@ impl Shard {
             holder: 0,
         };
         let nodes = [Node { role: Role::Primary, ..standby }, standby, standby];
-        Self { nodes, standing, verdict: None, wal, confirmed: Log::EMPTY, spoiled: None }
+        Self {
+            nodes,
+            standing,
+            verdict: None,
+            wal,
+            watermark: Log::EMPTY,
+            confirmed: Log::EMPTY,
+            spoiled: None,
+        }
     }
 
     /// `larkwire-guard upgrade` has just written its record, and the earlier release's servers still run. That

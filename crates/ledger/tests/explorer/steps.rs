@@ -12,7 +12,7 @@
 //! An election takes all its reports at one instant. A node that has reported gains nothing from a primary, so
 //! whatever happens to it meanwhile can as well happen before the verdict is written.
 
-use crate::rules::{Duty, Mark, Name, Position, Replacement, Report, Rules, Standing};
+use crate::rules::{Duty, Mark, Name, Replacement, Report, Rules, Standing};
 use crate::shard::{Gate, NAMES, Node, Role, Shard};
 use crate::wal::Log;
 
@@ -25,6 +25,8 @@ pub(crate) struct Scenario {
     pub(crate) commits: usize,
     /// etcd may lose the record while all three nodes are on the current timeline.
     pub(crate) loses_record: bool,
+    /// Any number of disks may come back old at once. Only the commits up to the watermark are then safe.
+    pub(crate) spoils_all_disks: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,7 @@ pub(crate) enum Step {
     SeesItsFollowers,
     Establishes,
     Commits,
+    RaisesTheWatermark,
     Restarts,
     ReturnsWithAnotherDisk,
     TakesACopy,
@@ -95,18 +98,22 @@ impl Model {
     }
 }
 
-pub(crate) fn loss(before: &Shard, after: &Shard) -> Option<Loss> {
+pub(crate) fn loss(scenario: Scenario, before: &Shard, after: &Shard) -> Option<Loss> {
     let Shard { wal, confirmed, standing, .. } = after;
+    let leader = after.node(standing.holder);
+    let is_current = leader.role == Role::Primary && wal.timeline(leader.log) == standing.reserved;
+    if scenario.spoils_all_disks {
+        return (is_current && !wal.holds(leader.log, after.watermark))
+            .then_some(Loss::TheCurrentPrimaryLacksIt);
+    }
     if !wal.holds(*confirmed, before.confirmed) {
         return Some(Loss::AHistoryWithoutItIsConfirmed);
     }
     if !after.nodes.iter().any(|node| wal.holds(node.log, *confirmed)) {
         return Some(Loss::NoDiskHoldsIt);
     }
-    let leader = after.node(standing.holder);
-    if leader.role == Role::Primary
+    if is_current
         && wal.timeline(leader.log) >= wal.timeline(*confirmed)
-        && wal.timeline(leader.log) == standing.reserved
         && !wal.holds(leader.log, *confirmed)
     {
         return Some(Loss::TheCurrentPrimaryLacksIt);
@@ -123,6 +130,7 @@ impl Turn<'_> {
         } else if self.node.is_primary() {
             self.commit();
             self.establish();
+            self.raise_watermark();
         } else {
             self.stream();
             if self.node.gate != Gate::Missing {
@@ -187,12 +195,13 @@ impl Turn<'_> {
                 }
             });
         }
+        let is_bounded = !self.scenario.spoils_all_disks;
         if self.shard.spoiled.is_none_or(|spoiled| spoiled == self.name) {
             for log in self.shard.wal.logs().chain([Log::EMPTY]) {
                 for &mark in self.marks_of(log) {
                     self.step(Step::ReturnsWithAnotherDisk, |shard, name| {
                         restart(shard, name, log, mark);
-                        shard.spoiled = Some(name);
+                        shard.spoiled = is_bounded.then_some(name);
                     });
                 }
             }
@@ -268,6 +277,27 @@ impl Turn<'_> {
         }
     }
 
+    /// It can only refuse a candidate, so the other scenarios do without it.
+    fn raise_watermark(&mut self) {
+        let standing = self.shard.standing;
+        let timeline = self.timeline(self.node.log);
+        if !self.scenario.spoils_all_disks
+            || standing.holder != self.name
+            || self.rules.duty(standing, timeline, 0) != Duty::Serve
+        {
+            return;
+        }
+        for other in NAMES {
+            let replayed = self.shard.node(other).log;
+            if self.timeline(replayed) == timeline
+                && self.shard.wal.holds(replayed, self.shard.watermark)
+                && self.can_stream(other, self.name)
+            {
+                self.step(Step::RaisesTheWatermark, |shard, _| shard.watermark = replayed);
+            }
+        }
+    }
+
     /// A standby passes WAL on too. Only a primary that serves confirms what has been replayed.
     fn stream(&mut self) {
         let wal = self.shard.wal;
@@ -338,13 +368,14 @@ impl Turn<'_> {
         if standing.holder != self.name || self.node.role != Role::Standby || self.shard.verdict.is_some() {
             return;
         }
+        let watermark = self.shard.wal.position(self.shard.watermark);
         let [firsts, seconds, thirds] = NAMES.map(|name| self.answers(name));
         for &first in &firsts {
             for &second in &seconds {
                 for &third in &thirds {
                     let answers = [first, second, third];
                     if let Some(verdict @ [_, reserved]) =
-                        self.rules.elect(standing, answers.map(|answer| answer.0))
+                        self.rules.elect(standing, watermark, answers.map(|answer| answer.0))
                         && self.is_within_bounds(reserved)
                     {
                         self.step(Step::IsProved, |shard, _| {
@@ -439,7 +470,6 @@ impl Turn<'_> {
 fn settle(shard: &mut Shard, rules: &mut Rules) {
     let Shard { wal, standing, .. } = *shard;
     let primary = proved_primary(shard, rules);
-    let position = |log| Position { timeline: wal.timeline(log), lsn: wal.length(log) };
     for name in NAMES {
         let mut node = shard.node(name);
         let timeline = wal.timeline(node.log);
@@ -462,7 +492,7 @@ fn settle(shard: &mut Shard, rules: &mut Rules) {
             if wal.timeline(node.goal) != wal.timeline(primary) {
                 node.goal = primary;
             }
-            if rules.has_caught_up(position(node.log), position(node.goal)) {
+            if rules.has_caught_up(wal.position(node.log), wal.position(node.goal)) {
                 node.gate = Gate::Trusted;
                 node.goal = Log::EMPTY;
             }

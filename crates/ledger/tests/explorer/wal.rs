@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display};
 
+use crate::rules::Position;
+
 const RECORDS: usize = 11;
 const TIMELINES: usize = 8;
 
@@ -52,6 +54,10 @@ impl Wal {
 
     pub(crate) fn length(&self, log: Log) -> u8 {
         self.history(log).count() as u8
+    }
+
+    pub(crate) fn position(&self, log: Log) -> Position {
+        Position { timeline: self.timeline(log), lsn: self.length(log) }
     }
 
     pub(crate) fn holds(&self, whole: Log, part: Log) -> bool {

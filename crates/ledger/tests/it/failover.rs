@@ -188,9 +188,69 @@ async fn edges_follow_a_failover_from_one_gatherer_to_the_next() {
 async fn a_primary_with_a_full_disk_loses_nothing() {
     let run = Run::start(&["--disk-mb=300"]).await;
     let primary = run.ask("primary").await;
+    // Otherwise it would give way before any write had failed.
+    let guards = run.end_guards(&primary);
     run.cluster(&["fill", &primary]).await;
     until("payments fail", async || run.load.errors.load(Relaxed) > 0 || !run.load.edges[0].is_available())
         .await;
+    drop(guards);
     run.survive(&["free", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_primary_with_a_full_disk_gives_way_and_rejoins_once_it_has_room() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let primary = run.ask("primary").await;
+    let is_replaced = run.first_to_log("established timeline");
+    run.cluster(&["fill", &primary]).await;
+    let filled = Instant::now();
+    assert_ne!(is_replaced.await, primary);
+    run.until_resumed(Instant::now(), "the election").await;
+    assert!(filled.elapsed() < Run::RESUME_WITHIN);
+    run.cluster(&["free", &primary]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_candidate_with_a_full_disk_passes_the_key_on_and_votes() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let [primary, full, healthy] = run.roles().await;
+    // Its disk fills once it has the key. Any sooner, and replay could stop its server.
+    let wait = "import os, sys, time
+while 'promote' in sys.argv and not os.path.exists(os.path.expanduser('~/go')): time.sleep(0.1)";
+    let hook = run.prefix_hook(&full, "larkwire-guard", wait);
+    let guards = run.end_guards(&healthy);
+    run.cluster(&["kill", &primary]).await;
+    run.until_logged(&full, "ending the lease").await;
+    drop(guards);
+    run.cluster(&["fill", &full]).await;
+    // A guard looks at its disk once a second.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let leads = run.first_to_log("larkwire-guard: leading");
+    std::fs::write(run.file(&full, "go"), "").unwrap();
+    assert_eq!(leads.await, healthy);
+    drop(hook);
+    run.survive(&["start", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_shard_fails_over_after_more_has_been_written_than_etcd_can_hold() {
+    let run = Run::start(&["--etcd=quota-backend-bytes=300000", "--etcd=auto-compaction-retention=0"]).await;
+    // As the machine's other shards would, at 5 kB a second.
+    const WRITE: &str = "
+import pathlib, sys, time, nodes
+node = nodes.Cluster.load(pathlib.Path(sys.argv[1])).nodes()[0]
+for _ in range(300):
+    node.change_etcd('put', key='/service/other/status', value='x' * 1000)
+    time.sleep(0.2)
+";
+    run.run_in_rig(WRITE, "").await;
+    run.survive(&["kill", &run.ask("primary").await]).await;
     run.check().await;
 }

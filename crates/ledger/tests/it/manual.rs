@@ -1,4 +1,4 @@
-//! The commands for backups and restores, run as docs/ledger.md prints them, with an edge up and with none.
+//! The commands for backups, restores and new clusters, run as the manual prints them.
 
 use std::process::Command;
 
@@ -104,4 +104,46 @@ async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
     std::fs::copy(format!("{path}-wal"), format!("{copy}-wal")).unwrap();
     let error = Operator::after_restore(&copy, &[]).await.err().unwrap().to_string();
     assert!(error.contains("damaged") || error.contains("malformed"), "{error}");
+}
+
+/// Runs Python beside the test cluster's modules, with an empty folder as its last argument.
+fn run_in_rig(arguments: &[&str]) {
+    let mut folder = tempfile::tempdir().unwrap();
+    let mut python = Command::new("python3");
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));
+    let status = python.arg("-B").args(arguments).arg(folder.path()).status().unwrap();
+    folder.disable_cleanup(!status.success());
+    assert!(status.success(), "the logs are in {}", folder.path().display());
+}
+
+#[test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+fn three_shards_are_set_up_and_backed_up() {
+    run_in_rig(&["manual.py"]);
+}
+
+#[test]
+#[ignore = "needs etcd; run crates/ledger/cluster/test.sh"]
+fn the_test_cluster_starts_no_patroni_while_a_new_etcd_passes_for_version_3_0() {
+    const START_ONE_LATE: &str = "
+import sys, unittest, commands, nodes
+args = commands.parser().parse_args([sys.argv[1], 'up', '--direct'])
+cluster = commands.create(args.folder, args)
+first, second, late = cluster.nodes()
+def check_has_a_leader():
+    if nodes.fetch(f'http://{first.listen(nodes.ETCD)}/version').get('etcdcluster') != '3.0.0':
+        raise nodes.ClusterError('etcd has no first version')
+try:
+    for node in cluster.nodes():
+        node.prepare()
+    first.start_etcd()
+    second.start_etcd()
+    nodes.retry(check_has_a_leader, 60)
+    unittest.TestCase().assertRaises(nodes.ClusterError, first.check_etcd)
+    late.start_etcd()
+    nodes.retry(first.check_etcd, 60)
+finally:
+    commands.down(cluster)
+";
+    run_in_rig(&["-c", START_ONE_LATE]);
 }

@@ -124,6 +124,42 @@ async fn a_standby_whose_disk_is_older_than_the_primarys_wal_takes_a_fresh_copy(
     run.check().await;
 }
 
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn nodes_that_are_all_behind_what_etcd_knows_elect_nobody_until_an_operator_forces_it() {
+    let run = Run::start(&[]).await;
+    let [primary, standby, absent] = run.roles().await;
+    for fault in [["save", &primary], ["save", &standby], ["kill", &absent]] {
+        run.survive(&fault).await;
+    }
+    // The primary's guard looks twice as often as its Patroni logs this.
+    for _ in 0..5 {
+        run.first_to_log("the leader with the lock").await;
+    }
+    let edge = run.stop_paying().await;
+    run.lose(&[&primary, &standby]).await;
+    for node in [&primary, &standby] {
+        run.cluster(&["restore", node]).await;
+    }
+    let is_held_back = run.first_to_log("['node0', 'node1', 'node2'] lack WAL that a standby had replayed");
+    let leads = run.first_to_log("larkwire-guard: leading");
+    for node in [&absent, &standby, &primary] {
+        run.cluster(&["start", node]).await;
+    }
+    let candidate = tokio::select! {
+        candidate = is_held_back => candidate,
+        node = leads => panic!("node {node} leads without the latest payments"),
+    };
+    std::fs::write(run.file(&candidate, "disk/data/larkwire.force"), "").unwrap();
+    until_status(&edge, &attempt("from a third-party client"), larkwire_ledger::Status::MayBeLost).await;
+
+    // What was given up holds up no later failover.
+    run.until_healthy().await;
+    let leads = run.first_to_log("larkwire-guard: leading:");
+    run.cluster(&["kill", &candidate]).await;
+    leads.await;
+}
+
 /// Kills the node, and gives it a disk that lacks confirmed payments.
 async fn spoil(run: &Run, node: &str, fault: &str) {
     run.survive(&["save", node]).await;

@@ -67,7 +67,10 @@ def rewind_in_place(node: Node, source: Any, arguments: list[str]) -> int:
     checkpoint, latest = timelines(data)
     if checkpoint != latest and int((data / "PG_VERSION").read_text()) < 16:
         return discard(data)
-    result = subprocess.run(["pg_rewind", "--progress", *arguments], stderr=subprocess.PIPE, check=False)
+    environment = node.with_password("rewind", "superuser")
+    result = subprocess.run(
+        ["pg_rewind", "--progress", *arguments], env=environment, stderr=subprocess.PIPE, check=False
+    )
     sys.stderr.buffer.write(result.stderr)
     # It says that just before its first write.
     if result.returncode != 0 and (b"need to copy" in result.stderr or proved_source(node, arguments)):
@@ -136,10 +139,10 @@ def copy_beside(node: Node, source: Any, timeline: int, until_established: bool 
 
 def back_up(node: Node, source: Any, folder: Path, is_needed: Callable[[], bool]) -> bool:
     login = source.conn_kwargs(node.config["postgresql"]["authentication"]["replication"])
-    environment = {**os.environ, "PGPASSWORD": str(login.pop("password", ""))}
+    login.pop("password", None)
     address = make_conninfo(**login)
     command = ["pg_basebackup", "--no-password", "--checkpoint=fast", f"--dbname={address}", f"--pgdata={folder}"]
-    with subprocess.Popen(command, env=environment, start_new_session=True) as backup:
+    with subprocess.Popen(command, env=node.with_password("replication"), start_new_session=True) as backup:
         try:
             while backup.poll() is None and is_needed():
                 time.sleep(0.3)
@@ -180,14 +183,16 @@ def timelines(data: Path) -> tuple[int, int]:
     return checkpoint, max(checkpoint, int(control["Min recovery ending loc's timeline"]))
 
 
-def copy(data: Path, arguments: list[str]) -> int:
+def copy(node: Node, arguments: list[str]) -> int:
     """Patroni has found the folder empty, or emptied it."""
+    data = node.data
     data.mkdir(0o700, parents=True, exist_ok=True)
     for leftover in data.glob(".larkwire-*"):
         if leftover.is_dir():
             empty(leftover)
             leftover.rmdir()
-    if status := subprocess.call(["pg_basebackup", *arguments, f"--pgdata={data / COPY}"]):
+    command = ["pg_basebackup", "--no-password", *arguments, f"--pgdata={data / COPY}"]
+    if status := subprocess.call(command, env=node.with_password("replication")):
         return status
     replace(data, data / COPY)
     return 0

@@ -20,6 +20,8 @@ from .trust import Trust, end_stream
 FORCE = "larkwire.force"
 # How long the candidate's own server may refuse to answer before the election is given up.
 DOWN_SECONDS = 3
+# How long a proved candidate whose disk is full waits for another node to catch up with it.
+FULL_SECONDS = 5
 
 
 def win(node: Node) -> bool:
@@ -30,8 +32,13 @@ def win(node: Node) -> bool:
 def winners(view: View, tally: Tally) -> list[str]:
     """Those that are proved, the best first. In an upgrade that is the primary whose commit the others replayed."""
     former = view.record.upgraded_from
-    proved = filter(tally.proves, tally.reports)
-    return sorted(proved, key=lambda name: (name != former or view.member(name).nofailover, name != view.holder))
+
+    def drawbacks(name: str) -> tuple[bool, ...]:
+        is_barred = view.member(name).nofailover
+        is_unfit = tally.reports[name].is_full or (is_barred and name != view.holder)
+        return is_unfit, name != former or is_barred, name != view.holder
+
+    return sorted(filter(tally.proves, tally.reports), key=drawbacks)
 
 
 class Election:
@@ -41,6 +48,7 @@ class Election:
         self.key_revision: int | None = None
         self.complaint: str | None = None
         self.own_server_answered = time.monotonic()
+        self.first_proved: float | None = None
 
     def step(self) -> float | None:
         node, view = self.node, self.node.register.read()
@@ -63,9 +71,13 @@ class Election:
             answers = {name: call.result() for name, call in asked.items() if patient or call.done()}
             answers[node.name] = self.report(view, me, me)
             tally = Tally(view, {name: report for name, report in answers.items() if report})
-            if winners(view, tally)[:1] == [node.name]:
+            is_best = winners(view, tally)[:1] == [node.name]
+            if is_best and not tally.reports[node.name].is_full:
                 return self.lead(view, tally, "leading")
         self.check_own_server(me)
+        if is_best:
+            self.first_proved = self.first_proved or time.monotonic()
+            return self.lead(view, tally, "leading") if time.monotonic() - self.first_proved > FULL_SECONDS else 0.1
         if node.name not in tally.reports:
             return 0.1
         if force.exists():
@@ -73,7 +85,7 @@ class Election:
         own = tally.reports[node.name]
         for name in winners(view, tally):
             if not view.member(name).nofailover:
-                log.warning("not leading, since %s holds more or was upgraded from: %s", name, tally.reports)
+                log.warning("not leading, since %s holds more, has room or was upgraded from: %s", name, tally.reports)
                 node.register.give_key(view, view.member(name))
                 return 0
             if own.origin != Origin.FOREIGN and own.is_part_of(tally.reports[name].ends):
@@ -128,9 +140,11 @@ class Election:
         return None
 
     def complain(self, view: View, tally: Tally) -> None:
-        missing = sorted(view.members - tally.reports.keys()) or "a node with the latest timeline"
+        missing = sorted(view.members - tally.reports.keys()) or "a node with the latest WAL"
         ahead = sorted(name for name in tally.reports if tally.position(name) > tally.position(self.node.name))
         complaint = f"waiting for {missing}; {sorted(tally.reports)} have answered, and {ahead or 'none'} hold more"
+        if behind := sorted(filter(tally.is_behind, tally.reports)):
+            complaint += f"; {behind} lack WAL that a standby had replayed, up to {view.watermark}"
         if unrecorded := sorted(tally.unrecorded):
             complaint += f"; etcd has no record of the timelines of {unrecorded}"
         if foreign := sorted(name for name, report in tally.reports.items() if report.origin == Origin.FOREIGN):

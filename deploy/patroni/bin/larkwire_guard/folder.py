@@ -30,6 +30,19 @@ def origin(data: Path, standing: Standing) -> Origin:
     return standing.origin((data / MARK).exists(), replayed.read_text() if replayed.exists() else None)
 
 
+def prepare(data: Path) -> None:
+    """For a shard's first folder, of which every other is a copy.
+
+    Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect only
+    once the checkpointer is free, and edges take no payments until then. So it gets a default that no standby matches.
+    """
+    defaults = data / "postgresql.base.conf"
+    with defaults.open("a") as file:
+        file.write("synchronous_standby_names = nobody\n")
+    sync(defaults)
+    mark_as_native(data)
+
+
 def mark_as_native(data: Path) -> None:
     if not (data / MARK).exists():
         (data / MARK).touch(0o600)

@@ -34,6 +34,8 @@ def main(usage: str) -> None:
                 sys.exit(f"larkwire-guard: etcd has failed, so run this again once it is back: {error}")
             except KeyboardInterrupt:
                 sys.exit("larkwire-guard: interrupted; it is safe to run this again")
+        case ["bootstrap", _]:
+            folder.prepare(Settings().data)
         case ["promote"]:
             # Threads may be waiting for a silent node, and must not hold the promotion up.
             os._exit(0 if win(Node()) else 1)
@@ -56,7 +58,7 @@ def main(usage: str) -> None:
             node = Node()
             refuse(shape.faults_of_members(node.members, node.register.read().record.members))
             refuse(shape.faults_of_tags(node.name, node.config.get("tags", {})))
-            sys.exit(copies.copy(node.data, arguments))
+            sys.exit(copies.copy(node, arguments))
         case ["discard", data]:
             sys.exit(folder.discard(Path(data)))
         case ["adopt", data]:

@@ -49,6 +49,12 @@ class Settings:
         self.name: str = self.config["name"]
         self.data = Path(self.config["postgresql"]["data_dir"])
 
+    def with_password(self, *logins: str) -> dict[str, str]:
+        """The environment for the first of those that is set up. Another shard may have rewritten Patroni's file."""
+        known = self.config["postgresql"]["authentication"]
+        password = next(known[it] for it in logins if known.get(it)).get("password")
+        return {**os.environ, "PGPASSWORD": str(password)} if password else dict(os.environ)
+
     def postmaster(self) -> int:
         return int((self.data / "postmaster.pid").read_text().split()[0])
 

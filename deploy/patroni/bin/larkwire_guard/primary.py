@@ -5,13 +5,14 @@ import signal
 import time
 from typing import Any
 
-from patroni.psycopg import quote_ident
+from patroni.psycopg import Error, quote_ident
 
 from .folder import mark_as_native
 from .node import ON_TRIAL, READ_ONLY, TIMELINE, WRITE_WAL, Node, log
 from .register import View
-from .rules import Duty
-from .trust import THIS_RUN, Trust
+from .room import IS_FULL, is_full, spend_reserve
+from .rules import Duty, Position
+from .trust import IS_TRUSTED, THIS_RUN, Trust
 
 # How long a trial lasts before the log says so.
 PATIENCE_SECONDS = 2
@@ -21,6 +22,8 @@ STATE = f"""
         (SELECT json_object_agg(application_name, replay_lsn - '0/0') FROM pg_stat_replication WHERE replay_lsn > '0/0')
     WHERE NOT pg_is_in_recovery()
 """
+# It has a row if that node's word counts in an election.
+VOTER = f"SELECT NOT {IS_FULL} WHERE pg_is_in_recovery() AND {IS_TRUSTED}"
 
 
 class Primary:
@@ -36,7 +39,7 @@ class Primary:
     def step(self) -> float:
         node, view = self.node, self.node.register.read()
         me = view.member(node.name)
-        if view.holder != node.name or not (state := node.ask(me, STATE)):
+        if view.holder != node.name or self.give_way_if_full(view) or not (state := node.ask(me, STATE)):
             return 0.1
         run, timeline, replayed = state
         followers: set[str] = set()
@@ -53,6 +56,7 @@ class Primary:
                 return 0
             case Duty.SERVE:
                 self.serve(view)
+                self.raise_watermark(view, timeline, replayed or {})
             case Duty.STOP:
                 self.step_down(view, timeline)
                 return 1
@@ -90,6 +94,31 @@ class Primary:
             self.is_open = True
         if not view.record_revision:
             node.register.write(view, view.record)
+
+    def raise_watermark(self, view: View, timeline: int, replayed: dict[str, int]) -> None:
+        """What a member has replayed is on two disks, as a confirmed commit is. So no sound failover falls short of it."""
+        lsn = max(replayed.get(name, 0) for name in view.members)
+        if lsn > (view.watermark.lsn if view.watermark.timeline == timeline else 0):
+            self.node.register.note(view, Position(timeline, lsn))
+
+    def give_way_if_full(self, view: View) -> bool:
+        """Only if the other two can elect a successor by themselves, and that one can write."""
+        node = self.node
+        others = [view.member(name) for name in sorted(view.members - {node.name})]
+        if not is_full(node.data) or view.is_paused or not all(others):
+            return False
+        try:
+            voters = [node.ask(member, VOTER) for member in others]
+        except Error:
+            return False
+        if not all(voters):
+            return False
+        for member, (has_room,) in zip(others, voters, strict=True):
+            if has_room and not member.nofailover:
+                log.warning("giving the key to %s, since this node's disk is full", member.name)
+                spend_reserve(node.data)
+                return node.register.give_key(view, member)
+        return False
 
     def alter_rewinder(self) -> str:
         """Patroni rewinds a node only from a server on which its login can write."""

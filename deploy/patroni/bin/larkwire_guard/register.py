@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass
 from typing import Any
 
-from .rules import Record, Standing
+from .rules import Position, Record, Standing
 
 # Of the record and of the rules that go by it. The guard of 0.3.0 stops at a record that has this field.
 FORMAT = 2
@@ -52,20 +52,28 @@ class Register:
         self.dcs = dcs
         self.members = members
         self.last_members: list[Any] = []
+        self.last_key_revision = 0
         self.record_key: str = dcs.client_path("larkwire")
+        # It is no part of the record, which the guard of 0.4.0 has to read while a shard changes over.
+        self.watermark_key: str = dcs.client_path("larkwire-watermark")
         self.leader_key: str = dcs.leader_path
 
     def read(self) -> View:
         cluster = self.dcs.get_cluster()
         self.last_members = cluster.members
-        stored, leader = self.get(self.record_key, self.leader_key)
+        stored, leader, noted = self.get(self.record_key, self.leader_key, self.watermark_key)
+        self.last_key_revision = leader.revision
         record = Record(self.members) if stored.value is None else decode(stored.value)
         if not record:
             raise EarlierRelease
-        return View(record, leader.value, leader.revision, cluster, stored.revision)
+        watermark = Position(**json.loads(noted.value)) if noted.value else Position(0, 0)
+        return View(record, leader.value, leader.revision, watermark, cluster, stored.revision)
 
     def write(self, view: View, record: Record) -> bool:
         return self.change(self.revisions(view), [put(self.record_key, encode(record))])
+
+    def note(self, view: View, watermark: Position) -> bool:
+        return self.change(self.revisions(view), [put(self.watermark_key, json.dumps(asdict(watermark)))])
 
     def give_key(self, view: View, member: Any) -> bool:
         """The key is never vacant, so a running primary cannot take it back. Its new holder goes to `pre_promote`."""

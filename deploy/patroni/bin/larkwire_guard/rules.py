@@ -78,6 +78,7 @@ class Report:
     # Whether it is known to have every confirmed commit that it wrote or acknowledged.
     trusted: bool
     origin: Origin = Origin.NATIVE
+    is_full: bool = False
 
     @property
     def timeline(self) -> int:
@@ -98,6 +99,8 @@ class Standing:
     record: Record
     holder: str | None
     key_revision: int
+    # How far a standby was last seen to have replayed the WAL of a primary that served.
+    watermark: Position
 
     def origin(self, has_mark: bool, replayed_upgrade: str | None) -> Origin:
         if has_mark:
@@ -199,12 +202,17 @@ class Tally:
             return Report(self.ends(other), trusted=False).is_part_of(self.ends(name))
         return self.position(other) <= self.position(name)
 
+    def is_behind(self, name: str) -> bool:
+        """The watermark is late, so it can only refute. One from before the established timeline has done its job."""
+        mark = self.standing.watermark
+        return mark.timeline >= self.established and self.ends(name).get(mark.timeline, 0) < mark.lsn
+
     def proves(self, name: str) -> bool:
         """Whether that node holds every confirmed commit."""
         covered = [report for other, report in self.reports.items() if self.covers(name, other)]
         trusted = [report for report in covered if report.trusted]
         is_enough = len(covered) == MEMBERS or len(trusted) >= MEMBERS - 1
-        return is_enough and self.position(name) > 0
+        return is_enough and self.position(name) > 0 and not self.is_behind(name)
 
     def reservation(self, name: str, timelines_on_disk: Collection[int]) -> Record:
         """The record with which that node's promotion begins a timeline that no other node has used."""

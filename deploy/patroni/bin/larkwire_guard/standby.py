@@ -13,6 +13,7 @@ from .folder import is_given_up, origin
 from .gate import Gate
 from .node import TIMELINE, WRITE_WAL, Node, Settings, log
 from .register import View
+from .room import is_full
 from .rules import MEMBERS, Origin, Position, has_caught_up
 from .trust import IS_TRUSTED, THIS_RUN, Trust, end_stream
 
@@ -182,7 +183,7 @@ class Standby:
         """Otherwise failovers would gather every shard's primary on one machine."""
         me, leader, cluster = view.member(self.node.name), view.member(view.holder), view.cluster
         is_preferred = me.failover_priority > leader.failover_priority and me.name in cluster.sync.voters
-        if is_preferred and not cluster.failover and not view.is_paused:
+        if is_preferred and not cluster.failover and not view.is_paused and not is_full(self.node.data):
             log.warning("taking the lead back from %s", leader.name)
             self.in_step = Stopwatch()
             self.node.rest(leader, "POST", "switchover", {"leader": leader.name, "candidate": me.name})

@@ -11,6 +11,7 @@ from patroni.postgresql.misc import parse_history
 
 from .folder import MARK, REPLAYED_UPGRADE, opened, sync
 from .node import IS_STARTED_BY_GUARD, TIMELINE, Node
+from .room import IS_FULL
 from .rules import Report, Standing
 from .trust import IS_TRUSTED
 
@@ -24,6 +25,7 @@ STANDBY = f"""
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
                 AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
         {IS_TRUSTED},
+        {IS_FULL},
         (pg_stat_file('{MARK}', true)).size IS NOT NULL,
         pg_read_file('{REPLAYED_UPGRADE}', 0, 64, true),
         ARRAY(SELECT current_setting('primary_conninfo')
@@ -44,10 +46,9 @@ def of_standby(node: Node, standing: Standing, member: Any) -> tuple[Report, lis
         timeline = int(run("IDENTIFY_SYSTEM")[1])
         if not (standby := run(STANDBY)):
             return None
-        lsn, replayed_all, trusted, has_mark, replayed_upgrade, sources = standby
-        report = Report(
-            {**forks(run, timeline), timeline: int(lsn)}, trusted, standing.origin(has_mark, replayed_upgrade)
-        )
+        lsn, replayed_all, trusted, is_full, has_mark, replayed_upgrade, sources = standby
+        ends = {**forks(run, timeline), timeline: int(lsn)}
+        report = Report(ends, trusted, standing.origin(has_mark, replayed_upgrade), is_full)
         return (report, sources) if replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1]) else None
 
 

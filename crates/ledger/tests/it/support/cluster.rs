@@ -22,8 +22,6 @@ use super::*;
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/cluster/cluster");
 const PRELOAD: &str = "stalling_disk.so";
-/// The promise: payments resume by themselves within this.
-const RESUME_WITHIN: Duration = Duration::from_secs(45);
 
 pub(crate) struct Run {
     pub(crate) folder: TempDir,
@@ -45,6 +43,9 @@ pub(crate) struct Load {
 }
 
 impl Run {
+    /// The promise: payments resume by themselves within this.
+    pub(crate) const RESUME_WITHIN: Duration = Duration::from_secs(45);
+
     pub(crate) async fn start(flags: &[&str]) -> Self {
         Self::start_in(tempfile::tempdir().unwrap(), flags).await
     }
@@ -120,7 +121,7 @@ old.nodes()[0].change_etcd('deleterange', key='/service/larkwire/members/node3')
         self.run_in_rig(REMOVE, "").await;
     }
 
-    async fn run_in_rig(&self, program: &str, argument: &str) {
+    pub(crate) async fn run_in_rig(&self, program: &str, argument: &str) {
         let mut python = Command::new("python3");
         python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));
         python.args(["-B", "-c", program]).arg(self.folder.path()).arg(argument);
@@ -257,7 +258,7 @@ old.nodes()[0].change_etcd('deleterange', key='/service/larkwire/members/node3')
 
     pub(crate) async fn until_resumed(&self, since: Instant, cause: &str) {
         while self.load.confirmed.lock().iter().any(|&begun| begun <= since) {
-            assert!(since.elapsed() < RESUME_WITHIN, "payments did not resume after {cause}");
+            assert!(since.elapsed() < Self::RESUME_WITHIN, "payments did not resume after {cause}");
             sleep(Duration::from_millis(50)).await;
         }
         println!("every edge confirmed a new payment {:.1?} after {cause}", since.elapsed());

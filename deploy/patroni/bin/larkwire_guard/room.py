@@ -1,0 +1,72 @@
+"""Tells the other nodes when this one cannot write, and keeps enough of its disk back for it to vote."""
+
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+from tempfile import TemporaryFile
+
+from .folder import opened
+from .node import Node, log
+
+# One file in the data folder, under the second name while the disk is full. To rename it takes no room.
+RESERVE, FULL = ".larkwire-reserve", ".larkwire-full"
+# Patroni cannot turn a standby to a candidate without writing its settings.
+RESERVE_BYTES = 2 << 20
+# One WAL file. It is more than the reserve, so a disk is still full once that is spent.
+ROOM_BYTES = 16 << 20
+
+IS_FULL = f"(pg_stat_file('{FULL}', true)).size IS NOT NULL"
+
+
+class Room:
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        # That of the leader key when the disk last had room.
+        self.key_revision: int | None = None
+
+    def step(self) -> float:
+        data, key_revision = self.node.data, self.node.register.last_key_revision
+        # The folder may be in the middle of its replacement.
+        with suppress(FileNotFoundError):
+            if can_write(data):
+                self.key_revision = key_revision
+                (data / FULL).unlink(missing_ok=True)
+                if (data / "postmaster.pid").exists():
+                    keep_reserve(data)
+            elif not is_full(data):
+                (data / RESERVE).touch(0o600)
+                (data / RESERVE).rename(data / FULL)
+                log.warning("this node's disk is full, so it leads only if no other node can")
+                return 0
+            elif key_revision != self.key_revision:
+                spend_reserve(data)
+        return 1
+
+
+def is_full(data: Path) -> bool:
+    return (data / FULL).exists()
+
+
+def spend_reserve(data: Path) -> None:
+    """Only for an election, or whatever has filled the disk would take this too."""
+    os.truncate(data / FULL, 0)
+
+
+def keep_reserve(data: Path) -> None:
+    with opened(data / RESERVE, os.O_RDWR | os.O_CREAT) as file:
+        if os.fstat(file).st_size < RESERVE_BYTES:
+            # A file system may compress zeros.
+            os.write(file, os.urandom(RESERVE_BYTES))
+
+
+def can_write(data: Path) -> bool:
+    if any(shutil.disk_usage(folder).free < ROOM_BYTES for folder in (data, data / "pg_wal")):
+        return False
+    # A user's quota, or the last inode, shows only to one who tries.
+    try:
+        with TemporaryFile(buffering=0, prefix=".larkwire-probe", dir=data) as probe:
+            probe.write(b"?")
+    except OSError:
+        return False
+    return True
