@@ -79,6 +79,7 @@ struct Health {
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<Instant>,
     failure: Option<Error>,
+    objection: Option<Error>,
 }
 
 impl Driver {
@@ -140,6 +141,11 @@ impl Driver {
     /// Why a witness keeps all work from the store, if one does.
     pub(crate) fn refutation(&self) -> Option<Error> {
         self.health.lock().failure.clone().filter(|error| matches!(error, Error::Refuted(_)))
+    }
+
+    /// Fails if, as of its last answer, a failover could lose what the store commits. It still does all other work.
+    pub(crate) fn check_takes_payments(&self) -> Result<(), Error> {
+        self.health.lock().objection.clone().map_or(Ok(()), Err)
     }
 
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
@@ -424,6 +430,13 @@ impl Worker {
                         seen.view.retention / 1000
                     );
                 }
+                let objection = self.session.objection();
+                if objection != health.objection
+                    && let Some(objection) = &objection
+                {
+                    tracing::warn!("{objection}");
+                }
+                health.objection = objection;
                 health.site = self.session.site();
                 health.distance = self.pace.distance();
                 health.answered_at = Some(Instant::now());

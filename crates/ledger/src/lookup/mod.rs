@@ -98,7 +98,10 @@ impl<'a> Lookup<'a> {
             return Err(Halt::Outdated);
         };
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in doubt by a crash.
-        if self.route.from.is_some() || self.judge_absence(shard, &known) != Status::Absent {
+        if self.route.from.is_some()
+            || self.judge_absence(shard, &known) != Status::Absent
+            || self.shards.drivers[shard].check_takes_payments().is_err()
+        {
             match self.look().await? {
                 Look::Row { shard, view, row } => return self.meet(shard, view, row, payment, reclaim).await,
                 Look::Empty(Status::Absent) => {}
@@ -167,9 +170,15 @@ impl<'a> Lookup<'a> {
         shard: usize,
         (draft, op): (Draft, KeyOp),
     ) -> Result<(View, Result<Draft, Option<Row>>), Halt> {
-        let (view, outcome) = self.shards.drivers[shard].submit(Op::Key(self.id, op), IfLate::Drop).await?;
+        let driver = &self.shards.drivers[shard];
+        driver.check_takes_payments()?;
+        let (view, outcome) = driver.submit(Op::Key(self.id, op), IfLate::Drop).await?;
         match draft.if_written(&outcome) {
-            Some(draft) => Ok((view, Ok(draft))),
+            Some(draft) => {
+                // It may have waited for another connection.
+                driver.check_takes_payments()?;
+                Ok((view, Ok(draft)))
+            }
             None if self.layout.covers(shard, &view) => Ok((view, Err(outcome.into_row()))),
             None => Err(Halt::Outdated),
         }

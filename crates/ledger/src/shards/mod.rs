@@ -187,7 +187,8 @@ impl Shards {
         if self.drivers.len() == 1 {
             return None;
         }
-        let reaches = Vec::from_iter(self.drivers.iter().map(Driver::reach));
+        let reach = |driver: &Driver| driver.check_takes_payments().ok().and(driver.reach());
+        let reaches = Vec::from_iter(self.drivers.iter().map(reach));
         Some(Steering::new(self.layout().ok()?, &reaches, here))
     }
 

@@ -219,6 +219,11 @@ impl Session {
         }
     }
 
+    /// Why the store takes no new payment, although it commits.
+    pub(crate) fn objection(&self) -> Option<Error> {
+        if let Store::Postgres(store) = &self.store { store.objection() } else { None }
+    }
+
     /// Whether the next batch cannot follow those in flight: it is of a new run, or has a better route to take.
     pub(crate) fn awaits_a_lull(&self) -> bool {
         !self.header.follows || matches!(&self.store, Store::Postgres(store) if store.has_found_a_gatherer())

@@ -89,7 +89,6 @@ async fn overtaken_batches_cost_no_other_edge_its_link_to_the_gatherer() {
 /// A login costs a server the same whether or not its edge still waits for it. Only ten fit in an edge's 5 s here.
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 #[tokio::test]
-#[should_panic(expected = "known bug F701")]
 async fn a_server_that_is_slow_at_logins_lets_a_whole_fleet_in() {
     const EDGES: usize = 30;
     let server = Postgres::start(&[]);
@@ -107,6 +106,6 @@ async fn a_server_that_is_slow_at_logins_lets_a_whole_fleet_in() {
     let log_in = async |_| Ledger::open(&url, options()).await.unwrap().flush().await.unwrap();
     tokio::select! {
         _ = join_all((0..EDGES).map(log_in)) => {}
-        () = admit => panic!("known bug F701: the server's time goes on logins that their edges have given up"),
+        () = admit => panic!("the server's time goes on logins that their edges have given up"),
     }
 }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use larkwire_ledger::{Ledger, Options, Reclaim};
+use futures_util::future::join_all;
+use larkwire_ledger::{Decision, Error, Ledger, Options, Reclaim, Status};
 
 use crate::support::*;
+
+const FORGET: &str = "DROP SCHEMA larkwire_standby";
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn payments_stop_while_a_standby_streams_that_commits_do_not_wait_for() {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&["larkwire.safe_failovers=on"]);
     let (edges, _gatherer) = direct_and_gathered(&server).await;
     let standby = server.start_standby();
     until_refused(&edges, "is streaming").await;
@@ -20,7 +23,73 @@ async fn payments_stop_while_a_standby_streams_that_commits_do_not_wait_for() {
     until_refused(&edges, "is streaming").await;
 
     drop(standby);
+    until_refused(&edges, FORGET).await;
+    forget_standbys(&server).await;
     until_paid(&edges, "alone again").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_has_left_bars_new_payments_at_every_edge_until_an_operator_forgets_it() {
+    // A role with no privileges cannot tell the second from an archiver.
+    for (name, was_waited_for) in [("walreceiver", false), ("db2", false), ("db2", true)] {
+        let server = Postgres::start(&["larkwire.safe_failovers=on"]);
+        let standby = server.start_standby();
+        standby.crash();
+        until_alone(&server).await;
+        let (edges, _gatherer) = direct_and_gathered(&server).await;
+        until_paid(&edges, "before").await;
+        if was_waited_for {
+            server.reload("synchronous_standby_names = db2").await;
+        }
+        standby.run(&[&format!("cluster_name={name}")]);
+        if was_waited_for {
+            until_paid(&edges, "replicated").await;
+        } else {
+            until_refused(&edges, "is streaming").await;
+        }
+        standby.crash();
+        until_alone(&server).await;
+        server.reload("synchronous_standby_names = ''").await;
+
+        let url = format!("postgres://edge@{}:{PORT}/direct", server.host);
+        let newcomer = [Ledger::open(&url, options()).await.unwrap()];
+        until_refused(&newcomer, FORGET).await;
+        until_refused(&edges, FORGET).await;
+        assert_eq!(refusal(&newcomer[0], &attempt("before")).await, paid());
+        forget_standbys(&server).await;
+        until_paid(&edges, "after").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn without_the_guard_a_server_with_a_standby_takes_new_payments_only_on_its_operators_word() {
+    const STATEMENT: &str = "larkwire.safe_failovers";
+    let server = Postgres::create();
+    server.write(
+        "postgresql.auto.conf",
+        &format!("{STATEMENT} = on\nsynchronous_standby_names = walreceiver\n"),
+    );
+    server.run(&[]);
+    let _standby = server.start_standby();
+    let (edges, _gatherer) = direct_and_gathered(&server).await;
+    let running = join_all(edges.iter().map(async |edge| claim(edge, &attempt("running")).await)).await;
+
+    server.reload(&format!("{STATEMENT} = off")).await;
+    until_refused(&edges, STATEMENT).await;
+    for (edge, claim) in edges.iter().zip(running) {
+        claim.complete(&receipt("paid")).await.unwrap();
+        assert_eq!(refusal(edge, &attempt("running")).await, paid());
+        edge.claim(&attempt("new"), &payment(), Reclaim::Never).await.unwrap_err();
+        assert_eq!(edge.status(&attempt("new")).await, Ok(Status::Absent));
+    }
+
+    // A managed service may take no setting that it does not know.
+    let url = format!("postgres://edge@{}:{PORT}/direct?options=-c{STATEMENT}%3Don", server.host);
+    pay(&open(&url).await, &attempt("stated in the URL")).await;
+    server.reload(&format!("{STATEMENT} = on")).await;
+    until_paid(&edges, "new").await;
 }
 
 #[tokio::test]
@@ -58,11 +127,27 @@ async fn direct_and_gathered(server: &Postgres) -> ([Ledger; 2], Gathering) {
     ([open_with(&urls[0], options).await, open_with(&gathered(&urls[1]), options).await], gatherer)
 }
 
+async fn until_alone(server: &Postgres) {
+    let admin = server.admin().await;
+    let is_alone = async || admin.query("TABLE pg_stat_replication", &[]).await.unwrap().is_empty();
+    until("nothing streams", is_alone).await;
+}
+
+async fn forget_standbys(server: &Postgres) {
+    for database in ["direct", "gathered"] {
+        let owner = connect(&format!("postgres://edge@{}:{PORT}/{database}", server.host)).await;
+        owner.batch_execute(FORGET).await.unwrap();
+    }
+}
+
+async fn claim_a_new_key(edge: &Ledger) -> Result<Decision, Error> {
+    edge.claim(&attempt(&rand::random::<u64>().to_string()), &payment(), Reclaim::Never).await
+}
+
 async fn until_refused(edges: &[Ledger], cause: &str) {
     for edge in edges {
         until(&format!("a claim fails with \"{cause}\""), async || {
-            let claim = edge.claim(&attempt("refused"), &payment(), Reclaim::Never).await;
-            claim.is_err_and(|error| error.to_string().contains(cause))
+            claim_a_new_key(edge).await.is_err_and(|error| error.to_string().contains(cause))
         })
         .await;
     }
@@ -70,7 +155,7 @@ async fn until_refused(edges: &[Ledger], cause: &str) {
 
 async fn until_paid(edges: &[Ledger], key: &str) {
     for edge in edges {
-        until("it commits", async || edge.flush().await.is_ok()).await;
+        until("it takes payments", async || claim_a_new_key(edge).await.is_ok()).await;
         pay(edge, &attempt(key)).await;
     }
 }

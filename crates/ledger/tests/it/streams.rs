@@ -8,6 +8,8 @@ use tokio_postgres::Client;
 
 use crate::support::*;
 
+const SAFE_FAILOVERS: &str = "larkwire.safe_failovers=on";
+
 /// A program that streams from a server until it is dropped.
 struct Stream(Child);
 
@@ -46,7 +48,7 @@ async fn owners_url(server: &Postgres) -> (String, Client) {
 
 /// Has an edge use a primary with one standby, which then dies. `start` starts what is left to release its commits.
 async fn assert_confirms_nothing(setting: &str, cause: &str, start: impl AsyncFnOnce(&Postgres) -> Stream) {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&[SAFE_FAILOVERS]);
     let (url, _) = owners_url(&server).await;
     let standby = server.start_standby();
     server.reload(&format!("synchronous_standby_names = '{setting}'")).await;
@@ -84,7 +86,7 @@ async fn an_archiver_with_a_name_of_its_own_does_not_pass_for_any_standby() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_server_that_allows_logical_consumers_takes_payments_only_while_it_is_alone() {
-    let server = Postgres::start(&["wal_level=logical"]);
+    let server = Postgres::start(&["wal_level=logical", SAFE_FAILOVERS]);
     let (url, admin) = owners_url(&server).await;
     let create_slot = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
     admin.batch_execute(create_slot).await.unwrap();
@@ -103,7 +105,7 @@ async fn a_server_that_allows_logical_consumers_takes_payments_only_while_it_is_
 
     admin.batch_execute("SELECT pg_drop_replication_slot('changes')").await.unwrap();
     server.crash();
-    server.run(&[]);
+    server.run(&[SAFE_FAILOVERS]);
     until("it commits", async || edge.flush().await.is_ok()).await;
     pay(&edge, &attempt("replicated")).await;
     // So no consumer can come and go unseen.
@@ -113,7 +115,7 @@ async fn a_server_that_allows_logical_consumers_takes_payments_only_while_it_is_
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_named_backup_stops_no_payment_with_or_without_a_standby() {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&[SAFE_FAILOVERS]);
     let (url, _) = owners_url(&server).await;
     let _backup = Stream::backup(&server, "nightly").await;
     let edge = open(&url).await;
@@ -127,7 +129,7 @@ async fn a_named_backup_stops_no_payment_with_or_without_a_standby() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_login_that_sets_the_owners_role_pays_directly_and_through_a_gatherer() {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&[SAFE_FAILOVERS]);
     let (url, admin) = owners_url(&server).await;
     admin
         .batch_execute("CREATE ROLE rotated LOGIN IN ROLE edge; ALTER ROLE rotated SET role = edge")
@@ -175,7 +177,7 @@ async fn a_clock_that_something_holds_up_is_reported() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_cannot_tell_them_apart() {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&[SAFE_FAILOVERS]);
     let (url, _) = owners_url(&server).await;
     let standby = server.start_standby();
     server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
@@ -189,7 +191,7 @@ async fn an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_canno
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
-    let server = Postgres::start(&["larkwire.guarded=on"]);
+    let server = Postgres::start(&["larkwire.guarded=on", "larkwire.guard=2"]);
     let _standby = server.start_standby();
     server.reload("synchronous_standby_names = 'ANY 1 (walreceiver)'").await;
     let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(4), ..options() }).await;
@@ -202,11 +204,28 @@ async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_standby_that_is_no_member_of_the_shard_confirms_nothing() {
-    let server = Postgres::start(&["larkwire.members=db1,db2,walreceiver"]);
+    let server = Postgres::start(&["larkwire.members=db1,db2,walreceiver", SAFE_FAILOVERS]);
     let _standby = server.start_standby();
     server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
     let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(4), ..options() }).await;
     until("it commits", async || edge.flush().await.is_ok()).await;
     server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db4)'").await;
     until("it refuses", async || edge.flush().await.is_err_and(|it| it.to_string().contains("'db4'"))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_gatherer_with_a_login_of_its_own_is_used_by_edges_and_stops_no_dump() {
+    let server = Postgres::start(&[]);
+    let (url, admin) = owners_url(&server).await;
+    let roles = "CREATE ROLE gatherer LOGIN IN ROLE edge; GRANT pg_read_all_stats, pg_signal_backend TO edge";
+    admin.batch_execute(roles).await.unwrap();
+    larkwire_ledger::init(&url, &[]).await.unwrap();
+    for table in ["a new table", "that of 0.4.0"] {
+        let _gatherer = Gathering::start(&url.replace("edge@", "gatherer@")).await;
+        pay(&open(&gathered(&url)).await, &attempt(table)).await;
+        server.call("pg_dump", &["--schema=larkwire", "--exclude-table-data=larkwire.gatherers", &url]);
+        let admin = connect(&url.replace("edge@", "postgres@")).await;
+        admin.batch_execute("ALTER TABLE larkwire.gatherers OWNER TO gatherer").await.unwrap();
+    }
 }

@@ -9,13 +9,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::TryFutureExt;
 use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::config::Host;
 use tokio_postgres::error::{Severity, SqlState};
@@ -25,10 +27,9 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
-use super::senders;
 use super::target::{Server, Target};
-use super::timeout::with_timeout;
-use super::{LOCK_SCHEMA, SCHEMA};
+use super::timeout::{SERVER_TIMEOUT, with_timeout};
+use super::{LOCK_SCHEMA, SCHEMA, failovers, senders};
 use crate::store::{FORMAT, IfMissing, Site, check_format};
 use crate::{Error, random};
 
@@ -52,6 +53,9 @@ const SESSION_SETTINGS: &str = "
     SET jit = off;
     SET plan_cache_mode = force_generic_plan;
 ";
+
+/// A login may wait for long, and only a probe shows that its address has passed to another machine.
+const PROBE_PERIOD: Duration = Duration::from_secs(3);
 
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
@@ -81,6 +85,8 @@ pub(super) struct Facts {
     pub(super) waits_for_standby: bool,
     /// Any one of [`senders::standbys`].
     pub(super) standby: Option<String>,
+    pub(super) has_had_a_standby: bool,
+    has_unsafe_failovers: bool,
     site: Site,
     version: i32,
     synchronous_commit: String,
@@ -91,6 +97,8 @@ pub(super) struct Connection {
     pub(super) server: usize,
     /// Whether commits waited for a standby when it was opened. Every commit checks that this is still right.
     pub(super) replicated: bool,
+    /// Why the server takes no new payment. Every commit checks this too.
+    pub(super) objection: Option<Error>,
     /// The server's settings `larkwire.zone` and `larkwire.region`.
     pub(super) site: Site,
     login: Login,
@@ -147,8 +155,10 @@ impl Login {
             "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({} LIMIT 1),
                 current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
                 current_setting('larkwire.zone', true),
-                {IS_READ_ONLY}, current_setting('larkwire.region', true)",
-            senders::standbys()
+                {IS_READ_ONLY}, current_setting('larkwire.region', true), {}, {}",
+            senders::standbys(),
+            failovers::HAS_HAD_A_STANDBY,
+            failovers::are_unsafe(),
         );
         let row = ask(&self.client, &sql).await?;
         let name = |column: usize| row.get::<_, Option<&str>>(column).map(Arc::from);
@@ -160,6 +170,8 @@ impl Login {
             synchronous_commit: row.get(4),
             site: Site { zone: name(5), region: name(7) },
             is_read_only: row.get(6),
+            has_had_a_standby: row.get(8),
+            has_unsafe_failovers: row.get(9),
         })
     }
 
@@ -189,6 +201,7 @@ impl Login {
         Ok(Connection {
             server: self.server,
             replicated,
+            objection: facts.has_unsafe_failovers.then(|| failovers::objection(&self.name, replicated)),
             site: facts.site.clone(),
             login: self,
             sweep,
@@ -207,8 +220,9 @@ impl Connection {
             if self.replicated { "$1".into() } else { format!("$1 OR EXISTS ({})", senders::standbys()) };
         // `activity.rs` knows a batch by the function's name, and the server shows only the start of a statement.
         let sql = format!(
-            "SELECT *, {WAITS_FOR_STANDBY} AS replicated, now() AS began
-            FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6, $7, $8, $9)"
+            "SELECT *, {}, now() AS began
+            FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6, $7, $8, $9)",
+            replication()
         );
         self.within_timeout(async { self.login.client.prepare(&sql).await.map_err(query_error) }).await
     }
@@ -216,7 +230,7 @@ impl Connection {
     /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
     /// Call it only between commits: it forgets the warning that failed one.
     pub(super) async fn check(&self) -> Result<(), Error> {
-        self.check_replication(&self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated")).await?)?;
+        self.check_replication(&self.query(&format!("SELECT {}", replication())).await?)?;
         if self.replicated {
             self.within_timeout(check_streams(&self.login.client)).await?;
         }
@@ -228,6 +242,9 @@ impl Connection {
     fn check_replication(&self, rows: &[Row]) -> Result<(), Error> {
         if rows.last().is_some_and(|row| row.get::<_, bool>("replicated") != self.replicated) {
             return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+        }
+        if rows.last().is_some_and(|row| row.get::<_, bool>("is_unsafe") != self.objection.is_some()) {
+            return Err(Error::Unavailable("what is known of its failovers has changed".into()));
         }
         Ok(())
     }
@@ -324,6 +341,11 @@ impl Connection {
     }
 }
 
+/// The columns for [`Connection::check_replication`].
+fn replication() -> String {
+    format!("{WAITS_FOR_STANDBY} AS replicated, {} AS is_unsafe", failovers::are_unsafe())
+}
+
 async fn check_streams(client: &Client) -> Result<String, Error> {
     senders::check(&ask(client, &senders::survey()).await?)
 }
@@ -337,7 +359,9 @@ type Socket = Either<TcpStream, UnixStream>;
 async fn dial(server: &Server) -> io::Result<Socket> {
     Ok(match &server.host {
         Host::Tcp(name) => {
-            let socket = TcpStream::connect((name.as_str(), server.port)).await?;
+            let socket = timeout(SERVER_TIMEOUT, TcpStream::connect((name.as_str(), server.port))).await??;
+            let probes = TcpKeepalive::new().with_time(PROBE_PERIOD).with_interval(PROBE_PERIOD);
+            SockRef::from(&socket).set_tcp_keepalive(&probes)?;
             socket.set_nodelay(true)?;
             Either::Left(socket)
         }

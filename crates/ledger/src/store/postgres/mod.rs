@@ -3,6 +3,7 @@
 mod activity;
 mod columns;
 mod connection;
+mod failovers;
 mod gather;
 mod senders;
 mod servers;
@@ -78,6 +79,14 @@ impl Postgres {
         self.servers.site.clone()
     }
 
+    /// Why the primary takes no new payment. No gatherer works for such a one.
+    pub(super) fn objection(&self) -> Option<Error> {
+        match &self.route {
+            Some(Route::Direct { connection, .. }) => connection.objection.clone(),
+            Some(Route::Gathered(_)) | None => None,
+        }
+    }
+
     pub(super) fn has_found_a_gatherer(&self) -> bool {
         matches!(&self.route, Some(Route::Direct { search: Some(search), .. }) if search.is_over())
     }
@@ -102,6 +111,8 @@ impl Postgres {
         let connection = Arc::new(self.servers.connect_to_primary().await?);
         let apply = connection.prepare_apply().await?;
         let search = match self.client {
+            // A gatherer of 0.4.0 would go on working.
+            Client::Edge if connection.objection.is_some() => None,
             Client::Edge => Some(Search::start(connection.clone(), self.has_used_a_gatherer)),
             Client::Operator => connection.query("SET idle_session_timeout = 0").await.map(|_| None)?,
         };

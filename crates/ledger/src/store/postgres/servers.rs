@@ -1,15 +1,21 @@
 //! Finds the primary among a ledger's servers.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connection::{Connection, Login};
+use super::connection::{Connection, Facts, Login};
+use super::failovers::NOTE_A_STANDBY;
+use super::senders::has_a_standby;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
 use super::timeout::with_timeout;
@@ -24,13 +30,17 @@ const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// The mean pause between one edge's looks at a server, for each session that a standby has. So a fleet of any size looks
 /// 200 times a second, and leaves the machines to their election.
 const PAUSE_A_SESSION: Duration = Duration::from_millis(5);
-/// How long a standby still counts after its last sign. One with no slot leaves no trace while it reconnects,
-/// which it tries every 5 s by default.
+/// How long a login is kept that has outlasted a search. It costs a busy server the same whether or not anyone still
+/// waits for it, so a fleet that began afresh each time would never get in. A paused server accepts too, so this
+/// is also the longest that a ledger with one name is late to find its successor.
+const LOGIN_LIMIT: Duration = Duration::from_secs(20);
+/// How long a sign of a standby still counts. One that fails as soon as it connects is too brief to be noted, and tries
+/// again every 5 s by default.
 const STANDBY_MEMORY: Duration = Duration::from_secs(10);
 const READ_ONLY: &str = "it is a standby, or read-only";
 
 pub(super) struct Servers {
-    target: Target,
+    target: Arc<Target>,
     if_missing: IfMissing,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
@@ -41,6 +51,8 @@ pub(super) struct Servers {
     sessions: Mutex<u32>,
     /// The last sign of a standby that commits did not wait for.
     unsafe_standby: Mutex<Option<(Instant, Error)>>,
+    /// A standby has been seen, and the ledger may have no note of that yet.
+    owes_a_note: AtomicBool,
 }
 
 /// What is kept of one server while there is no primary.
@@ -49,6 +61,7 @@ struct Watch {
     /// The login, which outlasts a promotion. A fleet that logged in afresh for
     /// every look would take cores from the other shards on those machines.
     standby: Option<Arc<Login>>,
+    unfinished_login: Option<BoxFuture<'static, Result<Login, Error>>>,
     next_look: Option<Instant>,
 }
 
@@ -57,13 +70,14 @@ impl Servers {
         let target = Target::parse(url)?;
         let watches = target.servers.iter().map(|_| Mutex::default()).collect();
         Ok(Self {
-            target,
+            target: target.into(),
             if_missing,
             suspect: None,
             site: Site::default(),
             watches,
             sessions: Mutex::default(),
             unsafe_standby: Mutex::default(),
+            owes_a_note: false.into(),
         })
     }
 
@@ -86,13 +100,15 @@ impl Servers {
                 Some(login) => login,
                 None => Login::new(&self.target, server).await?,
             };
-            let facts = login.facts().await?;
+            let mut facts = login.facts().await?;
             if facts.is_standby || facts.is_read_only {
                 self.watches[server].lock().standby = Some(login.into());
                 return Err(Error::Unavailable(READ_ONLY.into()));
             }
+            let noted = self.note_any_standby(&login, &mut facts).await;
             if !facts.waits_for_standby {
                 self.check_is_alone(facts.standby.as_deref())?;
+                noted?;
             }
             login.into_connection(&facts, self.if_missing).await
         };
@@ -109,8 +125,8 @@ impl Servers {
         let pause = PAUSE_A_SESSION * *self.sessions.lock();
         watch.lock().next_look = Some(Instant::now() + pause / 2 + random::part_of(pause));
         let standby = watch.lock().standby.clone();
+        let name = self.target.servers[server].to_string();
         if let Some(login) = standby {
-            let name = self.target.servers[server].to_string();
             match with_timeout(&name, login.sessions_while_read_only()).await {
                 Ok(Some(sessions)) => {
                     *self.sessions.lock() = sessions;
@@ -122,8 +138,40 @@ impl Servers {
                     return Err(error);
                 }
             }
+        } else {
+            let login = with_timeout(&name, self.log_in(server)).await?;
+            watch.lock().standby = Some(login.into());
         }
         self.connect(server).await
+    }
+
+    /// If it is cancelled, the next call goes on with the same login.
+    async fn log_in(&self, server: usize) -> Result<Login, Error> {
+        let begin = || {
+            let target = self.target.clone();
+            let too_slow = |_| Error::Unavailable(format!("no login within {LOGIN_LIMIT:?}"));
+            async move { timeout(LOGIN_LIMIT, Login::new(&target, server)).await.map_err(too_slow)? }.boxed()
+        };
+        let watch = &self.watches[server];
+        let login =
+            poll_fn(|cx| watch.lock().unfinished_login.get_or_insert_with(begin).poll_unpin(cx)).await;
+        watch.lock().unfinished_login = None;
+        login
+    }
+
+    /// One that commits wait for counts too, since an operator may end that wait while it is away.
+    async fn note_any_standby(&self, login: &Login, facts: &mut Facts) -> Result<(), Error> {
+        if !facts.has_had_a_standby
+            && (self.owes_a_note.load(Relaxed)
+                || facts.waits_for_standby
+                || (facts.standby.is_some() && has_a_standby(login).await?))
+        {
+            self.owes_a_note.store(true, Relaxed);
+            login.query(NOTE_A_STANDBY).await?;
+            *facts = login.facts().await?;
+        }
+        self.owes_a_note.store(false, Relaxed);
+        Ok(())
     }
 
     /// A primary whose commits wait for nobody must have nobody to fail over to.

@@ -17,7 +17,8 @@ use crate::store::postgres::activity::ACTIVITY;
 use crate::store::postgres::connection::Connection;
 
 /// The table is no part of the ledger's format. Being unlogged keeps its keys out of the WAL, standbys and
-/// base backups, and row security keeps them from roles that may read every table.
+/// base backups, and row security keeps them from roles that may read every table. It belongs to the ledger's
+/// owner, whichever login made it, or edges and dumps could not read it.
 const CREATE: &str = "
     IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'gatherers') THEN
         CREATE UNLOGGED TABLE larkwire.gatherers (
@@ -25,6 +26,12 @@ const CREATE: &str = "
         );
         ALTER TABLE larkwire.gatherers ENABLE ROW LEVEL SECURITY;
     END IF;
+    FOR owner IN SELECT ledger.relowner FROM pg_class AS ledger, pg_class AS list
+        WHERE ledger.oid = 'larkwire.ledger'::regclass AND list.oid = 'larkwire.gatherers'::regclass
+            AND list.relowner <> ledger.relowner AND pg_has_role(ledger.relowner, 'USAGE')
+    LOOP
+        EXECUTE format('ALTER TABLE larkwire.gatherers OWNER TO %s', owner);
+    END LOOP;
     DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
 ";
 /// A server that logs statements logs their parameters too, but not what is copied.
@@ -76,7 +83,7 @@ pub(super) async fn announce(
     address: SocketAddr,
     credential: &Credential,
 ) -> Result<(), Error> {
-    primary.query(&format!("DO $$ BEGIN {LOCK_SCHEMA}; {CREATE} END $$")).await?;
+    primary.query(&format!("DO $$ DECLARE owner regrole; BEGIN {LOCK_SCHEMA}; {CREATE} END $$")).await?;
     let this = format!("SELECT pid, backend_start FROM {ACTIVITY} WHERE pid = pg_backend_pid()");
     let this = primary.query(&this).await?.pop().ok_or(Error::Damaged)?;
     let (pid, started): (i32, SystemTime) = (this.get("pid"), this.get("backend_start"));

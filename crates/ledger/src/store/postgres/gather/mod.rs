@@ -105,10 +105,14 @@ impl Gatherer {
     /// a server that it has not checked for itself. So does a change between waiting for a standby and not.
     async fn serve_one_primary(&mut self) -> Result<Infallible, Error> {
         let first = self.servers.connect_to_primary().await?;
+        // Only an edge's own connection tells it of this.
+        if let Some(objection) = first.objection {
+            return Err(objection);
+        }
         let server = first.server;
         let mut connections = try_join_all((1..COMMITTERS).map(|_| self.servers.connect(server))).await?;
-        if connections.iter().any(|other| other.replicated != first.replicated) {
-            return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+        if connections.iter().any(|other| other.replicated != first.replicated || other.objection.is_some()) {
+            return Err(Error::Unavailable("its replication has changed".into()));
         }
         let credential = Credential::generate()?;
         let acceptor = credential.acceptor()?;
