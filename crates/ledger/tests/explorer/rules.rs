@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use crate::hash::QuickHash;
-use crate::wal::Ends;
+use crate::wal::{Ends, Position};
 
 const HERE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/explorer");
 
@@ -41,12 +41,6 @@ pub(crate) struct Report {
     pub(crate) ends: Ends,
     pub(crate) is_trusted: bool,
     pub(crate) mark: Mark,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Position {
-    pub(crate) timeline: u8,
-    pub(crate) lsn: u8,
 }
 
 /// In the order of `rules.Duty`.

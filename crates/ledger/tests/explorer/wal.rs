@@ -2,8 +2,6 @@
 
 use std::fmt::{self, Display};
 
-use crate::rules::Position;
-
 const RECORDS: usize = 11;
 const TIMELINES: usize = 8;
 
@@ -23,6 +21,12 @@ pub(crate) struct Wal([u8; RECORDS]);
 /// Where each timeline of a history ends, or 0.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Ends([u8; TIMELINES]);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Position {
+    pub(crate) timeline: u8,
+    pub(crate) lsn: u8,
+}
 
 impl Wal {
     pub(crate) fn append(&mut self, parent: Log, timeline: u8) -> Log {

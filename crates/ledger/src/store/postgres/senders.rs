@@ -5,15 +5,9 @@
 //! standby here. A logical consumer can report that, and leave before anyone looks, so a replicated server must
 //! allow none.
 
-use std::time::Duration;
-
-use tokio::time::sleep;
 use tokio_postgres::Row;
 
-use super::connection::Login;
 use crate::Error;
-
-const MOMENT: Duration = Duration::from_secs(1);
 
 /// A `pid`, a `name` and a `kind` for each stream. Only a role with `pg_read_all_stats` sees `write` and `replay`.
 const SENDERS: &str = "
@@ -55,21 +49,9 @@ pub(super) fn standbys() -> String {
     )
 }
 
-/// Whether a standby is streaming, or what may be one. A backup looks so only for a moment, as it begins or ends.
-pub(super) async fn has_a_standby(login: &Login) -> Result<bool, Error> {
-    let list = format!(
-        "SELECT pid, kind = 'standby' FROM ({SENDERS}) AS sender WHERE kind IN ('standby', 'stream')"
-    );
-    let streams = login.query(&list).await?;
-    if streams.is_empty() {
-        return Ok(false);
-    }
-    if streams.iter().any(|stream| stream.get(1)) {
-        return Ok(true);
-    }
-    sleep(MOMENT).await;
-    let pids = Vec::from_iter(streams.iter().map(|stream| stream.get::<_, i32>(0)));
-    Ok(login.query(&list).await?.iter().any(|stream| pids.contains(&stream.get(0))))
+/// The `pid` of each stream that may be a standby, and whether it surely is.
+pub(super) fn streaming_standbys() -> String {
+    format!("SELECT pid, kind = 'standby' FROM ({SENDERS}) AS sender WHERE kind IN ('standby', 'stream')")
 }
 
 /// The query for [`check`]. It takes the fingerprint first, so that a stream that it misses changes the next one.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Facts, Login};
 use super::failovers::NOTE_A_STANDBY;
-use super::senders::has_a_standby;
+use super::senders::streaming_standbys;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
 use super::timeout::with_timeout;
@@ -37,6 +37,8 @@ const LOGIN_LIMIT: Duration = Duration::from_secs(20);
 /// How long a sign of a standby still counts. One that fails as soon as it connects is too brief to be noted, and tries
 /// again every 5 s by default.
 const STANDBY_MEMORY: Duration = Duration::from_secs(10);
+/// A backup can pass for a standby as it begins or ends, but not for this long.
+const MOMENT: Duration = Duration::from_secs(1);
 const READ_ONLY: &str = "it is a standby, or read-only";
 
 pub(super) struct Servers {
@@ -221,4 +223,19 @@ impl Servers {
         }
         Err(Error::Unavailable(reasons.filter_map(Error::reason).collect::<Vec<_>>().join("; ")))
     }
+}
+
+/// Whether a standby is streaming, or what may be one.
+async fn has_a_standby(login: &Login) -> Result<bool, Error> {
+    let list = streaming_standbys();
+    let streams = login.query(&list).await?;
+    if streams.is_empty() {
+        return Ok(false);
+    }
+    if streams.iter().any(|stream| stream.get(1)) {
+        return Ok(true);
+    }
+    sleep(MOMENT).await;
+    let pids = Vec::from_iter(streams.iter().map(|stream| stream.get::<_, i32>(0)));
+    Ok(login.query(&list).await?.iter().any(|stream| pids.contains(&stream.get(0))))
 }
