@@ -1,12 +1,15 @@
 # generate.sh appends this to the generated module. It keeps Rust from ever calling Python: see src/python.rs.
 import asyncio
 import contextlib
+import contextvars
 import ctypes
+import http.client
 import inspect
 import io
 import itertools
 import os
 import threading
+import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any
 
@@ -66,12 +69,16 @@ def _never_copy_pointers(module: dict[str, Any]) -> None:
     def refuse(self: object) -> None:
         raise TypeError(f"cannot pickle a larkwire.{type(self).__name__}")
 
+    def hand_over(self: Any) -> tuple[object, ...]:
+        # A parsed copy counts as a use, and this process would not see one that is parsed elsewhere.
+        return type(self).parse, (type(self).parse(self.stored()).stored(),)
+
     for each in module.values():
         if "_uniffi_clone_handle" in getattr(each, "__dict__", ()):
             each.__copy__ = lambda self: self
             each.__deepcopy__ = lambda self, _memo: self
             each.__reduce__ = refuse
-    module["Handle"].__reduce__ = lambda self: (type(self).parse, (self.stored(),))
+    module["Handle"].__reduce__ = hand_over
 
 
 def _pickle_errors(module: dict[str, Any]) -> None:
@@ -108,7 +115,7 @@ class _CallExtras:
             if isinstance(pieces, bytes | bytearray | str):
                 raise TypeError("write_all takes pieces of bytes: pass [data] for a single one")
             earlier = _cancellations()
-            async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces):
+            async for piece in pieces if isinstance(pieces, AsyncIterable) else _in_turn(pieces, self):
                 if not await self.offer(piece if isinstance(piece, bytes) else bytes(memoryview(piece))):
                     return
             # A generator may catch the cancellation and end as if it were whole.
@@ -138,13 +145,47 @@ def _cancellations() -> int:
     return task.cancelling() if task else 0
 
 
-async def _in_turn(pieces: Iterable[bytes]) -> AsyncIterator[bytes]:
+_cut_files: weakref.WeakValueDictionary[int, io.IOBase] = weakref.WeakValueDictionary()
+
+
+async def _read(file: io.RawIOBase | io.BufferedIOBase, call: Any) -> bytes | None:
+    """No cancel stops a read that has begun, and that must not take a piece of the next upload."""
+    if id(file) in _cut_files:
+        raise ValueError("a cancelled upload has taken a piece of this file, which cannot be rewound")
+    # Not during the read, which may hold the file's lock.
+    can_rewind = _can_rewind(file)
+    reading = asyncio.get_running_loop().run_in_executor(None, contextvars.copy_context().run, file.read, 256 * 1024)
+    try:
+        return await asyncio.shield(reading)
+    except asyncio.CancelledError:
+        call.cancel()
+        if not can_rewind:
+            # A pipe's read may never end.
+            _cut_files[id(file)] = file
+        while can_rewind and not reading.done():
+            with contextlib.suppress(asyncio.CancelledError, Exception):
+                await asyncio.shield(reading)
+        reading.cancel()
+        raise
+
+
+def _can_rewind(file: io.IOBase) -> bool:
+    try:
+        return file.seekable()
+    except AttributeError:  # a member of a tar file that is read as a stream
+        return False
+
+
+async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
     if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
         # A file would give its lines, which can have any length.
-        while piece := await asyncio.to_thread(pieces.read, 256 * 1024):
+        while piece := await _read(pieces, call):
             yield piece
         if piece is None:
             raise BlockingIOError("the file has not ended, but does not wait for more: pass an async iterable instead")
+        # One whose connection is cut just ends, but knows what it lacks.
+        if isinstance(pieces, http.client.HTTPResponse) and pieces.length:
+            raise http.client.IncompleteRead(b"", pieces.length)
     else:
         for piece in pieces:
             yield piece

@@ -33,7 +33,8 @@ pub struct Call {
     sent: SentHandle,
     urgency: UrgencyHandle,
     upload: UploadProgress,
-    is_stream: bool,
+    /// For a stream, the length of the body that came with the request.
+    stream: Option<u64>,
     failure: FailureSlot,
     /// Held here so that the app's thread drops it.
     _check: Option<Arc<dyn PeerCheck>>,
@@ -159,16 +160,17 @@ impl Call {
 
     /// Waits until `uploaded` is at least `bytes`, and gives it.
     ///
-    /// It gives less if the response comes first, or in a stream if the response ends first.
+    /// It gives less if the response comes first, or in a stream once the response or the upload has ended.
     pub async fn until_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
         let is_over = self.wait_for(|progress| match &progress.end {
-            _ if progress.head.is_some() && !self.is_stream => Some(Ok(())),
+            _ if progress.head.is_some() && self.stream.is_none() => Some(Ok(())),
             end => end.clone().map(|end| end.map(drop)),
         });
         self.or_cancel(async {
             tokio::select! {
                 biased;
                 end = is_over => end?,
+                end = self.wait_for_streams_upload() => end,
                 _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => Ok(()),
             }
         })
@@ -212,7 +214,7 @@ impl Call {
         check: Option<Arc<dyn PeerCheck>>,
         writer: Option<Writer>,
         upload: UploadProgress,
-        is_stream: bool,
+        stream: Option<u64>,
         send: impl FnOnce(Extensions) -> F,
     ) -> Self
     where
@@ -239,7 +241,7 @@ impl Call {
             sent,
             urgency,
             upload,
-            is_stream,
+            stream,
             failure,
             _check: check,
         }
@@ -316,6 +318,18 @@ impl Call {
             }
             written = written => written,
         }
+    }
+
+    /// Waits until a stream has its head, and no more of its request will be acknowledged. Its response may not end
+    /// until the app reads it.
+    async fn wait_for_streams_upload(&self) -> Result<(), RequestError> {
+        self.wait_for_head().await?;
+        let length = match self.writer.get() {
+            Some(Some(writer)) => runtime::for_app(writer.length()).await,
+            _ => self.stream,
+        };
+        runtime::for_app(self.upload.until(length.unwrap_or(0))).await;
+        Ok(())
     }
 
     /// Keeps a part of the request's body from being finished as if it were the whole.

@@ -1,11 +1,11 @@
 //! Unpacks a response, as `URLSession` does for its apps.
 
-use std::io::{self, Read};
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use flate2::read::MultiGzDecoder;
+use flate2::write::MultiGzDecoder;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, RANGE};
 use http::{HeaderMap, HeaderValue, Response};
 use http_body::Frame;
@@ -13,9 +13,6 @@ use larkwire::payment::Handle;
 use larkwire::{Body, Error, ErrorKind, Outcome};
 
 use crate::RequestError;
-
-/// However well a body is packed, it is unpacked this much at a time.
-const PIECE_BYTES: usize = 32 * 1024;
 
 pub(crate) fn ask(headers: &mut HeaderMap) -> Result<(), RequestError> {
     // A range would be one of the packed bytes.
@@ -32,32 +29,46 @@ pub(crate) fn unpack(mut response: Response<Body>) -> Response<Body> {
     response.headers_mut().remove(CONTENT_ENCODING);
     response.headers_mut().remove(CONTENT_LENGTH);
     let handle = response.extensions().get().cloned();
-    let decoder = MultiGzDecoder::new(Arrived::default());
-    response.map(|packed| Body::new(Unpacked { packed, decoder, trailers: None, handle }))
+    let decoder = MultiGzDecoder::new(Vec::new());
+    let arrived = Bytes::new();
+    response.map(|packed| {
+        Body::new(Unpacked {
+            packed: Some(packed),
+            arrived,
+            has_begun: false,
+            decoder,
+            trailers: None,
+            handle,
+        })
+    })
 }
 
 struct Unpacked {
-    packed: Body,
-    decoder: MultiGzDecoder<Arrived>,
+    /// Until it has ended.
+    packed: Option<Body>,
+    /// The packed bytes that the decoder has yet to take.
+    arrived: Bytes,
+    has_begun: bool,
+    /// The kind that is read from would want more input before it gives out what it holds.
+    decoder: MultiGzDecoder<Vec<u8>>,
     trailers: Option<Frame<Bytes>>,
     handle: Option<Handle>,
 }
 
-/// The packed bytes that the decoder has yet to take.
-#[derive(Default)]
-struct Arrived {
-    bytes: Bytes,
-    has_begun: bool,
-    has_ended: bool,
-}
+impl Unpacked {
+    /// However well a body is packed, one write takes only what fills the decoder's buffer and window, of 32 KiB each.
+    fn next_piece(&mut self) -> io::Result<Bytes> {
+        self.has_begun = true;
+        let taken = self.decoder.write(&self.arrived)?;
+        self.arrived.advance(taken);
+        self.decoder.flush()?;
+        Ok(std::mem::take(self.decoder.get_mut()).into())
+    }
 
-impl Read for Arrived {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.bytes.is_empty() && !self.has_ended {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        self.has_begun |= !self.bytes.is_empty();
-        (&mut self.bytes).reader().read(buffer)
+    fn damaged(&self, cause: &io::Error) -> Error {
+        let cause = format!("the response's gzip is damaged: {cause}");
+        let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Protocol, cause);
+        self.handle.iter().cloned().fold(error, Error::with_handle)
     }
 }
 
@@ -65,28 +76,28 @@ impl http_body::Body for Unpacked {
     type Data = Bytes;
     type Error = Error;
 
-    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let Self { packed, decoder, trailers, handle } = self.get_mut();
-        let mut piece = [0; PIECE_BYTES];
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
         loop {
-            match decoder.read(&mut piece) {
-                Ok(0) => return Poll::Ready(trailers.take().map(Ok)),
-                Ok(length) => {
-                    return Poll::Ready(Some(Ok(Frame::data(Bytes::copy_from_slice(&piece[..length])))));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // Some servers name a coding for an empty body too.
-                Err(_) if !decoder.get_ref().has_begun => return Poll::Ready(trailers.take().map(Ok)),
-                Err(error) => {
-                    let cause = format!("the response's gzip is damaged: {error}");
-                    let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Protocol, cause);
-                    return Poll::Ready(Some(Err(handle.iter().cloned().fold(error, Error::with_handle))));
+            while !self.arrived.is_empty() {
+                let piece = self.next_piece().map_err(|cause| self.damaged(&cause))?;
+                if !piece.is_empty() {
+                    return Poll::Ready(Some(Ok(Frame::data(piece))));
                 }
             }
-            match ready!(Pin::new(&mut *packed).poll_frame(cx)?).map(Frame::into_data) {
-                Some(Ok(bytes)) => decoder.get_mut().bytes = bytes,
-                Some(Err(frame)) => *trailers = Some(frame),
-                None => decoder.get_mut().has_ended = true,
+            let Some(packed) = &mut self.packed else { return Poll::Ready(self.trailers.take().map(Ok)) };
+            match ready!(Pin::new(packed).poll_frame(cx)?).map(Frame::into_data) {
+                Some(Ok(bytes)) => self.arrived = bytes,
+                Some(Err(frame)) => self.trailers = Some(frame),
+                None => {
+                    // Some servers name a coding for an empty body too.
+                    if self.has_begun {
+                        self.decoder.try_finish().map_err(|cause| self.damaged(&cause))?;
+                    }
+                    self.packed = None;
+                }
             }
         }
     }
@@ -94,8 +105,10 @@ impl http_body::Body for Unpacked {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
     use futures_util::{FutureExt, stream};
-    use http_body_util::StreamBody;
+    use http_body_util::{BodyExt, StreamBody};
 
     use super::*;
 
@@ -118,5 +131,34 @@ mod tests {
             assert_eq!(unpacked(&packed[..length], 100), None);
         }
         assert_eq!(unpacked(&[], 1), Some(Bytes::new()));
+        for place in 0..packed.len() {
+            let mut damaged = packed.clone();
+            damaged[place] ^= 0x10;
+            assert!(unpacked(&damaged, 100).is_none_or(|body| body == plain));
+            assert_eq!(unpacked(&[&packed, &packed[..place.max(1)]].concat(), 100), None);
+        }
+    }
+
+    #[test]
+    fn what_has_arrived_is_given_out_in_small_pieces_with_no_wait_for_more() {
+        for length in [48_000, 81_000, 3_000_000] {
+            let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+            let (sender, mut events) = tokio::sync::mpsc::unbounded_channel::<Result<_, Error>>();
+            let body = Body::new(StreamBody::new(stream::poll_fn(move |cx| events.poll_recv(cx))));
+            let mut body =
+                unpack(Response::builder().header(CONTENT_ENCODING, "gzip").body(body).unwrap()).into_body();
+            for _ in 0..8 {
+                packer.write_all(&vec![7; length]).unwrap();
+                packer.flush().unwrap();
+                sender.send(Ok(Frame::data(Bytes::from(std::mem::take(packer.get_mut()))))).unwrap();
+                let mut given = 0;
+                while let Some(frame) = body.frame().now_or_never() {
+                    let piece = frame.unwrap().unwrap().into_data().unwrap();
+                    assert!(piece.len() <= 128 * 1024);
+                    given += piece.len();
+                }
+                assert_eq!(given, length);
+            }
+        }
     }
 }

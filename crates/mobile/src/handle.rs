@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use http::Extensions;
 use larkwire::payment;
 
-use crate::InvalidInput;
 use crate::per_process::PerProcess;
+use crate::{InvalidInput, forks};
 
 /// What it takes to send a payment again, or ask about it, without it running twice.
 #[derive(Debug, uniffi::Object)]
@@ -27,6 +27,7 @@ struct Origin {
     extensions: Extensions,
     /// The sends that have begun, and the copies that have been parsed.
     uses: AtomicUsize,
+    era: usize,
 }
 
 fn origins() -> MutexGuard<'static, Vec<Weak<Origin>>> {
@@ -87,13 +88,14 @@ impl Handle {
     /// For the bindings' own use: whether anything but the caller's own `sends` may have run the payment, or may yet.
     pub fn is_used_beyond(&self, sends: i32) -> bool {
         let own = usize::try_from(sends).unwrap_or(0);
-        self.origin.as_ref().is_none_or(|origin| origin.uses.load(Ordering::SeqCst) > own)
+        self.origin().is_none_or(|origin| origin.uses.load(Ordering::SeqCst) > own)
     }
 }
 
 impl Handle {
     pub(crate) fn prepared(inner: payment::Handle, extensions: Extensions) -> Self {
-        let origin = Arc::new(Origin { key: inner.key().clone(), extensions, uses: 0.into() });
+        let origin =
+            Arc::new(Origin { key: inner.key().clone(), extensions, uses: 0.into(), era: forks::era() });
         let mut origins = origins();
         origins.retain(|origin| origin.strong_count() > 0);
         origins.push(Arc::downgrade(&origin));
@@ -104,9 +106,14 @@ impl Handle {
         Self { inner, origin: None, redirect: None }
     }
 
+    /// After a fork there is none, since neither side sees the other's uses.
+    fn origin(&self) -> Option<&Origin> {
+        self.origin.as_deref().filter(|origin| origin.era == forks::era())
+    }
+
     /// Notes a send. Only the first gets the extensions that make it one.
     pub(crate) fn begin_use(&self) -> Option<Extensions> {
-        let origin = self.origin.as_ref()?;
+        let origin = self.origin()?;
         (origin.uses.fetch_add(1, Ordering::SeqCst) == 0).then(|| origin.extensions.clone())
     }
 

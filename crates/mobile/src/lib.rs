@@ -5,6 +5,7 @@
 mod blocking;
 mod call;
 mod error;
+mod forks;
 mod gzip;
 mod handle;
 mod invalid_input;
@@ -407,7 +408,8 @@ impl Client {
         let (writer, body) = opened.unzip();
         // Only the interceptor has a check, and it has just asked the system about a proxy.
         let proxy = if check.is_some() { BypassProxy(true) } else { self.config.bypass_proxy };
-        Call::start(check, writer, upload, request.streaming, |own| {
+        let stream = request.streaming.then(|| request.body.as_ref().map_or(0, Vec::len) as u64);
+        Call::start(check, writer, upload, stream, |own| {
             extensions.extend(own);
             request.send(self.for_request(), proxy, extensions, body)
         })

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use http_body::Frame;
 use larkwire::{Body, UploadProgress};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// The app's end. One piece waits in it at most, so a writer goes at the pace of the link and the server.
 pub(crate) struct Writer {
@@ -17,6 +17,7 @@ pub(crate) struct Writer {
     written: AtomicU64,
     /// With it, a writer is not even ahead by the connection's buffer, so that counting its writes shows progress.
     pace: Option<UploadProgress>,
+    length: watch::Receiver<Option<u64>>,
 }
 
 struct Open {
@@ -35,6 +36,8 @@ struct Reader {
     pieces: mpsc::Receiver<Bytes>,
     /// Only [`Writer::finish`] ends the body. A writer that is dropped must not pass a part off as the whole.
     finished: oneshot::Receiver<()>,
+    taken: u64,
+    length: watch::Sender<Option<u64>>,
 }
 
 /// A body that starts with `first`, and goes on with what is written.
@@ -46,7 +49,9 @@ pub(crate) fn open(first: Vec<u8>, pace: Option<UploadProgress>) -> (Writer, Bod
         sender.try_send(first.into()).expect("a new channel has room");
     }
     let open = Mutex::new(Some(Open { pieces: sender, finished: finish }));
-    (Writer { open, written, pace }, Body::new(Reader { pieces, finished }))
+    let (told_length, length) = watch::channel(None);
+    let reader = Reader { pieces, finished, taken: 0, length: told_length };
+    (Writer { open, written, pace, length }, Body::new(reader))
 }
 
 impl Writer {
@@ -72,6 +77,11 @@ impl Writer {
         Ok(())
     }
 
+    /// Waits until the request has taken the whole body, and gives its length. There is none if it wants no more first.
+    pub(crate) async fn length(&self) -> Option<u64> {
+        *self.length.clone().wait_for(Option::is_some).await.ok()?
+    }
+
     /// Ends the body, after any writes that have begun.
     pub(crate) fn finish(&self) {
         if let Some(open) = self.open.lock().unwrap_or_else(PoisonError::into_inner).take() {
@@ -94,10 +104,14 @@ impl http_body::Body for Reader {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         if let Some(piece) = ready!(self.pieces.poll_recv(cx)) {
+            self.taken += piece.len() as u64;
             return Poll::Ready(Some(Ok(Frame::data(piece))));
         }
         match self.finished.try_recv() {
-            Ok(()) => Poll::Ready(None),
+            Ok(()) => {
+                self.length.send_replace(Some(self.taken));
+                Poll::Ready(None)
+            }
             Err(_) => Poll::Ready(Some(Err("the request was given up before it was finished"))),
         }
     }

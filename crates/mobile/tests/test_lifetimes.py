@@ -1,9 +1,13 @@
 """The Python binding across forks and cancellations. Run it with test.sh."""
 
 import asyncio
+import ctypes
 import gc
 import multiprocessing
 import os
+import pickle
+import subprocess
+import sys
 import unittest
 import uuid
 from collections.abc import Callable
@@ -33,6 +37,16 @@ def in_fork(work: Callable[[], object]) -> object:
     finally:
         child.kill()
         child.join()
+
+
+def fetch_as_process_1_twice() -> None:
+    def work() -> tuple[int, int]:
+        return os.getpid(), len(fetch(new_client()))
+
+    own = work()
+    new_process_ids = 0x20000000
+    assert ctypes.CDLL(None).unshare(new_process_ids) == 0
+    print(own, in_fork(work))
 
 
 def resident_mib() -> int:
@@ -66,6 +80,22 @@ class Fork(unittest.TestCase):
 
         self.assertIs(in_fork(read), True)
         self.assertTrue(asyncio.run(call.read(offset)))
+
+    def test_a_child_works_with_its_parents_process_id(self) -> None:
+        program = "import test_lifetimes; test_lifetimes.fetch_as_process_1_twice()"
+        command = ["unshare", "--map-root-user", "--pid", "--fork", sys.executable, "-B", "-c", program]
+        self.assertEqual(subprocess.check_output(command, cwd=Path(__file__).parent), b"(1, 9) (1, 9)\n")
+
+    def test_a_handle_that_has_left_its_process_counts_as_used(self) -> None:
+        client = new_client()
+        ways: list[Callable[[Any], object]] = [pickle.dumps, lambda it: self.assertIs(in_fork(it.is_unused), False)]
+        for hand_over in ways:
+            handle = asyncio.run(client.prepare(Request(url=f"{URL}/pay/7", method="POST")))
+            self.assertTrue(handle.is_unused())
+            hand_over(handle)
+            self.assertFalse(handle.is_unused())
+            with self.assertRaises(RequestError.OutcomeUnknown):
+                asyncio.run(client.send(Request(url=f"{URL}/pay/7", method="POST", handle=handle, timeout_ms=-1)))
 
 
 class Cancel(unittest.IsolatedAsyncioTestCase):

@@ -1,0 +1,11 @@
+# F1022: a source that swallows its failure ends its upload as whole
+
+The outside test of the bindings found it. The backend took 300,000 of 1,048,576 bytes as whole, from a generator and from `urlopen`. **It is fixed only in part.**
+
+**Cause.** Such a source ends as a whole one does.
+
+**Fix.** An `http.client.HTTPResponse` knows what it lacks, so `write_all` now fails for it. For any other source there is no fix: one that swallows a failure after some pieces gives the same answers to the same calls as a whole one of those pieces. Refusing every source with no length would end uploads of recordings and streams. A stated length does show it.
+
+**Test.** test_sources.py, `test_a_download_that_is_cut_is_not_uploaded_as_whole`. `test_known_bug_f1022_a_swallowed_failure_shows_with_no_length` is expected to fail.
+
+**Cost.** None.
