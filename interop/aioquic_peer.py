@@ -48,6 +48,14 @@ class Peer(QuicConnectionProtocol):
         headers, body = await self.waiting[stream]
         assert headers[b":status"] == b"200" and body == right_body(path, size), (path, headers, len(body))
 
+    def fail_after_accepting(self, part: HeadersReceived | DataReceived, read: int) -> None:
+        assert self.http
+        if isinstance(part, HeadersReceived):
+            self.http.send_headers(part.stream_id, [(b":status", b"202")], end_stream=True)
+        elif read > 100_000:
+            self.ended.add(part.stream_id)
+            self._quic.stop_stream(part.stream_id, ErrorCode.H3_INTERNAL_ERROR)
+
     def transmit(self) -> None:
         # It does not check by itself that its last update was acknowledged (RFC 9001 section 6.1).
         acknowledged = max((space.largest_acked_packet for space in self._quic._spaces.values()), default=0)
@@ -86,7 +94,9 @@ class Peer(QuicConnectionProtocol):
                 headers.update(part.headers)
             else:
                 body += part.data
-            if part.stream_ended and self._quic.configuration.is_client:
+            if headers.get(b":path") == b"/disk-full":
+                self.fail_after_accepting(part, len(body))
+            elif part.stream_ended and self._quic.configuration.is_client:
                 self.waiting[part.stream_id].set_result(message)
             elif part.stream_ended and headers[b":path"] == b"/rejected":
                 print("ran", headers[b":method"].decode(), flush=True)

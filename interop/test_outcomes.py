@@ -8,11 +8,11 @@ from rig import PATIENCE_S, Rig
 NOT_PROCESSED, OUTCOME_UNKNOWN = 3, 4
 
 
-def post(rig: Rig, path: str, *flags: str) -> int:
+def post(rig: Rig, path: str, *flags: str, data: str = "1") -> int:
     """Gives the exit code of a write whose edge is aioquic."""
     stage = Stage(rig, "larkwire", "aioquic")
     edge = [f"--edge={stage.address(stage.serve([]).port)}", f"--ca={rig.cert}", "--server-name=localhost"]
-    command = ["larkwire", "request", *edge, "--http3-only", "--data=1", *flags, f"https://localhost{path}"]
+    command = ["larkwire", "request", *edge, "--http3-only", f"--data={data}", *flags, f"https://localhost{path}"]
     return subprocess.run(command, timeout=PATIENCE_S, check=False).returncode
 
 
@@ -23,3 +23,9 @@ def test_a_strangers_rejection_does_not_have_a_write_sent_again(rig: Rig) -> Non
 
 def test_a_strangers_settings_do_not_show_that_a_named_edge_has_no_ledger(rig: Rig) -> None:
     assert post(rig, "/page-9", "--keyed") == NOT_PROCESSED
+
+
+def test_a_failure_in_the_middle_of_an_upload_is_no_success(rig: Rig) -> None:
+    upload = rig.folder / "upload"
+    upload.write_bytes(bytes(5_000_000))
+    assert post(rig, "/disk-full", data=f"@{upload}") == OUTCOME_UNKNOWN

@@ -9,4 +9,4 @@ The outside test of double runs showed it. nginx was reloaded while a write outl
 
 **Cost.** A write with no key that another server truly rejects ends as unknown. A connection's first payment there takes a round trip more.
 
-**Test.** Both tests of `interop/test_outcomes.py`.
+**Test.** The first two tests of `interop/test_outcomes.py`.

@@ -151,6 +151,10 @@ macro_rules! codes {
     ($($name:ident = $value:literal $label:literal,)*) => {
         impl Code {
             $(#[doc = concat!("`", $label, "`")] pub const $name: Self = Self($value);)*
+
+            pub(crate) fn is_known(self) -> bool {
+                [$($value),*].contains(&self.0)
+            }
         }
 
         impl fmt::Display for Code {

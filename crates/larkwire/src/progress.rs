@@ -1,6 +1,7 @@
 //! How much of a request's body its server has got.
 
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// What a writer may be ahead of a slow link by.
 const LEAD_BYTES: u64 = 16 * 1024;
@@ -27,6 +28,8 @@ pub struct UploadProgress(watch::Sender<Marks>);
 struct Marks {
     sent: u64,
     acknowledged: u64,
+    /// When either last rose.
+    moved: Option<Instant>,
 }
 
 impl UploadProgress {
@@ -53,10 +56,20 @@ impl UploadProgress {
     pub(crate) fn advance(&self, sent: u64, acknowledged: u64) {
         debug_assert!(acknowledged <= sent);
         self.0.send_if_modified(|marks| {
-            let furthest =
-                Marks { sent: marks.sent.max(sent), acknowledged: marks.acknowledged.max(acknowledged) };
-            std::mem::replace(marks, furthest) != furthest
+            let has_moved = sent > marks.sent || acknowledged > marks.acknowledged;
+            if has_moved {
+                *marks = Marks {
+                    sent: marks.sent.max(sent),
+                    acknowledged: marks.acknowledged.max(acknowledged),
+                    moved: Some(Instant::now()),
+                };
+            }
+            has_moved
         });
+    }
+
+    pub(crate) fn moved(&self) -> Option<Instant> {
+        self.0.borrow().moved
     }
 
     async fn wait_for(&self, is_reached: impl FnMut(&Marks) -> bool) -> Marks {

@@ -87,7 +87,7 @@ pub use larkwire_runtime::http2::receive::{
     Reader as Http2Body, start as receive_http2_body, start_growing as receive_growing_http2_body,
 };
 pub use larkwire_runtime::http2::sections::{Observer as Http2Observer, observe_http2};
-pub use larkwire_runtime::http2::{check_http2_sections, mark_never_indexed, send_http2_body};
+pub use larkwire_runtime::http2::{check_http2_sections, has_declined, mark_never_indexed, send_http2_body};
 use larkwire_runtime::relays::DIRECT_H2;
 use larkwire_runtime::tls::{self, ServerTls};
 

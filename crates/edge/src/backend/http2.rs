@@ -19,7 +19,7 @@ use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
 use larkwire::server::http2_credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use larkwire::server::{
-    Http2Body, mark_never_indexed, observe_http2, receive_growing_http2_body, send_http2_body,
+    Http2Body, has_declined, mark_never_indexed, observe_http2, receive_growing_http2_body, send_http2_body,
 };
 use larkwire::{Body, BoxError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
@@ -401,16 +401,9 @@ impl http_body::Body for SmallTrailers {
     }
 }
 
-/// Sends a body. Only a reset that reports no fault declines the rest of it (RFC 9113 section 8.1).
 async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, BoxError> {
     send_http2_body(&mut stream, SmallTrailers(body), None).await?;
-    match poll_fn(|cx| Poll::Ready(stream.poll_reset(cx))).await {
-        Poll::Ready(Ok(reason)) if ![Reason::NO_ERROR, Reason::CANCEL].contains(&reason) => {
-            Err(h2::Error::from(reason).into())
-        }
-        Poll::Ready(Ok(_)) => Ok(Uploaded::Declined),
-        _ => Ok(Uploaded::Whole),
-    }
+    Ok(if has_declined(&mut stream)? { Uploaded::Declined } else { Uploaded::Whole })
 }
 
 /// Whether a backend might end the connection over this head's size.

@@ -40,6 +40,8 @@ pub enum Event {
     Writable(StreamId),
     /// The server wants no more of the request's body. Its response may still come.
     SendStopped(StreamId),
+    /// The server has stopped the request's body over a fault, and so has not declined it. Its response may be whole.
+    UploadFailed(StreamId),
     /// The request is over. This comes at most once, and never after the application's own cancellation.
     Failed {
         /// The request's stream.

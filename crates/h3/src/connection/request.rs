@@ -170,6 +170,10 @@ impl Connection {
         if self.is_server() {
             self.fail(id, answer, Failure::unknown(Cause::Reset(code)));
         } else {
+            // An unknown code means no error (RFC 9114 section 9).
+            if code.is_known() && ![Code::NO_ERROR, Code::REQUEST_CANCELLED].contains(&code) {
+                self.events.push_back(Event::UploadFailed(id));
+            }
             self.stop_sending(id);
         }
         // Also for a forgotten request: a cancelled response may lie whole in QUIC's send buffer.

@@ -196,3 +196,22 @@ async fn one_that_waits_has_the_client_find_an_edge_as_any_other_request_does() 
     world.start(0);
     tokio::time::timeout(Duration::from_secs(30), next).await.expect("it still waits").unwrap().unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_is_held_until_the_end_of_its_response() {
+    for status in [200, 500] {
+        let world = World::new(1, move |_, _| async move {
+            let head = http::Response::builder().status(status).header("larkwire-upload", "over");
+            head.body(crate::world::trickle(["saved"], 5000)).unwrap()
+        });
+        let phone = world.connected_phone().await;
+        let older = phone.fetch(position(&phone, 1));
+        pass(1000).await;
+        let newer = phone.fetch(position(&phone, 2));
+        pass(3000).await;
+        assert_eq!(numbers_seen(&world), [1]);
+        for value in [older, newer] {
+            assert_eq!(value.await.unwrap().unwrap(), "saved");
+        }
+    }
+}

@@ -352,3 +352,31 @@ async fn whoever_feeds_a_repeatable_stream_hears_of_its_end_though_the_response_
     tokio::time::timeout(crate::world::longest_wait(), writer.closed()).await.expect("the writer would hang");
     assert_eq!(unread.into_body().bytes(100).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_whose_upload_has_moved_past_its_timeout_is_still_sent_again() {
+    let in_memory = (Body::from(vec![7; 4_000_000]), 4_000_000);
+    for (body, length) in [in_memory, (trickle(["12.50"; 20], 1000), 100)] {
+        let mut world = World::new(2, async |_, request: Request<Body>| {
+            Response::new(
+                request.into_body().bytes(usize::MAX).await.unwrap_or_default().len().to_string().into(),
+            )
+        });
+        let mut payment = post().map(|_| body);
+        let limit = Duration::from_secs(10);
+        payment.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
+        assert_eq!(fetch_through_a_kill(&mut world, payment, 15_000).await.unwrap(), length.to_string());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_secret_of_the_apps_own_is_refused_and_not_replaced() {
+    let world = World::new(1, slowly);
+    let mut payment = post();
+    payment.headers_mut().insert(larkwire::payment::SECRET, "the-secret-of-the-app".parse().unwrap());
+    let error = world.phone().fetch(payment).await.unwrap().unwrap_err();
+    assert_eq!(
+        (error.outcome(), error.kind(), world.seen().len()),
+        (Outcome::NotProcessed, ErrorKind::InvalidRequest, 0)
+    );
+}

@@ -20,8 +20,9 @@ use crate::{Error, ErrorKind, Outcome};
 /// A request extension for a value that a newer one makes useless, such as a driver's position.
 ///
 /// Get one for each request from [`Client::latest`](crate::Client::latest), whose calls set the order. Requests with
-/// the same name go one at a time, each once `send` has returned for the last. A newer one replaces any that has yet
-/// to leave, which ends as not processed, with [`ErrorKind::Replaced`].
+/// the same name go one at a time, each once `send` has returned for the last. For a write that is no stream,
+/// that takes its whole response. A newer one replaces any that has yet to leave,
+/// which ends as not processed, with [`ErrorKind::Replaced`].
 ///
 /// So a backend that has answered one gets no older one afterwards, with one exception: a request that has left, and
 /// that the backend has not answered, may still run late. That is one whose outcome is unknown, one that was

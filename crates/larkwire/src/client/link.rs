@@ -295,6 +295,10 @@ impl Link {
         }
     }
 
+    pub(super) fn has_served(&self) -> bool {
+        self.has_served.load(Relaxed)
+    }
+
     pub(super) fn takes_requests(&self) -> bool {
         !self.retired.is_cancelled() && !self.is_going_away()
     }
@@ -493,7 +497,7 @@ impl Link {
             is_delivering: self.quic().is_some_and(Connection::has_streams),
             has_open_reads: self.reads.lock().iter().any(|read| read.strong_count() > 0),
             is_watched_for_death: self.is_dead.receiver_count() > 0,
-            has_served: self.has_served.load(Relaxed),
+            has_served: self.has_served(),
             edition: self.edition,
         }
     }

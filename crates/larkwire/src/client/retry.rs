@@ -36,6 +36,8 @@ pub(super) enum Remedy {
     None,
     /// Try at once, on whatever link there is.
     Resend,
+    /// A server that works has retired its connection before this had its turn. Try the next, however many it takes.
+    Requeue,
     /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
     BackOff(Duration),
     /// The edge is overloaded. Back off, and only within the [`RetryBudget`].
@@ -50,6 +52,11 @@ impl Failure {
     pub(super) fn on(link: &Link, error: Error) -> Self {
         let remedy = match (error.kind(), link.takes_requests()) {
             (ErrorKind::Rejected, true) => Remedy::Shed,
+            (ErrorKind::Rejected | ErrorKind::ConnectionLost, false)
+                if error.outcome() == Outcome::NotProcessed && link.has_served() =>
+            {
+                Remedy::Requeue
+            }
             // The link is kept for younger requests, and no other edge has answered.
             (ErrorKind::Silent, true) if link.is_past_silence_limit() => Remedy::None,
             (ErrorKind::Reset, true) => Remedy::BackOff(Duration::ZERO),
@@ -85,6 +92,7 @@ pub(super) struct RetryPolicy {
     silent_edges: Vec<SocketAddr>,
     pub(super) refusals: u32,
     ledger_waits: u32,
+    requeues: usize,
 }
 
 impl RetryPolicy {
@@ -106,6 +114,14 @@ impl RetryPolicy {
                 }
                 return (self.lost_links + self.silent_edges.len() <= MAX_LOST_LINKS)
                     .then_some(Duration::ZERO);
+            }
+            Remedy::Requeue => {
+                self.requeues += 1;
+                return Some(if self.requeues <= MAX_LOST_LINKS {
+                    Duration::ZERO
+                } else {
+                    jittered(REFUSAL_PAUSES[0])
+                });
             }
             Remedy::AskAgain(at_least) => return Some(at_least + jittered(REFUSAL_PAUSES[0])),
             Remedy::AwaitLedger(at_least) => {

@@ -17,6 +17,7 @@ use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
 use tokio::time::Instant;
 
+use super::latest::Latest;
 use crate::deadline::{Deadline, after};
 use crate::delivery::{Delivered, Delivery, Moved};
 use crate::payment::KEY;
@@ -41,6 +42,7 @@ pub(super) struct Write {
     is_grpc: bool,
     is_in_memory: bool,
     has_key: bool,
+    is_latest: bool,
     began: Instant,
     /// Like the wait for a head, it starts again whenever the upload advances.
     limit: Duration,
@@ -87,6 +89,7 @@ impl Write {
             is_grpc: semantics::is_grpc(&head.headers),
             is_in_memory: body.as_bytes().is_some(),
             has_key: head.headers.contains_key(KEY),
+            is_latest: head.extensions.get::<Latest>().is_some(),
             began,
             limit,
         })
@@ -119,7 +122,10 @@ impl Write {
     }
 
     fn wait_for(self, response: &Response<Body>) -> Wait {
-        if !semantics::is_success(response.status()) || response.headers().get(UPLOAD) == Some(&OVER) {
+        if self.is_latest && !self.is_stream && !semantics::is_stream(response.headers()) {
+            // A backend may write its head before it acts, and the next value must not overtake that.
+            Wait::End
+        } else if !semantics::is_success(response.status()) || response.headers().get(UPLOAD) == Some(&OVER) {
             Wait::Nothing
         } else if !self.is_stream && !whole_writes::declares_stream(response.headers()) {
             Wait::End

@@ -3,6 +3,7 @@
 
 mod authority;
 mod http2;
+mod other_servers;
 mod oversight;
 mod policing;
 mod proxy;

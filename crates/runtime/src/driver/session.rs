@@ -48,6 +48,7 @@ pub(super) struct Slot {
     pub(super) head: Option<Head>,
     pub(super) failure: Option<Error>,
     pub(super) send_stopped: bool,
+    pub(super) has_upload_failed: bool,
     /// An interim response has said that the server is sick.
     pub(super) is_told_sick: bool,
     pub(super) reader: Option<Waker>,
@@ -190,6 +191,7 @@ impl State {
                 }
                 Event::Readable(id) => self.with_slot(id, |slot| wake(&mut slot.reader)),
                 Event::Writable(id) => self.with_slot(id, |slot| wake(&mut slot.writer)),
+                Event::UploadFailed(id) => self.with_slot(id, |slot| slot.has_upload_failed = true),
                 Event::SendStopped(id) => self.with_slot(id, |slot| {
                     slot.send_stopped = true;
                     wake(&mut slot.writer);

@@ -289,7 +289,9 @@ impl Stream {
         loop {
             {
                 let mut state = self.session.lock();
-                let (has_failed, h3) = (self.slot(&mut state).failure.is_some(), &state.h3);
+                let slot = self.slot(&mut state);
+                let has_failed = slot.failure.is_some() || slot.has_upload_failed;
+                let h3 = &state.h3;
                 if let Some(at) = h3.uploaded_at(self.id) {
                     *moved.lock() = at.into();
                 }

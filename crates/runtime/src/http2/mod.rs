@@ -7,4 +7,8 @@ pub mod sections;
 pub mod send;
 mod window;
 
-pub use self::{never_indexed::mark_never_indexed, sections::check_http2_sections, send::send_http2_body};
+pub use self::{
+    never_indexed::mark_never_indexed,
+    sections::check_http2_sections,
+    send::{has_declined, send_http2_body},
+};

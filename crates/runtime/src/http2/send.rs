@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,7 +31,7 @@ impl AsRef<[u8]> for Queued {
     }
 }
 
-/// Sends `body` as fast as the peer takes it, until its end or until the peer declines the rest.
+/// Sends `body` as fast as the peer takes it, until its end or until the peer resets the stream.
 ///
 /// If the body fails, or the peer takes nothing for `stall`, the stream is reset and no other. A proxy can use this
 /// towards its backends.
@@ -65,6 +65,16 @@ where
         stream.send_reset(Reason::INTERNAL_ERROR);
     }
     sent
+}
+
+/// Whether the peer has declined the rest of a body. Only a reset that reports no fault does (RFC 9113 section 8.1), and any
+/// other is an error.
+pub fn has_declined(stream: &mut SendStream<Bytes>) -> Result<bool, h2::Error> {
+    match stream.poll_reset(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(Ok(Reason::NO_ERROR | Reason::CANCEL)) => Ok(true),
+        Poll::Ready(Ok(reason)) => Err(reason.into()),
+        Poll::Ready(Err(_)) | Poll::Pending => Ok(false),
+    }
 }
 
 /// Gives `None` once `work` has waited through a whole `stall` in which `progress` did not change.

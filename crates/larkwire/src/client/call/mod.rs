@@ -44,12 +44,16 @@ use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgre
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A body may take so long to upload that it matters to its deadline, if it is longer than this.
+const LONG_BODY_BYTES: u64 = 16 * 1024;
 
 pub(super) struct Call {
     pub(super) route: Arc<Route>,
     head: Arc<Parts>,
     body: Upload,
     has_body: bool,
+    /// Of a long body that may be sent again. The time in which that moves does not count.
+    progress: Option<UploadProgress>,
     pub(super) handle: Option<Handle>,
     /// `None` for a read.
     pub(super) write: Option<Write>,
@@ -96,6 +100,10 @@ impl Call {
             let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
             return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause));
         }
+        if handle.is_none() && !head.method.is_safe() && head.headers.contains_key(payment::SECRET) {
+            let cause = "the client draws each payment's `larkwire-secret` itself: keep a handle from `Client::prepare` instead";
+            return Err(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause));
+        }
         let mut call = Self::start(routes, head).map_err(fail)?;
         handle.iter().try_for_each(|handle| head::check_against(&call.head, handle)).map_err(fail)?;
         body = held_to_its_length(body, &call.head.headers);
@@ -115,6 +123,12 @@ impl Call {
         let limit = if is_untimed { Duration::MAX } else { call.timeouts.head };
         call.write = Write::of(&call.head, &body, call.accepted, limit);
         call.has_body = !body.is_end_stream();
+        let is_long = call.has_body && body.size_hint().upper().is_none_or(|bytes| bytes > LONG_BODY_BYTES);
+        if is_long && (call.handle.is_some() || call.safeguard() != Safeguard::None) {
+            call.progress = Some(
+                Arc::make_mut(&mut call.head).extensions.get_or_insert_default::<UploadProgress>().clone(),
+            );
+        }
         call.body = Upload::new(body, call.head.extensions.get().copied().unwrap_or_default());
         Ok(call)
     }
@@ -149,6 +163,7 @@ impl Call {
             head: Arc::new(head),
             body: Upload::Memory(Default::default()),
             has_body: false,
+            progress: None,
             handle: None,
             write: None,
             prepared: None,
@@ -323,12 +338,18 @@ impl Call {
         loop {
             let (link, early) = self.link_and_early_request().await?;
             self.first_link.get_or_insert_with(|| (Instant::now(), link.connected_at <= self.accepted));
+            let began = Instant::now();
             match self.attempt(&link, early, hedges).await {
                 Ok(response) => {
                     self.keep_detour(&link);
                     return Ok((response, link));
                 }
-                Err(failure) => Box::pin(self.recover(&link, failure)).await?,
+                Err(failure) => {
+                    if let Some(moved) = self.progress.as_ref().and_then(UploadProgress::moved) {
+                        self.deadline = after(self.deadline, moved.saturating_duration_since(began));
+                    }
+                    Box::pin(self.recover(&link, failure)).await?;
+                }
             }
         }
     }
@@ -537,7 +558,7 @@ impl Call {
             Remedy::BackOff(asked_for) | Remedy::AwaitLedger(asked_for) | Remedy::AskAgain(asked_for) => {
                 failed + asked_for
             }
-            Remedy::Resend => link.quiet_since(),
+            Remedy::Resend | Remedy::Requeue => link.quiet_since(),
             Remedy::Shed | Remedy::None => failed,
         });
         Ok(())

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::header::HOST;
-use http::{HeaderValue, Request, Uri};
+use http::header::{CONTENT_LENGTH, HOST};
+use http::{HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
@@ -17,7 +17,7 @@ use super::liveness::OpenRequest;
 use super::{Answer, Dialer, Stream};
 use crate::client::moment::Moment;
 use crate::rewritten::Rewritten;
-use crate::{Body, Error, ErrorKind};
+use crate::{Body, Error, ErrorKind, semantics};
 
 /// How many idle connections are kept.
 const MAX_IDLE: usize = 8;
@@ -64,13 +64,19 @@ impl Http1 {
         open: OpenRequest,
     ) -> Result<Answer, Error> {
         to_origin_form(&mut request);
+        let is_head = request.method() == Method::HEAD;
         let (tell, written) = oneshot::channel();
         let request = request.map(|body| flushes::tell_when_written(body, waiter.clone(), tell));
         let response = sender.try_send_request(request).await.map_err(from_unsent)?;
+        // gunicorn sends a body all the same, which the next request would take for its response.
+        let body_may_stray = semantics::is_bodiless(is_head, response.status())
+            && response.headers().get(CONTENT_LENGTH).and_then(semantics::number) != Some(0);
         let idle = Arc::downgrade(&self.idle);
         tokio::spawn(async move {
             // It is ready again once the request has been written, and the response read, to their ends.
-            if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
+            if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade())
+                && !body_may_stray
+            {
                 let mut idle = idle.lock();
                 if idle.len() == MAX_IDLE {
                     idle.remove(0);

@@ -9,14 +9,15 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::RecvStream;
 use h2::client::{Connection, ResponseFuture, SendRequest};
+use h2::{RecvStream, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire_h3::Config;
 use larkwire_runtime::sickness::{SICK, TELL};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -27,9 +28,10 @@ use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::receipts::RoundTrip;
 use super::{Answer, Dialer, Stream};
+use crate::delivery::Delivery;
 use crate::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use crate::http2::sections::observe_http2;
-use crate::http2::{mark_never_indexed, receive, send_http2_body};
+use crate::http2::{has_declined, mark_never_indexed, receive, send_http2_body};
 use crate::sick_notice::SickNotice;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -83,6 +85,8 @@ impl Http2 {
             .max_header_list_size(config.headers.section_bytes.try_into().unwrap_or(u32::MAX))
             .max_send_buffer_size(4 * PIECE_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)
+            // Each answer that crosses a cancellation can count as an error, and h2 would end the connection over those.
+            .max_local_error_reset_streams(None)
             .handshake(observe_http2(stream, config.headers.section_bytes, (), windows.credit.clone()))
             .await
             .map_err(|error| unsent(ErrorKind::Connect, error))?;
@@ -205,10 +209,16 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub(super) async fn exchange(self, request: Request<Body>, stall: Duration) -> Result<Answer, Error> {
+    pub(super) async fn exchange(
+        self,
+        request: Request<Body>,
+        stall: Duration,
+        is_edge: bool,
+    ) -> Result<Answer, Error> {
         let (Self { mut sender, place }, (mut head, body)) = (self, request.into_parts());
         head.headers.values_mut().for_each(semantics::trim);
         let is_head = head.method == Method::HEAD;
+        let is_grpc = semantics::is_grpc(&head.headers);
         let sick_notice = head.extensions.remove::<SickNotice>();
         if sick_notice.is_some() {
             head.headers.insert(SICK, TELL);
@@ -221,13 +231,22 @@ impl Sender {
             })?;
         let faults = Faults { source: Arc::default(), shared: place.shared.clone() };
         let (report, mut sent) = oneshot::channel();
+        let written = Arc::<Written>::default();
+        // Once it has answered, a server may close before it can be asked. An edge's answer says that it has the body.
+        let asks_at_once = !is_edge && !is_grpc && Delivery::is_owed_for(&body);
         let upload = (!body.is_end_stream()).then(|| {
-            let (source, place) = (faults.source.clone(), place.clone());
+            let (source, place, written) = (faults.source.clone(), place.clone(), written.clone());
             let body = body.map_err(move |error| source.get_or_init(|| Error::from_source(error)).clone());
             // A failure resets the stream, so the response tells of it.
             AbortOnDropHandle::new(tokio::spawn(async move {
-                _ = report.send(send_http2_body(&mut sending, body, Some(stall)).await.is_ok());
+                let is_written = send_http2_body(&mut sending, body, Some(stall)).await.is_ok();
+                *written.stream.lock() = Some(sending);
+                _ = report.send(is_written);
+                let shared = place.shared.clone();
                 drop(place);
+                if asks_at_once && shared.pings.round_trip().await && shared.pings.round_trip().await {
+                    written.is_read.store(true, Relaxed);
+                }
             }))
         });
 
@@ -242,16 +261,28 @@ impl Sender {
         let gathering =
             AbortOnDropHandle::new(tokio::spawn(async move { drop((pin!(gather).await, place)) }));
         let (shared, ended_in_time) = (faults.shared.clone(), sent.try_recv().ok());
+        let download = Download {
+            body,
+            is_read: false,
+            faults,
+            upload,
+            written: written.clone(),
+            _gathering: gathering,
+        };
         let delivered = async move {
             // A server that has ended the connection in good order was done with every stream.
-            let has_read = async || shared.pings.round_trip().await || shared.has_ended_well.load(Relaxed);
-            match ended_in_time {
+            let has_read = async || {
+                written.is_read.load(Relaxed)
+                    || shared.pings.round_trip().await
+                    || shared.has_ended_well.load(Relaxed)
+            };
+            let is_over = match ended_in_time {
                 Some(is_written) => is_written && has_read().await,
                 // A ping can overtake the last of a body in h2's buffer, but not twice.
                 None => sent.await.unwrap_or(false) && has_read().await && has_read().await,
-            }
+            };
+            is_over && written.stream.lock().as_mut().is_some_and(|stream| has_declined(stream).is_ok())
         };
-        let download = Download { body, is_read: false, faults, upload, _gathering: gathering };
         // h2 holds a 304 to the length that it declares, if an empty DATA frame ends it.
         let is_void = head.status == StatusCode::NOT_MODIFIED;
         let body = if is_void { Body::empty() } else { Body::new(download) };
@@ -273,6 +304,14 @@ async fn final_response(
     response.await
 }
 
+/// What an upload leaves behind.
+#[derive(Default)]
+struct Written {
+    /// The server may yet reset it.
+    stream: Mutex<Option<SendStream<Bytes>>>,
+    is_read: AtomicBool,
+}
+
 /// What the client knows of a stream's failure, and h2 does not.
 struct Faults {
     source: Arc<OnceLock<Error>>,
@@ -291,6 +330,7 @@ struct Download {
     is_read: bool,
     faults: Faults,
     upload: Option<AbortOnDropHandle<()>>,
+    written: Arc<Written>,
     _gathering: AbortOnDropHandle<()>,
 }
 
@@ -323,6 +363,9 @@ impl Drop for Download {
         // A server that has answered early may still want the rest.
         if self.body.is_end_stream() || self.body.size_hint().exact() == Some(0) {
             self.upload.take().map(AbortOnDropHandle::detach);
+        } else {
+            // h2 cancels a stream with its last handle.
+            self.written.stream.lock().take();
         }
     }
 }

@@ -154,9 +154,11 @@ impl Tcp {
                     let connection = http1.place(request.method().is_safe(), &self.dialer).await?;
                     Either::Left(http1.exchange(connection, request, open))
                 }
-                Version::Http2(http2) => {
-                    Either::Right(http2.place(open).await?.exchange(request, timeouts.body_stall))
-                }
+                Version::Http2(http2) => Either::Right(http2.place(open).await?.exchange(
+                    request,
+                    timeouts.body_stall,
+                    self.is_edge,
+                )),
             })
         };
         let placed = progress.bound(timeouts.head, place).await;
