@@ -4,8 +4,8 @@ The outside test of other proxies' reported faults found it. On `edge1.corp.test
 
 **Cause.** hickory tries the host name's domain first, even beside a search list. The C library does not.
 
-**Fix.** [The system resolves the name](../system-resolver.md).
+**Fix.** The host name's domain is used only if resolv.conf has no `search` or `domain`. [The design](../resolving-names.md) says why the C library is not called.
 
-**Cost.** That of [the rule](../system-resolver.md#cost).
+**Cost.** None.
 
 **Test.** The edge's `names::a_short_name_goes_by_the_search_list_and_not_the_machines_domain`, which failed before.

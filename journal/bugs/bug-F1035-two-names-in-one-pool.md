@@ -4,8 +4,8 @@ The outside test of other proxies' reported faults found it. 25 of 50 payments w
 
 **Cause.** The search list was walked once for each family, and the answers were joined.
 
-**Fix.** [The system resolves the name](../system-resolver.md), with one call for both families.
+**Fix.** The search list is walked once, and the first name with either family wins. [The design](../resolving-names.md) says why the C library is not called.
 
-**Cost.** That of [the rule](../system-resolver.md#cost).
+**Cost.** None.
 
 **Test.** The edge's `names::both_families_of_addresses_are_of_one_name`, which failed before.

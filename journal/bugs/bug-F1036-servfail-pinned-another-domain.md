@@ -4,8 +4,8 @@ The outside test of other proxies' reported faults found it. 35 s after a zone h
 
 **Cause.** Later questions named only the full name that had last answered.
 
-**Fix.** [The system resolves the name](../system-resolver.md) afresh each time. That alone would let a later SERVFAIL move a running pool, so an answer from another domain is refused while the earlier one fails. While a zone fails the C library can still be wrong, which is F1100.
+**Fix.** Every round starts at the name in the settings, and a failure ends the search. [The design](../resolving-names.md) says why the C library is not called.
 
-**Cost.** That of [the rule](../system-resolver.md#cost).
+**Cost.** A search domain that always fails hides the later ones. The name then needs to be written in full, with a final dot.
 
-**Test.** The edge's `names::a_failing_zone_neither_moves_a_pool_to_a_search_domain_nor_keeps_it_there`, which failed before.
+**Test.** The edge's `names::a_failing_zone_leads_to_no_search_domain_and_takes_no_address_away`, which failed before.

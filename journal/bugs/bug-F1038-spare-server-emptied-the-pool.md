@@ -4,7 +4,7 @@ The outside test of other proxies' reported faults found it. Once the first serv
 
 **Cause.** hickory asks two servers at once, and the first NXDOMAIN or REFUSED ends the question.
 
-**Fix.** [The system resolves the name](../system-resolver.md). For SRV and `resolvers`, servers are asked one at a time, in order, and any failure goes on to the next.
+**Fix.** Servers are asked one at a time, in order, and any failure goes on to the next. [The design](../resolving-names.md) says why the C library is not called.
 
 **Cost.** A first server that is silent holds a round up for 4 s.
 

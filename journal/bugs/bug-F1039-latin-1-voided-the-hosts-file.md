@@ -4,7 +4,7 @@ The outside test of other proxies' reported faults found it. All payments went t
 
 **Cause.** Any error in reading the file was taken for an empty file.
 
-**Fix.** [The system resolves the name](../system-resolver.md). For SRV targets and `resolvers` the file is decoded lossily, and an error keeps the last answer.
+**Fix.** The file is decoded lossily, and an error in reading it keeps the last answer. [The design](../resolving-names.md) says why the C library is not called.
 
 **Cost.** None.
 

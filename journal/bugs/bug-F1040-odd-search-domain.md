@@ -4,8 +4,8 @@ The outside test of other proxies' reported faults found it. With a search domai
 
 **Cause.** Any error in reading resolv.conf silently made the edge ask 127.0.0.1.
 
-**Fix.** [The system resolves the name](../system-resolver.md). For SRV only the `nameserver` lines are used, and a file with none is an error.
+**Fix.** Only what cannot be read is skipped. The local server is asked only if the file names none, as resolv.conf(5) says. [The design](../resolving-names.md) says why the C library is not called.
 
-**Cost.** SRV on a machine with no `nameserver` line needs `resolvers`.
+**Cost.** None.
 
 **Test.** The edge's `names::odd_lines_in_resolv_conf_take_no_server_away`, which failed before.

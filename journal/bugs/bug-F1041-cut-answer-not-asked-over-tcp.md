@@ -4,7 +4,7 @@ The outside test of other proxies' reported faults found it. 32 s after a name h
 
 **Cause.** hickory drops a datagram that it cannot parse, whatever its TC bit. Its `try_tcp_on_error` is read nowhere in 0.26.4.
 
-**Fix.** [The system resolves the name](../system-resolver.md). For SRV and `resolvers`, a server that fails over UDP is asked over TCP.
+**Fix.** A server that fails over UDP is asked over TCP. [The design](../resolving-names.md) says why the C library is not called.
 
 **Cost.** Such an answer takes 2 s.
 

@@ -14,9 +14,8 @@ use nix::sys::resource::{Resource, getrlimit};
 use crate::process;
 
 /// How the names begin of the variables that the edge or its libraries read. A service manager sets others anew for each command.
-const VARIABLES: [&str; 12] = [
+const VARIABLES: [&str; 11] = [
     "HOME",
-    "HOSTALIASES",
     "LARKWIRE_",
     "LOCALDOMAIN",
     "MIMALLOC_",

@@ -1,6 +1,6 @@
 //! Backends' names on a machine with its own resolv.conf, hosts file and host name.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, ToSocketAddrs};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +42,8 @@ fn on_machine(resolv_conf: &str, hosts: &[u8]) -> bool {
     false
 }
 
-/// A DNS server. Each line of its zone is a name and an address, an alias, `srv:TARGET`, `SERVFAIL` or `REFUSED`.
+/// A DNS server. Each line of its zone is a name and an address, an alias, `srv:TARGET`, `SERVFAIL`, `SERVFAIL-A` or
+/// `REFUSED`. With a line `DROP-AAAA`, it answers no such question.
 #[derive(Clone)]
 struct Dns(Arc<Mutex<String>>);
 
@@ -63,6 +64,10 @@ impl Dns {
     async fn serve_udp(self, socket: Arc<UdpSocket>, delay: Duration) {
         let mut packet = [0; 1500];
         while let Ok((length, client)) = socket.recv_from(&mut packet).await {
+            let kind = Message::from_vec(&packet[..length]).unwrap().queries[0].query_type();
+            if kind == RecordType::AAAA && self.0.lock().contains("DROP-AAAA") {
+                continue;
+            }
             let mut reply = self.reply(&packet[..length]);
             if reply.len() > 512 {
                 reply.truncate(512);
@@ -99,6 +104,11 @@ impl Dns {
         for value in self.0.lock().lines().filter_map(|line| line.strip_prefix(&owner)) {
             reply.metadata.response_code = match value {
                 "SERVFAIL" => ResponseCode::ServFail,
+                "SERVFAIL-A" if question.query_type() == RecordType::A => ResponseCode::ServFail,
+                "SERVFAIL-A" => {
+                    reply.metadata.response_code = ResponseCode::NoError;
+                    continue;
+                }
                 "REFUSED" => ResponseCode::Refused,
                 _ => ResponseCode::NoError,
             };
@@ -162,17 +172,92 @@ async fn both_families_of_addresses_are_of_one_name() {
 
 #[tokio::test]
 #[ignore = "needs root, for a machine of its own"]
-async fn a_failing_zone_neither_moves_a_pool_to_a_search_domain_nor_keeps_it_there() {
+async fn a_failing_zone_leads_to_no_search_domain_and_takes_no_address_away() {
     if on_machine("nameserver 127.0.1.1\nsearch corp.test\n", b"") {
-        let failing = "api.test SERVFAIL\napi.test.corp.test 127.0.0.12";
-        let dns = Dns::start(FIRST, 0, failing).await;
-        let site = Site::start(&one_route(&["http://api.test"], "")).await;
-        sleep(Duration::from_secs(1)).await;
-        dns.set(&failing.replace("SERVFAIL", "127.0.0.11"));
-        until_members_are(&site, &["127.0.0.11"]).await;
-        dns.set(failing);
-        site.metric("larkwire_pool_lookups_failing{pool=\"main\"} 1").await;
-        assert_eq!(members(&site).await, ["127.0.0.11"]);
+        let zone = |value| format!("api.test {value}\nblue.test 127.0.0.11\napi.test.corp.test 127.0.0.12");
+        let dns = Dns::start(FIRST, 0, "").await;
+        for (failing, well) in
+            [("SERVFAIL", "127.0.0.11"), ("SERVFAIL", "blue.test"), ("SERVFAIL-A", "127.0.0.11")]
+        {
+            dns.set(&zone(failing));
+            let site = Site::start(&one_route(&["http://api.test"], "")).await;
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(members(&site).await, [""; 0]);
+            dns.set(&zone(well));
+            until_members_are(&site, &["127.0.0.11"]).await;
+            dns.set(&zone(failing));
+            site.metric("larkwire_pool_lookups_failing{pool=\"main\"} 1").await;
+            assert_eq!(members(&site).await, ["127.0.0.11"]);
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_server_that_drops_questions_for_ipv6_holds_no_pool_up() {
+    if on_machine("nameserver 127.0.1.1\nsearch other.test corp.test\n", b"") {
+        Dns::start(FIRST, 0, "DROP-AAAA\napi.corp.test 127.0.0.11").await;
+        let site = Site::start(&one_route(&["http://api"], "")).await;
+        tokio::time::timeout(Duration::from_secs(4), until_members_are(&site, &["127.0.0.11"]))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_name_means_what_it_does_to_the_c_library() {
+    if !on_machine("", b"") {
+        return;
+    }
+    let dns = Dns::start(FIRST, 0, "").await;
+    let mut seed = 1_u64;
+    let mut roll = |sides: usize| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (seed >> 33) as usize % sides
+    };
+    let lines = [
+        "",
+        "# search a.test",
+        "search a.test b.test",
+        "search b.test. corp.test",
+        "search .a.test",
+        "search .",
+        "search . b.test",
+        "search\tb.test\ta.test ",
+        "domain a.test",
+        "domain b.test",
+        "options ndots:0",
+        "options ndots:2",
+        "options edns0 ndots:5 trust-ad",
+        "options unheard-of ndots:3",
+        "options no-tld-query",
+    ];
+    let mut compared = 0;
+    while compared < 150 {
+        let settings =
+            format!("nameserver {FIRST}\n{}\n", [(); 3].map(|()| lines[roll(lines.len())]).join("\n"));
+        fs::write("/etc/resolv.conf", &settings).unwrap();
+        let name = ["api", "api.prod", "api.prod.test", "api.prod."][roll(4)];
+        let mut zone = String::new();
+        for (number, domain) in (1..).zip(["", ".a.test", ".b.test", ".corp.test"]) {
+            for address in [format!("127.0.2.{number}"), format!("::ffff:127.0.3.{number}")] {
+                if roll(2) == 0 {
+                    zone += &format!("{}{domain} {address}\n", name.trim_end_matches('.'));
+                }
+            }
+        }
+        dns.set(&zone);
+        // A new thread reads resolv.conf anew.
+        let found = tokio::task::spawn_blocking(move || {
+            std::thread::spawn(move || (name, 80).to_socket_addrs()).join()
+        });
+        let Ok(found) = found.await.unwrap().unwrap() else { continue };
+        let mut expected: Vec<_> = found.map(|address| address.to_string().replace(":80", "")).collect();
+        expected.sort();
+        println!("{name}\n{settings}{zone}");
+        until_members_are(&Site::start(&one_route(&[&format!("http://{name}")], "")).await, &expected).await;
+        compared += 1;
     }
 }
 

@@ -4,20 +4,20 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use hickory_resolver::proto::rr::{Name, RData, RecordType};
 use http::uri::Authority;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::servers::Servers;
-use super::system;
+use super::servers::{Reply, Servers};
 use crate::backend::endpoint::{Endpoint, Listing};
 use crate::config::{Address, BackendUrl, Place};
 
@@ -33,25 +33,20 @@ const FAMILIES: [RecordType; 2] = [RecordType::A, RecordType::AAAA];
 
 type Answers = HashMap<(Name, RecordType), Answer>;
 
+/// For each kind of record that was asked for: the records, that there are none, or why that is not known.
+type Replies = Vec<(RecordType, Result<Option<Answer>, String>)>;
+
 #[derive(Clone)]
 struct Answer {
+    /// The name that was asked about, with its search domain.
+    full_name: Name,
     records: Vec<RData>,
-    /// Of an answer that the system gave.
-    canonical_name: Option<String>,
     denials: u8,
-}
-
-impl Answer {
-    fn new(mut records: Vec<RData>, canonical_name: Option<String>) -> Option<Self> {
-        // Servers shuffle them.
-        records.sort_by_cached_key(RData::to_string);
-        records.dedup();
-        (!records.is_empty()).then_some(Self { records, canonical_name, denials: 0 })
-    }
 }
 
 /// One look at all of a URL's records.
 struct Round<'a> {
+    servers: Servers,
     earlier: &'a Answers,
     found: Mutex<Found>,
 }
@@ -64,7 +59,7 @@ struct Found {
     has_gap: bool,
 }
 
-/// With no `resolvers`, the system is asked. While it `is_urgent`, no TTL is waited for.
+/// With no `resolvers`, those of the machine are asked. While it `is_urgent`, no TTL is waited for.
 pub(super) async fn follow(
     url: BackendUrl,
     resolvers: Vec<SocketAddr>,
@@ -108,8 +103,10 @@ async fn look_up(
     resolvers: Vec<SocketAddr>,
     earlier: &Answers,
 ) -> Result<(Vec<Listing>, Found), String> {
+    let made = tokio::task::spawn_blocking(|| Servers::new(resolvers));
+    let servers = made.await.map_err(|error| error.to_string())??;
     let found = Found { answers: Answers::new(), ttl: LONGEST_TTL, trouble: None, has_gap: false };
-    let round = Round { earlier, found: found.into() };
+    let round = Round { servers, earlier, found: found.into() };
     let authority = authority(url).map_err(|error| error.to_string())?;
     let endpoint = |ip, port| Endpoint {
         scheme: url.scheme,
@@ -119,20 +116,11 @@ async fn look_up(
     let listings = match &url.place {
         Place::At(address) => vec![Endpoint::at(url.scheme, address.clone()).into()],
         Place::Host(name, port) => {
-            let records = if resolvers.is_empty() {
-                round.system_addresses(name).await
-            } else {
-                round.addresses(&servers(resolvers).await?, name).await
-            };
-            records.iter().filter_map(RData::ip_addr).map(|ip| endpoint(ip, *port).into()).collect()
+            round.addresses(name).await.into_iter().map(|ip| endpoint(ip, *port).into()).collect()
         }
-        Place::Service(name) => round.service(&servers(resolvers).await?, name, endpoint).await,
+        Place::Service(name) => round.service(name, endpoint).await,
     };
     Ok((listings, round.found.into_inner()))
-}
-
-async fn servers(stated: Vec<SocketAddr>) -> Result<Servers, String> {
-    tokio::task::spawn_blocking(|| Servers::new(stated)).await.map_err(|error| error.to_string())?
 }
 
 /// A service's certificate is for its own domain, since DNS could name any target (RFC 9525 section 6.1.1).
@@ -149,14 +137,12 @@ fn authority(url: &BackendUrl) -> Result<Authority, http::uri::InvalidUri> {
 }
 
 impl Round<'_> {
-    async fn service(
-        &self,
-        servers: &Servers,
-        name: &Name,
-        endpoint: impl Fn(IpAddr, u16) -> Endpoint,
-    ) -> Vec<Listing> {
-        let reply = self.ask(servers, name, RecordType::SRV).await;
-        let records = self.believe(name, [(RecordType::SRV, reply)]);
+    async fn service(&self, name: &Name, endpoint: impl Fn(IpAddr, u16) -> Endpoint) -> Vec<Listing> {
+        let ask = |full_name| async move {
+            let reply = self.servers.ask(&full_name, RecordType::SRV).await;
+            vec![(RecordType::SRV, self.read(&full_name, RecordType::SRV, reply))]
+        };
+        let records = self.search(name, ask).await;
         let turns = Semaphore::new(TARGETS_AT_ONCE);
         let mut targets = Vec::new();
         for record in records {
@@ -167,13 +153,13 @@ impl Round<'_> {
                 let turns = &turns;
                 targets.push(async move {
                     let _turn = turns.acquire().await;
-                    (self.addresses(servers, &record.target).await, record)
+                    (self.addresses(&record.target).await, record)
                 });
             }
         }
         let mut listings = Vec::new();
         for (addresses, record) in join_all(targets).await {
-            listings.extend(addresses.iter().filter_map(RData::ip_addr).map(|ip| Listing {
+            listings.extend(addresses.into_iter().map(|ip| Listing {
                 endpoint: endpoint(ip, record.port),
                 priority: record.priority,
                 weight: record.weight.max(1).into(),
@@ -182,73 +168,79 @@ impl Round<'_> {
         listings
     }
 
-    /// The system tells no TTL, so it is asked as often as the shortest would have it.
-    async fn system_addresses(&self, name: &Name) -> Vec<RData> {
-        let last = self.earlier.get(&(name.clone(), RecordType::ANY));
-        let reply = system::look_up(&name.to_ascii(), last.and_then(|it| it.canonical_name.as_deref())).await;
-        let answer = |host: system::Host| {
-            Answer::new(host.addresses.into_iter().map(RData::from).collect(), host.canonical_name)
-        };
-        self.found.lock().ttl = SHORTEST_TTL;
-        self.believe(name, [(RecordType::ANY, reply.map(|host| host.and_then(answer)))])
-    }
-
     /// A name in the hosts file has only the addresses there.
-    async fn addresses(&self, servers: &Servers, name: &Name) -> Vec<RData> {
-        let listed = FAMILIES.map(|family| servers.listed(name, family)).concat();
-        if !listed.is_empty() {
-            return listed;
+    async fn addresses(&self, name: &Name) -> Vec<IpAddr> {
+        let mut records = FAMILIES.map(|family| self.servers.listed(name, family)).concat();
+        if records.is_empty() {
+            records = self.search(name, |full_name| self.ask_families(name, full_name)).await;
         }
-        let has_come = Semaphore::new(0);
-        let [four, six] = FAMILIES.map(|family| self.ask_family(servers, name, family, &has_come));
-        let (four, six) = tokio::join!(four, six);
-        self.believe(name, [(RecordType::A, four), (RecordType::AAAA, six)])
+        records.iter().filter_map(RData::ip_addr).collect()
     }
 
-    async fn ask_family(
-        &self,
-        servers: &Servers,
-        name: &Name,
-        family: RecordType,
-        has_come: &Semaphore,
-    ) -> Result<Option<Answer>, String> {
-        let too_late = async {
-            let _ = has_come.acquire().await;
-            sleep(OTHER_FAMILY).await;
-        };
-        tokio::select! {
-            biased;
-            reply = self.ask(servers, name, family) => {
-                has_come.add_permits(matches!(reply, Ok(Some(_))).into());
-                reply
+    /// Goes on to a name's next meaning only if this one is known to have no records. The next may be a stranger's.
+    async fn search<F: Future<Output = Replies>>(&self, name: &Name, ask: impl Fn(Name) -> F) -> Vec<RData> {
+        let mut replies = Replies::new();
+        for full_name in self.servers.meanings(name) {
+            replies = ask(full_name).await;
+            if !replies.iter().all(|(_, reply)| matches!(reply, Ok(None))) {
+                break;
             }
-            () = too_late, if !self.earlier.contains_key(&(name.clone(), family)) => Ok(None),
         }
+        self.believe(name, replies)
     }
 
-    /// `None` if the server says that there are no such records.
-    async fn ask(&self, servers: &Servers, name: &Name, kind: RecordType) -> Result<Option<Answer>, String> {
-        let records = servers.ask(name, kind).await?;
-        let ttls = records.iter().map(|record| Duration::from_secs(record.ttl.into()));
+    async fn ask_families(&self, name: &Name, full_name: Name) -> Replies {
+        let [four, six] = FAMILIES.map(|family| self.servers.ask(&full_name, family));
+        let four = pin!(four);
+        let six = pin!(six);
+        let ((reply, pending), first, other) = match select(four, six).await {
+            Either::Left(race) => (race, RecordType::A, RecordType::AAAA),
+            Either::Right(race) => (race, RecordType::AAAA, RecordType::A),
+        };
+        // Some servers deny a name when they are asked for its AAAA (RFC 4074 section 4.2).
+        if first == RecordType::A && matches!(reply, Reply::NoSuchName) {
+            return vec![(first, Ok(None)), (other, Ok(None))];
+        }
+        let answer = self.read(&full_name, first, reply);
+        let other_reply =
+            if matches!(answer, Ok(Some(_))) && !self.earlier.contains_key(&(name.clone(), other)) {
+                timeout(OTHER_FAMILY, pending).await.unwrap_or(Reply::Records(Vec::new()))
+            } else {
+                pending.await
+            };
+        vec![(first, answer), (other, self.read(&full_name, other, other_reply))]
+    }
+
+    /// Notes a reply's TTL, and keeps the records that were asked for.
+    fn read(&self, full_name: &Name, kind: RecordType, reply: Reply) -> Result<Option<Answer>, String> {
+        let all = match reply {
+            Reply::Records(all) => all,
+            Reply::NoSuchName => return Ok(None),
+            Reply::Failed(cause) => return Err(cause),
+        };
+        let ttls = all.iter().map(|record| Duration::from_secs(record.ttl.into()));
         let mut found = self.found.lock();
         found.ttl = ttls.fold(found.ttl, Duration::min);
-        let asked_for = records.into_iter().filter(|record| record.record_type() == kind);
-        Ok(Answer::new(asked_for.map(|record| record.data).collect(), None))
+        let mut records: Vec<_> =
+            all.into_iter().filter(|it| it.record_type() == kind).map(|it| it.data).collect();
+        // Servers shuffle them.
+        records.sort_by_cached_key(RData::to_string);
+        Ok((!records.is_empty()).then(|| Answer { full_name: full_name.clone(), records, denials: 0 }))
     }
 
-    /// The records that a name is taken to have, after these replies about it.
-    fn believe<const N: usize>(
-        &self,
-        name: &Name,
-        replies: [(RecordType, Result<Option<Answer>, String>); N],
-    ) -> Vec<RData> {
-        let exists = replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
+    /// The records that a name is taken to have, after these replies about it. All are of one full name.
+    fn believe(&self, name: &Name, mut replies: Replies) -> Vec<RData> {
+        replies.sort_by_key(|(kind, _)| *kind);
+        let owner =
+            replies.iter().find_map(|(_, reply)| Some(reply.as_ref().ok()?.as_ref()?.full_name.clone()));
+        let exists = owner.is_some();
+        let is_the_owners = |last: &&Answer| owner.as_ref().is_none_or(|owner| *owner == last.full_name);
         let mut found = self.found.lock();
         found.has_gap |= !exists;
         let mut records = Vec::new();
         for (kind, reply) in replies {
             let question = (name.clone(), kind);
-            let answer = match (reply, self.earlier.get(&question)) {
+            let answer = match (reply, self.earlier.get(&question).filter(is_the_owners)) {
                 (Ok(Some(answer)), _) => answer,
                 (Ok(None), Some(last)) if !exists && last.denials + 1 < DENIALS => {
                     Answer { denials: last.denials + 1, ..last.clone() }

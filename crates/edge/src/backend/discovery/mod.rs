@@ -4,8 +4,8 @@
 
 mod dns;
 mod file;
+mod machine;
 mod servers;
-mod system;
 
 use std::collections::HashMap;
 use std::sync::Arc;
