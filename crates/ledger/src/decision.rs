@@ -64,6 +64,8 @@ pub enum Status {
     WrongLedger,
     /// The key is not here, but the stamp is so old that it may have run and expired.
     TooOld,
+    /// The same for a key that came without its first stamp, and holds that stamp's time. No new stamp helps.
+    DrawnTooLongAgo,
     /// The key is not here, but the ledger has lost commits, and no stamp shows that the key is newer.
     MayBeLost,
     /// The key is not here and has no date, and nobody has named this ledger as the only one.

@@ -304,6 +304,12 @@ impl Payments {
                 Refusal::LEDGER_UNNAMED
             }
             Status::TooOld => Refusal::TOO_OLD,
+            Status::DrawnTooLongAgo => {
+                // To a client that has just begun, `stale` would mean that nothing has run.
+                let mut refusal = Refusal::TOO_OLD;
+                refusal.verdict = Verdict::Unknown;
+                refusal
+            }
         })
     }
 }

@@ -95,3 +95,23 @@ fn the_key_of_a_handle_that_does_not_say_is_the_apps_own() {
         assert_eq!(headers["larkwire-drawn"], "no");
     }
 }
+
+#[tokio::test]
+async fn a_drawn_key_that_has_expired_does_not_run_again_without_its_handle() {
+    let backend = paying_backend();
+    let site = Site::start(&format!("key_retention = '3s'\n{}", one_route(&[&backend.url], ""))).await;
+    let mut keyed = payment();
+    keyed.headers_mut().remove("idempotency-key");
+    let client = site.client();
+    client.prepare(&mut keyed).await.unwrap();
+    let response = client.send(keyed).await.unwrap();
+    let key = response.extensions().get::<Handle>().unwrap().key().to_str().unwrap();
+    let bare = || with(payment(), &[("idempotency-key", key)]);
+    let has_expired = async || matches!(site.ask(question(bare())).await.status, 404 | 412);
+    eventually("the response to expire", has_expired).await;
+    for request in [question(bare()), bare()] {
+        assert_eq!(site.ask(request).await.gist(), (412, Some(Verdict::Unknown)));
+    }
+    let error = site.client().send(bare()).await.unwrap_err();
+    assert_eq!((error.outcome(), backend.requests()), (Outcome::OutcomeUnknown, 1));
+}

@@ -3,6 +3,7 @@
 mod logins;
 
 use futures_util::future::{try_join, try_join_all};
+use larkwire_runtime::payment::drawn_at;
 
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
@@ -28,6 +29,8 @@ pub(crate) struct Lookup<'a> {
     route: Slot,
     /// The attempt's, under the ledger's own identity if a run of this SQLite ledger gave it out.
     stamp: Option<Stamp>,
+    /// The time in the key's own text, unless the stamp dates it.
+    drawn_at: Option<u64>,
 }
 
 /// What the key's address holds on one shard.
@@ -60,7 +63,9 @@ impl<'a> Lookup<'a> {
         let key = scope.apply(&attempt.key);
         let id = key.bare().id();
         let route = layout.route(id.slot());
-        let mut lookup = Self { shards, layout, attempt, scope, key, id, route, stamp: attempt.stamp };
+        let drawn_at = if attempt.is_dated() { None } else { drawn_at(key.bare().text()) };
+        let mut lookup =
+            Self { shards, layout, attempt, scope, key, id, route, stamp: attempt.stamp, drawn_at };
         if let Some(stamp) = attempt.stamp
             && shards.drivers[0].is_file
         {
@@ -187,7 +192,7 @@ impl<'a> Lookup<'a> {
     /// Reads the address on the shard that its slot is leaving, if any, and then at its home.
     async fn look(&mut self) -> Result<Look, Halt> {
         let look = self.look_once().await?;
-        if let Look::Empty(Status::TooOld) = look
+        if let Look::Empty(Status::TooOld | Status::DrawnTooLongAgo) = look
             && self.take_time_of_freeing().await?
         {
             return self.look_once().await;
@@ -210,14 +215,17 @@ impl<'a> Lookup<'a> {
     /// A claim never expires. So if a key had a claim at some time, any result is dated later, and that time can stand in
     /// for an older stamp's. An operator who frees a claim leaves it in a note. Returns whether there is a later one.
     async fn take_time_of_freeing(&mut self) -> Result<bool, Halt> {
-        let before = self.stamp;
+        let before = (self.stamp, self.drawn_at);
         for shard in self.holders(self.route) {
             let (_, outcome) = self.ask(shard, Op::Key(self.id.of_freeing(), KeyOp::Read)).await?;
-            if let (Some(Row::Settled(note)), Some(stamp)) = (outcome.into_row(), &mut self.stamp) {
-                stamp.time = stamp.time.max(record::read(&note.record)?);
+            if let Some(Row::Settled(note)) = outcome.into_row() {
+                let freed_at: u64 = record::read(&note.record)?;
+                for time in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
+                    *time = freed_at.max(*time);
+                }
             }
         }
-        Ok(self.stamp != before)
+        Ok((self.stamp, self.drawn_at) != before)
     }
 
     /// What keeps the attempt from its address: a row of format 1, or a key that is too short to share.
@@ -299,7 +307,15 @@ impl<'a> Lookup<'a> {
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {
-        rules::judge_absence(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view))
+        let memory = self.layout.memory(shard, view);
+        match rules::judge_absence(self.stamp, self.attempt.is_dated(), memory) {
+            Status::Absent
+                if self.drawn_at.is_some_and(|time| Stamp { ledger: 0, time }.millis() < memory.horizon) =>
+            {
+                Status::DrawnTooLongAgo
+            }
+            status => status,
+        }
     }
 
     async fn read(&self, shard: usize) -> Result<(View, Option<Row>), Halt> {
