@@ -5,7 +5,12 @@ from pathlib import Path
 from schedule import Stage
 
 TARGET = Path(__file__).resolve().parent.parent / "target"
-RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWIRE_0_3_0": "976cd9b"}
+RELEASES = {
+    "LARKWIRE_RELEASED": "00a40c0",
+    "LARKWIRE_0_2_0": "c16994b",
+    "LARKWIRE_0_3_0": "976cd9b",
+    "LARKWIRE_0_4_0": "ba82fcae",
+}
 
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
@@ -62,8 +67,20 @@ STAGES = [
         own_cores=8,
     ),
     Stage(
+        "known-bugs",
+        "known-bugs/run.py",
+        ("install", "build", "build-release", "build-released", "build-bindings"),
+        own_cores=6,
+    ),
+    Stage(
         "mobile",
         building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh"),
+        ("build", "build-bindings"),
+        own_cores=3,
+    ),
+    Stage(
+        "swift",
+        building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh swift"),
         ("build", "build-bindings"),
         own_cores=3,
     ),
@@ -79,7 +96,6 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
-    Stage("known-bugs", "known-bugs/run.py --steady", ("install", "build-release", "build-released"), own_cores=3),
     Stage("examples", f"crates/larkwire/examples/run.sh {WORKSPACE}", ("build",), own_cores=1),
     Stage("qlog", QLOG, ("build-qlog",), own_cores=1),
 ]

@@ -11,21 +11,12 @@ CASES = HERE / "cases"
 
 
 @dataclass(frozen=True)
-class Group:
-    """Bugs of one kind, which share a line of the README."""
-
-    title: str
-    summary: str
-    meanwhile: str
-
-
-@dataclass(frozen=True)
 class Bug:
     """A `steady` case always shows its bug. An `unsteady` one races, or depends on timing or load."""
 
     name: str
     rank: int
-    group: str
+    part: str
     what: str
     meanwhile: str
     steady: list[str] = field(default_factory=list)
@@ -42,9 +33,7 @@ class Bug:
         return self.steady + self.unsteady
 
 
-def load() -> tuple[dict[str, Group], list[Bug]]:
-    """The groups in the file's order, and the bugs, worst first."""
-    tables = tomllib.loads(LIST.read_text())
-    groups = {name: Group(**table) for name, table in tables.get("group", {}).items()}
-    bugs = [Bug(name, **table) for name, table in tables.get("bug", {}).items()]
-    return groups, sorted(bugs, key=lambda bug: bug.rank)
+def load() -> list[Bug]:
+    """Worst first, and within a rank in the file's order."""
+    bugs = [Bug(name, **table) for name, table in tomllib.loads(LIST.read_text()).get("bug", {}).items()]
+    return sorted(bugs, key=lambda bug: bug.rank)

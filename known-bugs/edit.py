@@ -44,7 +44,7 @@ def is_expected_failure(test: str, bug: Bug) -> bool:
 
 
 def faults() -> Iterator[str]:
-    groups, bugs = load()
+    bugs = load()
     for bug in bugs:
         if bool(bug.cases or bug.should_panic) == bug.reasoned:
             yield f"{bug.name} needs either a test or `reasoned = true`"
@@ -56,7 +56,7 @@ def faults() -> Iterator[str]:
                 yield f"{bug.name}: cases/{case} is missing, or has no run bit"
     for file in unused(bugs):
         yield f"no open bug uses {file.relative_to(ROOT)}"
-    for page, text in render(groups, bugs).items():
+    for page, text in render(bugs).items():
         if not page.exists() or page.read_text() != text:
             yield f"{page.relative_to(ROOT)} is out of date: run known-bugs/edit.py render"
 
@@ -67,7 +67,7 @@ def remove_table(name: str) -> None:
 
 
 def drop(fixed: set[str]) -> None:
-    groups, bugs = load()
+    bugs = load()
     if unknown := fixed - {bug.name for bug in bugs}:
         sys.exit(f"bugs.toml does not list {', '.join(sorted(unknown))}")
     left = [bug for bug in bugs if bug.name not in fixed]
@@ -75,11 +75,6 @@ def drop(fixed: set[str]) -> None:
         remove_table(f"bug.{name}")
     for test in (test for bug in bugs if bug.name in fixed for test in bug.should_panic):
         print(f"Take #[should_panic] off {test}")
-    for group in sorted({bug.group for bug in bugs if bug.name in fixed}):
-        if any(bug.group == group for bug in left):
-            print(f"Check that this still fits [group.{group}]: {groups[group].summary}")
-        else:
-            remove_table(f"group.{group}")
     # What was unused already may be a case that someone is adding.
     for file in sorted(set(unused(left)) - set(unused(bugs))):
         file.unlink()
@@ -98,7 +93,7 @@ def main() -> None:
     if options.action == "check":
         sys.exit("\n".join(faults()) or None)
     drop(set(options.bugs))
-    for page, text in render(*load()).items():
+    for page, text in render(load()).items():
         page.write_text(text)
 
 

@@ -4,7 +4,9 @@
 --control sets `blocked_streams = 0`.
 """
 
-from common import *
+import os
+
+from common import CA, CONTROL, Edge, UdpRelay, command, main, need, till
 
 
 def shows():

@@ -5,7 +5,9 @@ another's call on the pool's first such connection gets 502.
 --control cancels nothing. Needs Node.
 """
 
-from common import *
+import subprocess
+
+from common import CA, CONTROL, Edge, command, main, need, port, start
 
 SERVER = """
 require('http2').createServer().on('session', session => {

@@ -7,8 +7,10 @@
 import contextlib
 import signal
 import sqlite3
+import threading
+import time
 
-from common import *
+from common import CONTROL, Edge, curl, key, main, till, wait_until
 
 
 def pay(edge):

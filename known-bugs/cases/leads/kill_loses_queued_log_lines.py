@@ -5,8 +5,11 @@
 """
 
 import contextlib
+import os
+import subprocess
+import time
 
-from common import *
+from common import CONTROL, LARKWIRE, Backend, Edge, curl, key, main, need, start, stop
 
 
 def shows():

@@ -5,8 +5,9 @@ It needs about eight cores. --control has 100 phones.
 """
 
 import json
+import subprocess
 
-from common import *
+from common import CA, CONTROL, LARKWIRE, Edge, command, main, need, port, start
 
 
 def shows():

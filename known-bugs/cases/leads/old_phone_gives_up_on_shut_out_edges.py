@@ -7,8 +7,11 @@ Such a phone takes turns between its edge and one other, five times. It keeps th
 """
 
 import json
+import os
+import subprocess
+import time
 
-from common import *
+from common import CA, CONTROL, FOLDER, LARKWIRE, Backend, Edge, main, need, reply, start, stop
 
 
 def shows():

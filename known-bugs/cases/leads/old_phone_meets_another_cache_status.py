@@ -4,7 +4,10 @@
 --control has no cache.
 """
 
-from common import *
+import os
+import subprocess
+
+from common import CA, CONTROL, Backend, Edge, UdpRelay, curl, main, need, reply, start
 
 TILE = bytes(200_000)
 

@@ -9,9 +9,13 @@ The kernel's back-off is real. Only its age is not: a preloaded library refuses 
 
 import contextlib
 import ctypes
+import socket
 import struct
+import subprocess
+import threading
+import time
 
-from common import *
+from common import CA, CONTROL, ENVIRONMENT, FOLDER, LARKWIRE, Backend, Edge, main, need, port, reply, start
 
 OLD_KERNEL = b"""
 #include <errno.h>
