@@ -24,8 +24,8 @@ pub struct Config {
     /// as a wait goes on.
     pub ping_interval: Duration,
     /// Open requests fail this long after the first packet that goes unanswered. A client allows each request
-    /// this long, and up to three times as long on a link that it has seen stall. By default a client has no such
-    /// limit: its requests wait through a tunnel until their deadlines, or the idle timeout.
+    /// this long. By default it has no such limit: its requests wait through a tunnel until their deadlines, or the
+    /// idle timeout.
     pub silence_limit: Duration,
     /// The limits on a request that the peer opened, until [`Connection::set_timeouts`] changes them.
     ///

@@ -1,5 +1,6 @@
 //! Deadlines, pings and the silence limit, which together leave no request hanging.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::Connection;
@@ -24,10 +25,8 @@ const FIRST_PING: Duration = Duration::from_millis(100);
 const CONVALESCENCE: Duration = Duration::from_secs(2);
 /// Short enough to keep a NAT mapping alive.
 const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(20);
-/// A client's requests outlast this many times the link's longest recent stall...
-const STALLS_OUTLASTED: u32 = 8;
-/// ...up to this many silence limits.
-const MAX_SILENCE_FACTOR: u32 = 3;
+/// A silence this long is the link's doing, and no stall of a response.
+const OUTAGE: Duration = Duration::from_secs(2);
 /// How long a stall is remembered.
 const STALL_MEMORY: Duration = Duration::from_secs(300);
 /// After this many silence limits a client's connection ends, however young its requests are.
@@ -57,6 +56,8 @@ pub(super) struct Liveness {
     /// The longest recent silence that the peer ended, and when.
     longest_stall: (Duration, Instant),
     convalescent_until: Instant,
+    /// When a server's last outage began and ended.
+    last_outage: Option<Range<Instant>>,
     /// The requests that opened before this have been held to the silence limit already.
     silence_checked_to: Instant,
     /// No request's deadline is earlier. One timer serves them all, since few ever expire.
@@ -80,6 +81,7 @@ impl Liveness {
             pace: Duration::ZERO,
             longest_stall: (Duration::ZERO, now),
             convalescent_until: now,
+            last_outage: None,
             silence_checked_to: now,
             next_sweep: None,
             waking_until: None,
@@ -203,11 +205,9 @@ impl Connection {
         self.liveness.listening_since
     }
 
-    /// How long a request may wait in silence. A radio that has stalled for a second or more may well stall for ten.
+    /// How long a request may wait in silence.
     pub fn silence_limit(&self) -> Duration {
-        let limit =
-            if self.is_server() { self.config.silence_limit } else { self.config.effective_silence_limit() };
-        (self.longest_stall() * STALLS_OUTLASTED).clamp(limit, limit.saturating_mul(MAX_SILENCE_FACTOR))
+        if self.is_server() { self.config.silence_limit } else { self.config.effective_silence_limit() }
     }
 
     /// A datagram has been taken in. Before it, the peer had owed an answer since `unanswered_since`.
@@ -223,6 +223,13 @@ impl Connection {
         }
         let liveness = &mut self.liveness;
         liveness.last_contact = now;
+        if self.quic.side().is_server()
+            && let Some(since) = unanswered_since
+            && now >= since + OUTAGE
+            && self.quic.unanswered_since() != Some(since)
+        {
+            liveness.last_outage = Some(since..now);
+        }
         if let Some(since) =
             unanswered_since.filter(|&since| is_watching && self.quic.unanswered_since() != Some(since))
         {
@@ -302,11 +309,19 @@ impl Connection {
     }
 
     fn sweep(&mut self, now: Instant) {
-        // On a slow link a writer waits long for room, while what it wrote before is still arriving.
+        let outage = self.outage(now);
+        let is_client = !self.is_server();
         for (&id, request) in &mut self.requests {
-            if let Some((deadline, acked_at)) = request.outbound.deadline.zip(self.quic.acknowledged_at(id)) {
-                request.outbound.deadline =
-                    acked_at.checked_add(request.timeouts.body_stall).map(|it| it.max(deadline));
+            // On a slow link a writer waits long for room, while what it wrote before is still arriving.
+            let Some(acked_at) = self.quic.acknowledged_at(id) else { continue };
+            let Timeouts { head, body_stall } = request.timeouts;
+            let pause = outage
+                .as_ref()
+                .map_or(Duration::ZERO, |it| it.end.saturating_duration_since(it.start.max(acked_at)));
+            put_off(&mut request.outbound.deadline, acked_at + pause, body_stall);
+            if is_client && request.is_upload() {
+                let limit = if request.inbound.phase == Phase::Head { head } else { body_stall };
+                put_off(&mut request.inbound.deadline, acked_at, limit);
             }
         }
         let expired =
@@ -317,6 +332,15 @@ impl Connection {
             self.fail(id, self.giving_up_code(id), Failure::unknown(cause));
         }
         self.liveness.next_sweep = earliest(self.requests.values().map(|request| request.deadline()));
+    }
+
+    /// The latest time for which a server's client was out of reach. The silence limit bounds it, and no earlier one
+    /// counts, so a client cannot keep a response for ever by falling silent.
+    fn outage(&self, now: Instant) -> Option<Range<Instant>> {
+        match self.quic.unanswered_since() {
+            Some(since) if self.is_server() && now >= since + OUTAGE => Some(since..now + OUTAGE),
+            _ => self.liveness.last_outage.clone(),
+        }
     }
 
     /// A client also waits for SETTINGS. A server can serve without them.
@@ -375,6 +399,13 @@ impl Connection {
 
     fn silence_deadline(&self) -> Option<Instant> {
         self.silence_began()?.max(self.liveness.silence_checked_to).checked_add(self.silence_limit())
+    }
+}
+
+/// Has a limit that is running last at least for `limit` after `from`.
+fn put_off(deadline: &mut Option<Instant>, from: Instant, limit: Duration) {
+    if let Some(old) = *deadline {
+        *deadline = from.checked_add(limit).map(|new| new.max(old));
     }
 }
 

@@ -9,18 +9,22 @@ use crate::quic;
 
 /// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
 const CONNECTION_STATE_BYTES: usize = 48 * 1024;
+/// The part of that which is for the two header tables and what the encoder has learned.
+const USUAL_TABLE_BYTES: usize = 24 * 1024;
 /// The control stream and the two of QPACK, from each end.
 const CRITICAL_STREAMS: usize = 6;
 
 impl Connection {
-    /// What it holds now beyond an idle connection's state: open streams, header blocks that wait, and data that
-    /// is unread, unsent or unacknowledged.
+    /// What it holds now beyond an idle connection's state: open streams, header blocks that wait, header tables that
+    /// have grown, and data that is unread, unsent or unacknowledged.
     pub fn buffered_bytes(&self) -> usize {
         let quic = self.quic.memory();
         let heads = self.held + self.early.held_bytes();
         // A peer can cut its data into fragments that take nearly twice their size.
         let data = heads + self.queued + quic.unacked + quic.sent_packets + 2 * quic.unread;
-        data + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
+        let tables = self.encoder.memory_bytes() + self.decoder.memory_bytes();
+        data + tables.saturating_sub(USUAL_TABLE_BYTES)
+            + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 
     /// Packs its header tables and gives back its spare room, for a connection that has been idle for a while.

@@ -18,6 +18,9 @@ use crate::profile::{Effect, Profile, Urgency};
 use crate::qpack;
 use crate::quic::{Class, StreamId};
 
+/// A whole message with a body of up to this is no upload. Its deadline stands, however long it waits to be delivered.
+const SHORT_BYTES: u64 = 16 * 1024;
+
 /// One request stream. It is forgotten once both of its directions are over.
 pub(super) struct Request {
     pub(super) inbound: Inbound,
@@ -94,6 +97,10 @@ impl Request {
             family: None,
             head_only: false,
         }
+    }
+
+    pub(super) fn is_upload(&self) -> bool {
+        self.outbound.body_bytes > SHORT_BYTES
     }
 
     pub(super) fn class(&self) -> Class {

@@ -46,13 +46,12 @@ impl AddAssign for HeaderBytes {
     }
 }
 
-/// A whole message with a body of up to this that had to wait for room is no upload, and its deadline stands.
-const SHORT_BYTES: u64 = 16 * 1024;
-
 impl Connection {
     /// When the body that we send on this stream last advanced, unless both of its directions are over.
     pub fn uploaded_at(&self, id: StreamId) -> Option<Instant> {
-        self.requests.get(&id).and_then(|request| request.uploaded_at.or(request.opened))
+        let request = self.requests.get(&id)?;
+        let written_at = request.uploaded_at.or(request.opened);
+        if request.is_upload() { written_at.max(self.quic.acknowledged_at(id)) } else { written_at }
     }
 
     /// The bytes of body that an open request has been given to send, and how many bytes wait for room in QUIC.
@@ -268,8 +267,7 @@ impl Connection {
         let queued = request.outbound.outbox.len();
         let before = std::mem::replace(&mut request.outbound.queued, queued);
         self.queued = self.queued + queued - before;
-        let short_and_late =
-            request.outbound.phase == Phase::End && before > 0 && request.outbound.body_bytes <= SHORT_BYTES;
+        let short_and_late = request.outbound.phase == Phase::End && before > 0 && !request.is_upload();
         if progress && !short_and_late {
             request.uploaded_at = Some(now);
             self.liveness.on_upload(now, request, self.quic.side().is_client());

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Request, Response};
-use larkwire::Body;
+use larkwire::proto::Config;
+use larkwire::{Body, Outcome, Timeouts};
 use larkwire_lab::link::{LinkSpec, Rates};
 use tokio::time::{Instant, advance, timeout};
 
-use crate::world::{Phone, Visit, World, get, ok, pass};
+use crate::world::{Phone, Visit, World, get, ok, pass, slowly, unkeyed_post};
 
 pub(crate) async fn swallow(_: Visit, request: Request<Body>) -> Response<Body> {
     _ = request.into_body().bytes(usize::MAX).await;
@@ -88,4 +89,79 @@ async fn an_upload_that_begins_in_a_tunnel_on_a_lossy_link_is_not_slowed_after_i
             "{time:?} after {tunnel_ms} ms, against {usual:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_moves_steadily_outlasts_the_limit_on_its_answer() {
+    for bytes in (200_000..240_000).step_by(8000) {
+        let mut world = World::new(1, async |visit, request| {
+            let response = swallow(visit, request).await;
+            pass(3000).await;
+            response
+        });
+        world.link.rates.up_kbit = 64;
+        world.link.queue = Duration::from_secs(1);
+        let mut photo = upload(bytes);
+        photo.extensions_mut().insert(Timeouts { head: Duration::from_secs(5), ..Timeouts::default() });
+        assert_eq!(world.connected_phone().await.fetch(photo).await.unwrap().unwrap(), "ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tunnel_is_no_stall_of_a_download_but_a_reader_that_stops_is() {
+    const BYTES: usize = 20_000_000;
+    for is_tunnel in [true, false] {
+        let mut world = World::new(1, async |_, _| Response::new(vec![7; BYTES].into()));
+        let timeouts = Timeouts { body_stall: Duration::from_secs(60), ..Timeouts::default() };
+        world.start_with(0, |builder| builder.protocol(Config { timeouts, ..Config::server() }));
+        let phone = world.connected_phone().await;
+        let body = phone.client.connection().unwrap().send(patient_get()).await.unwrap().into_body();
+        let download = tokio::spawn(async move {
+            pass(if is_tunnel { 0 } else { 70_000 }).await;
+            body.bytes(BYTES).await
+        });
+        pass(2000).await;
+        phone.radio.set_in_tunnel(is_tunnel);
+        pass(70_000).await;
+        phone.radio.set_in_tunnel(false);
+        assert_eq!(download.await.unwrap().is_ok(), is_tunnel);
+    }
+}
+
+fn patient_get() -> Request<Body> {
+    let mut request = get();
+    request.extensions_mut().insert(Timeouts { body_stall: Duration::from_secs(75), ..Timeouts::default() });
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_apps_silence_limit_holds_in_a_second_outage_too() {
+    let world = World::new(1, swallow);
+    let phone = world.phone_of([0], |builder| builder.silence_limit(Duration::from_secs(10)));
+    phone.client.connect().await.unwrap();
+    phone.radio.set_in_tunnel(true);
+    let read = phone.fetch(get());
+    pass(5000).await;
+    phone.radio.set_in_tunnel(false);
+    read.await.unwrap().unwrap();
+    pass(60_000).await;
+    phone.radio.set_in_tunnel(true);
+    let entered = Instant::now();
+    phone.fetch(get()).await.unwrap().unwrap_err();
+    assert_eq!(entered.elapsed().as_secs(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_over_tcp_that_a_new_network_has_cut_off_ends_long_before_its_deadline() {
+    let world = World::new(1, slowly).on_both_wires();
+    let phone = world.phone();
+    phone.radio.set_firewall(Some(|_| false));
+    phone.client.connect().await.unwrap();
+    let write = phone.fetch(unkeyed_post());
+    pass(500).await;
+    phone.radio.switch_network();
+    phone.client.network_changed();
+    let changed = Instant::now();
+    assert_eq!(write.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    assert!((10..15).contains(&changed.elapsed().as_secs()), "{:?}", changed.elapsed());
 }

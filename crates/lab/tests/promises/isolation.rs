@@ -126,8 +126,13 @@ fn faults(simulation: &Simulation, clean: &Run, direction: Direction, packet: us
 }
 
 fn lose_each_packet(configure: fn(Simulation) -> Simulation) {
+    let faults = losses_that_spread(configure, LinkSpec::clean().rtt);
+    assert!(faults.is_empty(), "{} losses spread:\n{}", faults.len(), faults.join("\n"));
+}
+
+fn losses_that_spread(configure: fn(Simulation) -> Simulation, rtt: Duration) -> Vec<String> {
     let mut simulation =
-        configure(Simulation::new(workload(), LinkSpec { jitter: Duration::ZERO, ..LinkSpec::clean() }));
+        configure(Simulation::new(workload(), LinkSpec { rtt, jitter: Duration::ZERO, ..LinkSpec::clean() }));
     simulation.cold = true;
     let clean = run(&simulation, None);
     assert_eq!(clean.requests.len(), 240);
@@ -147,7 +152,16 @@ fn lose_each_packet(configure: fn(Simulation) -> Simulation) {
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
     println!("{} packets were each lost once", cases.len());
-    assert!(faults.is_empty(), "{} of {} losses spread:\n{}", faults.len(), cases.len(), faults.join("\n"));
+    faults
+}
+
+#[test]
+#[should_panic(expected = "known bug F1084")]
+fn standard_mode_isolates_each_loss_at_other_round_trips_too() {
+    for rtt_ms in 121..=130 {
+        let faults = losses_that_spread(Simulation::standard, Duration::from_millis(rtt_ms));
+        assert!(faults.is_empty(), "known bug F1084, at {rtt_ms} ms:\n{}", faults.join("\n"));
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod early_data;
 mod exchange;
 mod handshake;
 mod harness;
+mod header_memory;
 mod hoarding;
 mod isolation;
 mod lost_acknowledgements;

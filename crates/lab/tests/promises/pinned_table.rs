@@ -6,7 +6,11 @@ use std::time::Duration;
 use larkwire_lab::link::{LinkSpec, Rates};
 use larkwire_lab::report::Report;
 use larkwire_lab::sim::Simulation;
-use larkwire_lab::workload::{Generator, Kind, Workload};
+use larkwire_lab::workload::{Class, Generator, Kind, Workload};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
+use serde_json::json;
 
 use crate::harness::SECOND;
 
@@ -79,4 +83,38 @@ fn standard_blocks_stay_small_under_sustained_loss() {
         let bytes = run_without_failure(&rush_hour(loss).standard()).header_bytes;
         assert!(bytes.median <= 125 && bytes.mean <= 150.0, "{bytes:?} at a loss of {loss}");
     }
+}
+
+/// 200 rides every 300 ms. Each has an ID, and three values that last for a few round trips and never return.
+fn flood_of_rides() -> Simulation {
+    let day = Workload::generated(Generator::new(Kind::RushHour, 1, 60 * SECOND, 1));
+    let ride = day.requests(0).find(|request| request.class == Class::Ride).unwrap();
+    let text = |bytes: &[u8]| String::from_utf8(bytes.to_vec()).unwrap();
+    let value = |seed, length| Alphanumeric.sample_string(&mut StdRng::seed_from_u64(seed), length);
+    let line = |number: u64| {
+        let at_ms = number * 3 / 2;
+        let mut headers = Vec::from_iter(ride.headers.iter().map(|(name, value)| [text(name), text(value)]));
+        headers.push(["x-span".into(), value(number, 32)]);
+        for (name, length, life_ms) in
+            [("x-cursor", 200, 900), ("x-ticket", 330, 2300), ("x-plan", 530, 5100)]
+        {
+            headers.push([name.into(), value((life_ms << 32) | (at_ms / life_ms), length)]);
+        }
+        let line = json!({
+            "phone": 0, "at_ms": at_ms, "method": "GET", "path": format!("/nearby/{}", number % 40),
+            "headers": headers, "request_bytes": 0, "response_bytes": 200, "class": ride.class,
+        });
+        format!("{line}\n")
+    };
+    let workload = Workload::parse("rides", (0..8000).map(line).collect::<String>().as_bytes()).unwrap();
+    Simulation::new(workload, distant_link()).with_table(4096, 100)
+}
+
+#[test]
+#[should_panic(expected = "known bug F1085")]
+fn standard_blocks_meet_the_tenth_on_a_flood_wherever_compact_ones_do() {
+    let compact = run_without_failure(&flood_of_rides()).header_bytes;
+    assert!(compact.median * 10 < compact.raw_median, "{compact:?}");
+    let standard = run_without_failure(&flood_of_rides().standard()).header_bytes;
+    assert!(standard.median * 10 < standard.raw_median, "known bug F1085: {standard:?}");
 }

@@ -148,7 +148,7 @@ impl Builder {
         self
     }
 
-    /// Fails a request once nothing has answered for `limit`, or for up to three times that on a link that stalls.
+    /// Fails a request once nothing has answered for `limit`.
     ///
     /// By default a request waits through a tunnel until its own deadline, or the idle timeout of five minutes.
     pub fn silence_limit(mut self, limit: Duration) -> Self {

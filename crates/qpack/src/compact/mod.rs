@@ -83,6 +83,10 @@ impl Encoder {
         self.state.outstanding.apply(instruction, self.state.table.insert_count())
     }
 
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.state.table.memory_bytes() + self.policy.memory_bytes()
+    }
+
     pub(crate) fn open_sections(&self) -> usize {
         self.state.outstanding.len()
     }

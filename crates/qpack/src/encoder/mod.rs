@@ -30,6 +30,8 @@ pub struct Encoder {
     time: Option<std::time::Duration>,
     decoder_stream: Reassembler,
     stats: Stats,
+    /// As of the last block. It is asked for far more often than it changes.
+    memory_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -57,6 +59,7 @@ impl Encoder {
             time: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
+            memory_bytes: 0,
         }
     }
 
@@ -143,6 +146,7 @@ impl Encoder {
                 plan.resize(fields.len(), None);
                 policy.plan(fields, &mut draft, plan);
                 block::write(draft, fields, plan, block);
+                self.memory_bytes = state.table.memory_bytes() + policy.memory_bytes();
             }
             Mode::Compact(encoder) => {
                 let encoder = encoder.open();
@@ -152,6 +156,7 @@ impl Encoder {
                 let message =
                     Message { stream, fields, hints, minter: self.minter.as_ref(), time: self.time };
                 encoder.encode(message, stats, block, instructions);
+                self.memory_bytes = encoder.memory_bytes();
             }
         }
         stats.sections += 1;
@@ -190,6 +195,11 @@ impl Encoder {
         {
             encoder.pack();
         }
+    }
+
+    /// About how much heap its table and what it has learned take, while it is in use.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     /// The counters so far.

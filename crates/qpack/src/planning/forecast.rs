@@ -247,6 +247,10 @@ pub(crate) struct History {
 const WAYS: usize = 4;
 
 impl History {
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.sets.len() * WAYS * size_of::<(u32, Usage)>()
+    }
+
     /// Makes room for lists of this many fields. It comes before any other call.
     #[inline]
     pub(crate) fn start_list(&mut self, fields: usize) {

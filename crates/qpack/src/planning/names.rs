@@ -47,6 +47,15 @@ impl<T: Default> Names<T> {
         }
     }
 
+    /// The heap that they hold, given what a policy's state does.
+    pub(crate) fn memory_bytes(&self, of_state: impl Fn(&T) -> usize) -> usize {
+        let names =
+            self.all.iter().map(|name| size_of::<Name<T>>() + 2 * name.text.len() + of_state(&name.state));
+        names.sum::<usize>()
+            + self.all.capacity() * size_of::<usize>()
+            + self.positions.capacity() * size_of::<(Box<[u8]>, usize)>()
+    }
+
     /// The name of the next field.
     #[inline]
     pub(crate) fn next(&mut self, text: &[u8]) -> &mut Name<T> {

@@ -104,7 +104,7 @@ impl Quic {
         self.streams.reset(id, code);
     }
 
-    /// When the peer last acknowledged some of a stream that is still sending, or else when the connection began.
+    /// When the peer last acknowledged some of an open stream, or else when the connection began.
     pub fn acknowledged_at(&self, id: StreamId) -> Option<std::time::Instant> {
         self.streams.acked_at(id).map(|at| self.clock.instant(at))
     }

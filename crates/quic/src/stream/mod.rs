@@ -239,7 +239,7 @@ impl Streams {
             (is_ours || is_bidi).then(|| SendStream::new(credit, waves.join(now, queue.oldest_wave())));
         let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_credit()));
         self.sending += usize::from(send.is_some());
-        self.table.insert(id, Stream { send, recv });
+        self.table.insert(id, Stream { send, recv, acked_at: crate::time::Time::START });
     }
 
     fn close(&mut self, id: StreamId, half: Half) {

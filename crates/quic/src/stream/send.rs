@@ -59,8 +59,6 @@ pub(super) struct SendStream {
     /// The length of the first write that was offered, which is a message's head.
     head: u64,
     series: Series,
-    /// When the peer last acknowledged some of it.
-    acked_at: Time,
     /// The peer's flow control limit.
     pub(super) limit: u64,
     pub(super) reset_code: Option<VarInt>,
@@ -70,7 +68,6 @@ impl SendStream {
     pub(super) fn new(limit: u64, seat: Seat) -> Self {
         Self {
             buffer: SendBuffer::default(),
-            acked_at: Time::START,
             rank: Class::DEFAULT.rank(Progress::default()),
             turn: None,
             lost: RangeSet::default(),
@@ -175,7 +172,7 @@ impl Streams {
     }
 
     pub(crate) fn acked_at(&self, id: StreamId) -> Option<Time> {
-        self.table.send(id).map(|stream| stream.acked_at)
+        self.table.get(id).map(|stream| stream.acked_at)
     }
 
     pub(crate) fn is_acknowledged(&self, id: StreamId) -> bool {
@@ -273,12 +270,11 @@ impl Streams {
 
     #[inline]
     pub(crate) fn on_acked(&mut self, now: Time, range: StreamRange) {
-        let Some(stream) = self.table.send_mut(range.stream).filter(|it| it.reset_code.is_none()) else {
-            return;
-        };
+        let Some(halves) = self.table.get_mut(range.stream) else { return };
+        let Some(stream) = halves.send.as_mut().filter(|it| it.reset_code.is_none()) else { return };
         let held = stream.buffer.held();
         stream.buffer.on_acked(range.span());
-        stream.acked_at = now;
+        halves.acked_at = now;
         self.writers.on_released(stream.rank, held - stream.buffer.held());
         if stream.buffer.is_complete() {
             stream.leave(range.stream, &mut self.schedule.queue);

@@ -6,12 +6,15 @@ use super::receive::RecvStream;
 use super::send::SendStream;
 use crate::prefetch::prefetch;
 use crate::stream_id::StreamId;
+use crate::time::Time;
 
 /// Each half is dropped once it is over, and the stream with the last.
 #[derive(Debug)]
 pub(super) struct Stream {
     pub(super) send: Option<SendStream>,
     pub(super) recv: Option<RecvStream>,
+    /// When the peer last acknowledged some of it. That outlives the sending half, since the wait for an answer begins then.
+    pub(super) acked_at: Time,
 }
 
 /// Sorted, as streams open in order. Unlike a hash table it has no worst case for the peer to aim at.

@@ -330,10 +330,13 @@ impl Board {
 
     /// Whether new requests could go to an open link.
     pub(super) fn is_usable(&self, link: LinkId) -> bool {
-        let candidate = &self.links[&link].candidate;
         self.vitals(link).takes_requests
-            && candidate.network == self.network.id
-            && self.edges.lists(&candidate.target)
+            && self.is_on_this_network(link)
+            && self.edges.lists(self.target(link))
+    }
+
+    pub(super) fn is_on_this_network(&self, link: LinkId) -> bool {
+        self.links[&link].candidate.network == self.network.id
     }
 
     pub(super) fn target(&self, link: LinkId) -> &Target {

@@ -58,6 +58,10 @@ const MISS_PATIENCE: (u8, u8) = (0, 1);
 const MAX_SAMPLE_BYTES: usize = 2048;
 
 impl Learner {
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.misses.memory_bytes() + self.hits.memory_bytes()
+    }
+
     /// Takes a value that costs `bits` with the best pattern so far, or as a literal. Returns
     /// whether a better pattern was inserted.
     #[inline]
@@ -171,6 +175,11 @@ impl Learner {
 }
 
 impl Samples {
+    /// A buffer that is used again may be longer than its value, and an allocator rounds each up.
+    fn memory_bytes(&self) -> usize {
+        self.recent.capacity() * size_of::<Sample>() + usize::from(self.bytes) * 3 / 2
+    }
+
     #[inline]
     fn push(&mut self, value: &[u8], bits: usize, seen: u32) {
         let mut buffer = Vec::new();

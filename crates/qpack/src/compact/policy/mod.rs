@@ -67,6 +67,13 @@ const COLUMN_LINES: u16 = 24;
 const PROVING_LISTS: u32 = 16;
 
 impl Policy {
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.names.memory_bytes(Home::memory_bytes)
+            + self.common.history.memory_bytes()
+            + self.common.residents.memory_bytes()
+            + self.shapes.memory_bytes()
+    }
+
     pub(super) fn plan(&mut self, draft: &mut Draft<'_>) -> Plan {
         let (risk, fields) = (draft.risk, draft.message.fields.len());
         self.common.moment = self.common.moment.next(risk.open_sections, risk.interactive);
@@ -215,6 +222,11 @@ impl Name<Home> {
 }
 
 impl Home {
+    fn memory_bytes(&self) -> usize {
+        self.learner.memory_bytes()
+            + self.annex.as_ref().map_or(0, |annex| size_of::<Self>() + annex.memory_bytes())
+    }
+
     #[inline]
     fn count_line(&mut self, moment: Moment) {
         let is_same_list = self.usage.is_some_and(|usage| usage.idle(moment) == 0);

@@ -56,6 +56,10 @@ pub(super) fn is_rest_over(since: u32, moment: Moment) -> bool {
 }
 
 impl Residents {
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.cells.len() * size_of::<Resident>()
+    }
+
     /// What `bytes` of table must save, in bits, to be worth the entries that they displace.
     pub(super) fn rent(&self, bytes: usize, draft: &Draft<'_>) -> f32 {
         let crowded = draft.table().free_bytes() < draft.table().capacity() / 4;

@@ -51,6 +51,11 @@ const MAX_VOTES: u8 = 5;
 const MAX_SHAPES: usize = 64;
 
 impl Shapes {
+    pub(super) fn memory_bytes(&self) -> usize {
+        let lines: usize = self.0.values().map(|shape| shape.lines.capacity()).sum();
+        self.0.capacity() * size_of::<(u64, Shape)>() + lines * size_of::<Record>()
+    }
+
     /// Learns from the plan's choices, and picks its template.
     #[inline]
     pub(super) fn choose(&mut self, plan: &mut Plan, draft: &mut Draft<'_>, common: &mut Common) {

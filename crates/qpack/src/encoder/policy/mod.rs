@@ -22,4 +22,9 @@ pub trait Policy: std::fmt::Debug + Send {
     /// Changes the table as it sees fit, and sets `plan[i]` to an entry that holds `fields[i]`, or
     /// at least its name. For a field left at `None`, the encoder tries the static table.
     fn plan(&mut self, fields: &[Field], draft: &mut Draft<'_>, plan: &mut [Option<Source>]);
+
+    /// The heap that it holds.
+    fn memory_bytes(&self) -> usize {
+        0
+    }
 }

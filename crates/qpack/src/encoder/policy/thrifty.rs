@@ -54,6 +54,10 @@ struct Wish {
 }
 
 impl Policy for Thrifty {
+    fn memory_bytes(&self) -> usize {
+        self.names.memory_bytes(|_| 0) + self.history.memory_bytes()
+    }
+
     fn plan(&mut self, fields: &[Field], draft: &mut Draft<'_>, plan: &mut [Option<Source>]) {
         if draft.capacity() < ENTRY_OVERHEAD {
             return;

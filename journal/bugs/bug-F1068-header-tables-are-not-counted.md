@@ -1,0 +1,13 @@
+# F1068: Changing response headers took the edge to twice its memory budget
+
+The outside test of the transport found it. With 20 changing fields of 240 bytes, 880 phones added 126 MiB under a budget of 64.
+
+**Cause.** Each connection was charged a fixed 48 KiB for its state. The samples that the encoder learns from took such a connection to 121 kB.
+
+**Fix.** The encoder sums its table, names, samples, history and shapes after each block. What it and the decoder hold beyond 24 KiB is charged like
+buffered data. The samples are not cut down, so compression is as it was.
+
+**Test.** `header_memory`, which holds the charge against a counting allocator.
+
+**Cost.** One pass over a connection's field names for each block. An edge with such headers has room for fewer phones, and closes some if they grow
+after it has filled.
