@@ -9,4 +9,4 @@ A standby that commits wait for is noted too, since emptying the setting while i
 
 **Test.** `replication::a_standby_that_has_left_bars_new_payments_at_every_edge_until_an_operator_forgets_it`.
 
-**Cost.** To retire the last standby takes one statement more. A standby that no edge or command ever saw stays unknown.
+**Cost.** To go on with no standby, as after a failover of two servers, takes one statement more. New payments stop while a managed service does without its standby. A standby that no edge or command ever saw stays unknown.

@@ -293,7 +293,7 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
     init(&primary.url()).await;
     machine.pay(&primary.url(), "alone").await;
     primary.crash();
-    primary.run(&["synchronous_standby_names=*"]);
+    primary.run(&["synchronous_standby_names=*", "larkwire.safe_failovers=on"]);
     let standby = primary.start_standby();
     let edge = machine.start(&primary.url()).await;
     until_status(&edge, &attempt("replicated"), Status::Absent).await;
@@ -302,6 +302,7 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
 
     primary.crash();
     standby.admin().await.batch_execute("SELECT pg_promote()").await.unwrap();
+    standby.admin().await.batch_execute("DROP SCHEMA larkwire_standby").await.unwrap();
     machine.pay(&standby.url(), "promoted").await;
 }
 
