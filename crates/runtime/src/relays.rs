@@ -63,3 +63,9 @@ impl Hearsay {
         answer.insert(VERDICT, verdict.into());
     }
 }
+
+/// Whether this was a `stale` before it was [qualified](Hearsay::qualify). A phone of 0.1.0 then ignores its stamp, and
+/// needs a new connection to get one.
+pub fn hides_a_stale_stamp(answer: &HeaderMap) -> bool {
+    answer.contains_key(STAMP) && Verdict::from_headers(answer) == Some(Verdict::Unknown)
+}

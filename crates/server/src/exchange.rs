@@ -10,7 +10,7 @@ use http::{Method, Request, Response, StatusCode, header, response};
 use http_body_util::{Either, Full};
 use larkwire_h3::{SendError, Timeouts};
 use larkwire_runtime::driver::{Head, Receiver, Sender};
-use larkwire_runtime::relays::Hearsay;
+use larkwire_runtime::relays::{Hearsay, hides_a_stale_stamp};
 use larkwire_runtime::semantics;
 use larkwire_runtime::{Body, BoxError};
 use tower_service::Service;
@@ -145,6 +145,9 @@ fn send_head<B: http_body::Body<Data = Bytes, Error: Into<BoxError>>>(
     if let Some(&timeouts) = head.extensions.get::<Timeouts>() {
         let (session, id) = sender.session();
         session.update(|state, now| state.h3.set_timeouts(now, id, timeouts));
+    }
+    if head.status.is_client_error() && hides_a_stale_stamp(&head.headers) {
+        sender.session().0.update(|state, now| state.h3.go_away(now));
     }
     let sent = match try_head(sender, &head, Either::Left(body), is_head) {
         Err(SendError::TooLarge) => {
