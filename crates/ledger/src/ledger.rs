@@ -74,15 +74,10 @@ impl Ledger {
         }
     }
 
-    /// What to announce beside a stamp that has just been taken, so that no earlier copy of the ledger honours that. It is
-    /// empty on SQLite, whose stamps do the same by themselves.
+    /// What to announce beside a stamp that has just been taken, so that no earlier copy of the ledger honours that.
     pub fn reading(&self) -> Vec<u64> {
-        match self.shards.layout() {
-            Ok(layout) if !self.shards.drivers[0].is_file => {
-                readings::take(&layout, self.shards.drivers.len())
-            }
-            _ => Vec::new(),
-        }
+        let Ok(layout) = self.shards.layout() else { return Vec::new() };
+        readings::take(&layout, self.shards.drivers.len())
     }
 
     /// The identity that the ledger's commands last gave it, once a store has been reached.

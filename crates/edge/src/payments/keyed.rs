@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue};
-use larkwire::payment::{self, Drawn, Stamp};
+use larkwire::payment::{self, Drawn, Reading, Stamp};
 use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
@@ -50,6 +50,7 @@ impl Keyed {
 pub(crate) struct Proof {
     secret: Option<HeaderValue>,
     stamp: Option<Stamp>,
+    reading: Option<Reading>,
     drawn: Option<Drawn>,
 }
 
@@ -61,11 +62,13 @@ impl Proof {
         let proof = Self {
             secret: secret.filter(fits).cloned(),
             stamp: Stamp::from_headers(headers),
+            reading: Reading::from_headers(headers),
             drawn: Drawn::from_headers(headers),
         };
         // Ignoring a stamp that cannot be read would let a forgotten payment run again.
         let whole = proof.secret.is_some() == headers.contains_key(payment::SECRET)
-            && proof.stamp.is_some() == headers.contains_key(payment::STAMP);
+            && proof.stamp.is_some() == headers.contains_key(payment::STAMP)
+            && proof.reading.is_some() == headers.contains_key(payment::READING);
         whole.then_some(proof).ok_or(Refusal::BAD_HANDLE)
     }
 
@@ -103,7 +106,7 @@ impl Proof {
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
-            reading: Vec::new(),
+            reading: self.reading.map(|reading| reading.numbers().into()).unwrap_or_default(),
             key_may_be_older: is_early_client || self.drawn == Some(Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {

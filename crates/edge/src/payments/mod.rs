@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, Response, StatusCode};
-use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
+use larkwire::payment::{self, LedgerId, Reading, Slots, Stamp, Verdict};
 use larkwire_ledger::{Claim, Decision, Error, Ledger, Reclaim, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -82,14 +82,26 @@ impl Payments {
     }
 
     /// The stamp to announce, once the ledger has been reached.
-    pub(crate) fn stamp(&self) -> Option<Stamp> {
+    fn stamp(&self) -> Option<Stamp> {
         let stamp = self.ledger.stamp()?;
         Some(Stamp { ledger: LedgerId::new(stamp.ledger)?, time: stamp.time })
+    }
+
+    /// Gives a client the stamp and its reading, unless the ledger has yet to be reached.
+    pub(crate) fn add_stamp(&self, response: &mut HeaderMap) -> Result<(), Refusal> {
+        response.insert(payment::STAMP, self.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        response.extend(self.reading().map(|reading| (payment::READING, (&reading).into())));
+        Ok(())
+    }
+
+    fn reading(&self) -> Option<Reading> {
+        Reading::new(self.ledger.reading())
     }
 
     /// The HTTP/3 settings that announce the ledger.
     pub(crate) fn settings(&self) -> Vec<(u64, u64)> {
         let mut settings = Stamp::to_settings(self.stamp());
+        settings.extend(self.reading().iter().flat_map(Reading::to_settings));
         let shards = self.ledger.shards_available().len() as u64;
         settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
         settings.extend(self.slots().into_iter().flat_map(Slots::to_settings));

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
-use larkwire::payment::{SLOTS, STAMP, Slots, Verdict};
+use larkwire::payment::{SLOTS, Slots, Verdict};
 use larkwire::relays::{Hearsay, ONCE};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
@@ -132,10 +132,8 @@ impl Visit {
 fn refuse(refusal: Refusal, payments: &Payments, metrics: &Metrics) -> Response<Body> {
     metrics.refused(refusal);
     let mut response = Response::from(refusal);
-    if refusal.verdict == Verdict::Stale
-        && let Some(stamp) = payments.stamp()
-    {
-        response.headers_mut().insert(STAMP, stamp.into());
+    if refusal.verdict == Verdict::Stale {
+        _ = payments.add_stamp(response.headers_mut());
     } else if refusal == Refusal::LEDGER_DOWN || refusal == Refusal::DRAW_AGAIN {
         payments.add_slots(response.headers_mut());
     }

@@ -28,7 +28,6 @@ use std::task::{Context, Poll};
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
-use larkwire::payment::STAMP;
 use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
 use parking_lot::Mutex;
@@ -42,7 +41,7 @@ use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{Keyed, Payments};
 use crate::rate_limit::Arrival;
-use crate::refusal::{Answer, Refusal};
+use crate::refusal::Answer;
 use crate::routes::{Route, Routes};
 
 #[derive(Clone)]
@@ -191,7 +190,7 @@ impl Worker {
 
     fn stamp(&self) -> Answer {
         let mut response = no_content();
-        response.headers_mut().insert(STAMP, self.payments.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        self.payments.add_stamp(response.headers_mut())?;
         self.payments.add_slots(response.headers_mut());
         Ok(response)
     }

@@ -1,17 +1,24 @@
 //! What a server said about its ledger, and when.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::HeaderMap;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::payment::{self, Slots, Stamp};
+use crate::payment::{self, Reading, Slots, Stamp};
 
-#[derive(Clone, Copy)]
+/// The last reading that a link has heard. A call keeps it beyond the link's end.
+pub(super) type LastReading = Arc<Mutex<Option<Reading>>>;
+
 pub(super) struct Announcement {
     /// `None` from a server that keeps no ledger.
     pub(super) stamp: Option<Stamp>,
-    pub(super) heard: Instant,
+    pub(super) reading: LastReading,
+    heard: Instant,
+    /// When it was last heard or asked for.
+    asked: Instant,
     is_sharded: bool,
     /// The slots to draw keys from. An outdated list costs a refusal at worst, which brings a new one, as every stamp does.
     slots: Option<Slots>,
@@ -19,16 +26,21 @@ pub(super) struct Announcement {
 
 impl Announcement {
     pub(super) fn new(stamp: Option<Stamp>) -> Self {
-        Self { stamp, heard: Instant::now(), is_sharded: false, slots: None }
+        let now = Instant::now();
+        Self { stamp, reading: Arc::default(), heard: now, asked: now, is_sharded: false, slots: None }
     }
 
-    /// Returns `None` for an edge that has yet to reach its ledger, and so must be asked.
+    /// Returns `None` for an edge that has yet to reach its ledger or has too long a reading, and so must be asked.
     pub(super) fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
         let stamp = Stamp::from_settings(&setting);
-        let is_sharded = setting(payment::SETTING_LEDGER_SHARDS).is_some_and(|shards| shards > 1);
+        let shards = setting(payment::SETTING_LEDGER_SHARDS).unwrap_or(1);
+        if shards > Reading::MAX_SHARDS_IN_SETTINGS as u64 {
+            return None;
+        }
         let slots = Slots::from_settings(&setting);
         (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none()).then(|| Self {
-            is_sharded,
+            reading: Arc::new(Mutex::new(Reading::from_settings(&setting))),
+            is_sharded: shards > 1,
             slots,
             ..Self::new(stamp)
         })
@@ -39,14 +51,24 @@ impl Announcement {
         self.is_sharded || self.stamp.is_some() && self.heard.elapsed() > Duration::from_secs(1)
     }
 
-    pub(super) fn renewed(self) -> Self {
-        Self { heard: Instant::now(), ..self }
+    /// Says whether the caller should ask for a new stamp. The next callers are then told not to.
+    pub(super) fn take_turn_to_ask(&mut self) -> bool {
+        let period =
+            if self.reading.lock().is_some() { Reading::REFRESH_AFTER } else { Stamp::REFRESH_AFTER };
+        let is_due = self.stamp.is_some() && self.asked.elapsed() >= period;
+        if is_due {
+            self.asked = Instant::now();
+        }
+        is_due
     }
 
     /// Takes in the stamp and the slots of an answer that the edge gave itself.
     pub(super) fn hear(&mut self, headers: &HeaderMap) {
         if let Some(stamp) = Stamp::from_headers(headers) {
-            (self.stamp, self.heard) = (Some(stamp), Instant::now());
+            self.stamp = Some(stamp);
+            *self.reading.lock() = Reading::from_headers(headers);
+            self.heard = Instant::now();
+            self.asked = self.heard;
         }
         if let Some(slots) = Slots::from_headers(headers) {
             (self.is_sharded, self.slots) = (true, Some(slots));

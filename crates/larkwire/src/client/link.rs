@@ -269,7 +269,7 @@ impl Link {
 
     /// Whether the server has named a ledger, as only an edge does.
     pub(super) fn has_ledger(&self) -> bool {
-        self.announcement.lock().is_some_and(|it| it.stamp.is_some())
+        self.announcement.lock().as_ref().is_some_and(|it| it.stamp.is_some())
     }
 
     /// Notes a request that has no effect and no body.

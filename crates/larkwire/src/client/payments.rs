@@ -4,7 +4,7 @@ use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
 use http::{HeaderMap, Request, Response, StatusCode, Uri};
 
-use super::announcement::Announcement;
+use super::announcement::{Announcement, LastReading};
 use super::link::Link;
 use super::prepared::Prepared;
 use super::retry::{Failure, Remedy, edge_error, retry_after};
@@ -101,6 +101,10 @@ pub(super) fn open_slots(link: &Link) -> Option<Slots> {
     link.announcement.lock().as_ref()?.open_slots()
 }
 
+pub(super) fn last_reading(link: &Link) -> LastReading {
+    link.announcement.lock().as_ref().map(|announcement| announcement.reading.clone()).unwrap_or_default()
+}
+
 /// Notes what an edge's own answer says about its ledger.
 pub(super) fn hear(link: &Link, answer: &Response<Body>) {
     if let Some(announcement) = &mut *link.announcement.lock() {
@@ -128,20 +132,19 @@ pub(super) struct Question {
 impl Question {
     /// For a handle that can never take another stamp: that is new, and so is the list of shards that work.
     pub(super) async fn new_answer(self, link: &Link) -> Result<Ledger, Failure> {
-        if link.announcement.lock().is_some_and(|announcement| announcement.may_be_outdated()) {
+        if link.announcement.lock().as_ref().is_some_and(Announcement::may_be_outdated) {
             return Box::pin(self.ask(link.clone())).await;
         }
         self.answer(link).await
     }
 
     pub(super) async fn answer(self, link: &Link) -> Result<Ledger, Failure> {
-        let known = *link.announcement.lock();
-        let Some(known @ Announcement { stamp, heard, .. }) = known else {
+        let known = link.announcement.lock().as_mut().map(|known| (known.stamp, known.take_turn_to_ask()));
+        let Some((stamp, should_ask)) = known else {
             return Box::pin(self.ask(link.clone())).await;
         };
-        if stamp.is_some() && heard.elapsed() >= Stamp::REFRESH_AFTER {
-            // An old stamp is safe, so this payment does not wait for the new one.
-            *link.announcement.lock() = Some(known.renewed());
+        if should_ask {
+            // Only a retry needs the answer, so this payment does not wait for it.
             tokio::spawn(self.ask(link.clone()));
         }
         Ok(stamp.map_or(Ledger::Absent, Ledger::Kept))
@@ -170,8 +173,7 @@ impl Question {
         if status == StatusCode::NO_CONTENT
             && let Some(stamp) = Stamp::from_headers(answer.headers())
         {
-            *link.announcement.lock() = Some(Announcement::new(Some(stamp)));
-            hear(&link, &answer);
+            link.announcement.lock().get_or_insert_with(|| Announcement::new(None)).hear(answer.headers());
             return Ok(Ledger::Kept(stamp));
         }
         let is_for_an_edge = self.is_for_an_edge || link.has_ledger();

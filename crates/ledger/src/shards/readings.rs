@@ -1,4 +1,4 @@
-//! Tells a PostgreSQL ledger from its copies, which share its identity and so its stamps.
+//! Tells a ledger from its copies and its past, which share its identity and may honour its stamps.
 //!
 //! A *reading* goes out beside each stamp. It has two numbers for each shard: the giver's run there, and its last confirmed
 //! batch. A copy that was made before that batch lacks it. Zeros say nothing of their shard.

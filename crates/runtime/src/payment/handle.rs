@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::{HeaderMap, HeaderValue, Uri};
 use serde::{Deserialize, Serialize};
 
-use super::{DRAWN, Drawn, KEY, ParseError, SECRET, STAMP, Slots, Stamp, dated_key};
+use super::{DRAWN, Drawn, KEY, ParseError, READING, Reading, SECRET, STAMP, Slots, Stamp, dated_key};
 
 /// Everything needed to retry a payment or ask about it, even after the app has restarted.
 ///
@@ -19,6 +19,8 @@ pub struct Handle {
     key: HeaderValue,
     secret: HeaderValue,
     stamp: Option<Stamp>,
+    /// The one that came with the stamp.
+    reading: Option<Reading>,
     /// The app chose the key, and may have used it before the stamp.
     key_is_the_apps: bool,
     /// A key belongs to a host. Handles of the first format do not name theirs.
@@ -47,7 +49,7 @@ impl Handle {
     pub fn with_key(key: HeaderValue, stamp: Option<Stamp>) -> Self {
         let secret = URL_SAFE_NO_PAD.encode(rand::random::<[u8; 16]>());
         let secret = HeaderValue::try_from(secret).expect("base64 is ASCII");
-        Self { key, secret, stamp, key_is_the_apps: true, host: None }
+        Self { key, secret, stamp, reading: None, key_is_the_apps: true, host: None }
     }
 
     /// The same handle, for the host of `uri` and no other.
@@ -89,7 +91,21 @@ impl Handle {
     /// again. Otherwise two ledgers could each run the payment once.
     #[must_use]
     pub fn restamped(self, stamp: Option<Stamp>) -> Self {
-        Self { stamp, ..self }
+        Self { stamp, reading: None, ..self }
+    }
+
+    /// The same handle, with what the edge that gave its stamp had seen committed.
+    #[doc(hidden)]
+    pub fn with_reading(self, reading: Option<Reading>) -> Self {
+        Self { reading, ..self }
+    }
+
+    /// Takes a later reading, if that can only have more ledgers refuse it. So this is safe even after an attempt has run.
+    #[doc(hidden)]
+    pub fn catch_up(&mut self, later: &Reading) {
+        if self.reading.as_ref().is_some_and(|own| later.covers(own)) {
+            self.reading = Some(later.clone());
+        }
     }
 
     /// Sets the headers of an attempt or a [`Query::Status`](super::Query::Status).
@@ -98,11 +114,15 @@ impl Handle {
     pub fn apply(&self, headers: &mut HeaderMap) {
         headers.insert(KEY, self.key.clone());
         headers.remove(DRAWN);
+        headers.remove(READING);
         if let Some(stamp) = self.stamp {
             let mut secret = self.secret.clone();
             secret.set_sensitive(true);
             headers.insert(SECRET, secret);
             headers.insert(STAMP, stamp.into());
+            if let Some(reading) = &self.reading {
+                headers.insert(READING, reading.into());
+            }
             headers.insert(DRAWN, if self.key_is_the_apps { Drawn::No } else { Drawn::Earlier }.into());
         }
     }
@@ -124,14 +144,16 @@ impl fmt::Debug for Handle {
     }
 }
 
-/// The stored form, `v2:KEY:SECRET:HOST:ORIGIN:STAMP`. There is no `Display`, to keep the secret out of logs.
+/// The stored form, `v2:KEY:SECRET:HOST:ORIGIN:STAMP`, and then `:READING` if it has one. There is no
+/// `Display`, to keep the secret out of logs.
 impl From<Handle> for String {
     fn from(handle: Handle) -> Self {
         let [key, secret] = [handle.key, handle.secret].map(|value| URL_SAFE_NO_PAD.encode(value));
         let host = URL_SAFE_NO_PAD.encode(handle.host.unwrap_or_default());
         let origin = if handle.key_is_the_apps { "own" } else { "drawn" };
         let stamp = handle.stamp.map_or_else(|| "none".into(), |stamp| stamp.to_string());
-        format!("v2:{key}:{secret}:{host}:{origin}:{stamp}")
+        let reading = handle.reading.map(|reading| format!(":{reading}")).unwrap_or_default();
+        format!("v2:{key}:{secret}:{host}:{origin}:{stamp}{reading}")
     }
 }
 
@@ -143,7 +165,8 @@ impl FromStr for Handle {
         const BAD: ParseError = ParseError("payment handle");
         let bytes = |part| URL_SAFE_NO_PAD.decode(part).map_err(|_| BAD);
         let value = |part| HeaderValue::try_from(bytes(part)?).map_err(|_| BAD);
-        let (key, secret, host, origin, stamp) = match text.split(':').collect::<Vec<_>>()[..] {
+        let mut parts = text.splitn(7, ':');
+        let (key, secret, host, origin, stamp) = match Vec::from_iter(parts.by_ref().take(6))[..] {
             ["v1", key, secret, stamp] => (key, secret, "", "own", stamp),
             ["v2", key, secret, host, origin @ ("own" | "drawn"), stamp] => {
                 (key, secret, host, origin, stamp)
@@ -158,6 +181,7 @@ impl FromStr for Handle {
             key,
             secret: value(secret)?,
             stamp: if stamp == "none" { None } else { Some(stamp.parse().map_err(|_| BAD)?) },
+            reading: parts.next().map(str::parse).transpose().map_err(|_| BAD)?,
             key_is_the_apps: origin == "own" || was_converted,
             host: Some(String::from_utf8(bytes(host)?).map_err(|_| BAD)?).filter(|host| !host.is_empty()),
         })

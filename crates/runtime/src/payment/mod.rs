@@ -8,6 +8,7 @@
 //!    Every attempt carries the same three.
 //! 3. The ledger runs a key that it does not know only if the stamp is its own and is newer than
 //!    every record it has expired. Otherwise an earlier attempt may have run and been forgotten.
+//!    It must also have the batches of the [`Reading`] that came with the stamp, or it is a copy.
 //! 4. A sharded ledger's edge names the [`Slots`] to draw keys from. While no attempt can have run and the app holds no
 //!    copy of the handle, the client may swap a key of its own for one that hashes to them.
 //!
@@ -18,6 +19,7 @@ mod drawn;
 mod handle;
 mod key_rule;
 mod query;
+mod reading;
 mod slots;
 mod stamp;
 mod verdict;
@@ -30,6 +32,7 @@ pub use self::drawn::Drawn;
 pub use self::handle::Handle;
 pub use self::key_rule::{KeyRule, MAX_KEY_RULES, SETTING_KEY_RULES};
 pub use self::query::Query;
+pub use self::reading::Reading;
 pub use self::slots::Slots;
 pub use self::stamp::{LedgerId, Stamp};
 pub use self::verdict::Verdict;
@@ -40,6 +43,8 @@ pub const KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub const SECRET: HeaderName = HeaderName::from_static("larkwire-secret");
 /// A [`Stamp`]: on a request the handle's, and on a response the edge's current one.
 pub const STAMP: HeaderName = HeaderName::from_static("larkwire-stamp");
+/// A [`Reading`], beside a [`STAMP`].
+pub const READING: HeaderName = HeaderName::from_static("larkwire-reading");
 /// Request header: [`Drawn`].
 pub const DRAWN: HeaderName = HeaderName::from_static("larkwire-drawn");
 /// Response header, from an edge whose ledger is sharded: the [`Slots`] to draw new keys from.
@@ -65,6 +70,8 @@ pub const SETTING_LEDGER_SHARDS: u64 = 0x1a4c_1d03;
 /// The first of the consecutive HTTP/3 settings that hold the [`Slots`] to draw new keys from. Each is a range of
 /// slots to avoid: 1,024 times the first, plus the last.
 pub const SETTING_AVOIDED_SLOTS: u64 = 0x1a4c_1d10;
+/// The HTTP/3 setting that holds the first number of a [`Reading`]. Each next one is 31 higher.
+pub const SETTING_READING: u64 = 0x1a4c_2001;
 
 /// Text that is not a stored [`Handle`] or a [`Stamp`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

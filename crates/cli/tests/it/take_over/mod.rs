@@ -1,5 +1,7 @@
 //! `larkwire edge --take-over` and `--reload`.
 
+mod copies;
+mod ledgers;
 mod reloads;
 mod site;
 mod two_paths;

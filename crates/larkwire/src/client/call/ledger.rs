@@ -28,7 +28,21 @@ impl Call {
             let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause);
             return Err(Failure { error, remedy: Remedy::BackOff(Duration::ZERO) });
         }
+        self.update_reading(link);
         Ok(())
+    }
+
+    /// A retry carries all that was heard from the edge at which the payment may have run. A ledger that lacks any of that
+    /// may lack the payment too, however old its stamp is.
+    fn update_reading(&mut self, link: &Link) {
+        if self.may_restamp() {
+            let reading = self.last_reading.insert(payments::last_reading(link)).lock().clone();
+            self.handle = self.handle.take().map(|handle| handle.with_reading(reading));
+        } else if let (Some(handle), Some(last)) = (&mut self.handle, &self.last_reading)
+            && let Some(later) = &*last.lock()
+        {
+            handle.catch_up(later);
+        }
     }
 
     pub(super) fn may_restamp(&self) -> bool {

@@ -18,6 +18,7 @@ use http_body::Body as _;
 use larkwire_h3::Profile;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::announcement::LastReading;
 use super::authority;
 use super::declared::held_to_its_length;
 use super::hedge::{Answer, End, Hedges};
@@ -55,6 +56,8 @@ pub(super) struct Call {
     /// Of a long body that may be sent again. The time in which that moves does not count.
     progress: Option<UploadProgress>,
     pub(super) handle: Option<Handle>,
+    /// That of the link whose stamp the handle has.
+    last_reading: Option<LastReading>,
     /// `None` for a read.
     pub(super) write: Option<Write>,
     /// The app has a copy of the handle, so its key and stamp can never change.
@@ -165,6 +168,7 @@ impl Call {
             has_body: false,
             progress: None,
             handle: None,
+            last_reading: None,
             write: None,
             prepared: None,
             key_is_drawn: false,
@@ -285,6 +289,7 @@ impl Call {
                 Some(key) => Handle::with_key(key, stamp),
                 None => Handle::within(payments::open_slots(&link), stamp),
             };
+            let handle = handle.with_reading(payments::last_reading(&link).lock().clone());
             return Ok(self.route.context.prepared.add(handle.at(&self.head.uri), key_is_drawn));
         }
     }
