@@ -12,6 +12,7 @@ as it begins, unless a write or a purge of that name is under way. It loses the 
 | A write of unknown outcome | Store nothing for 60 s. A backend's 202, 502 or 504 counts as one, and so does a stream that its client cancels. | Removing again after that time, which serves the old body until then. |
 | A route whose cache is off | Its writes remove too. | Purging at each reload, which misses the requests that are under way. |
 | A range of what cannot be stored | Cut it from the one response. | Passing the 200 on, which is valid, but sends a phone all of an archive. |
+| A far range (F1130) | Decide before asking: a range that may begin beyond any stored body is sent as it came. A 206 of a body that fits has the next miss fetch it all. | Cutting any range, which read 4 GiB for 100 bytes. Asking again if the response is public: it runs a read twice, and leaves private files slow. |
 
 One second request remains. If the edge's own condition gets a 304 that names another response, there is nothing to give the client. That read has not run, so it is sent as it came.
 

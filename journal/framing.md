@@ -12,3 +12,5 @@ about handlers (F934), and that written means delivered (F935).
 **Cost.** An HTTP/1.1 backend that answers writes with a bare 204 gets a new connection for each. `content-length: 0`, a 200 or HTTP/2 avoids that. The cost has not been measured.
 
 **Limits.** A server may discard a body that it has received once its request is cancelled, as HTTP/2 servers do. A backend that sends more than its stated length, and late, can still get its answers out of step.
+
+A held stream that stalled first got 411, which no client retries, though a tunnel stalls it just as well. It now gets 408, as any other body does.

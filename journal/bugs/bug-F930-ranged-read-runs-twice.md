@@ -8,4 +8,4 @@ The outside test of the edge found it. A download link that works once gave its 
 
 **Test.** `cache_ranges::a_range_is_cut_from_the_one_answer_that_cannot_be_stored` and `cache_ranges::a_range_of_a_body_that_breaks_off_fails`.
 
-**Cost.** For the first range of such a URL, the edge reads all that lies before it. Later ranges go to the backend as they came.
+**Cost.** For the first range of such a URL, the edge reads all that lies before it, which F1130 limited to 16 MiB. Later ranges go to the backend as they came.

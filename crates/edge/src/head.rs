@@ -197,11 +197,22 @@ impl Head {
         self.fields().filter(move |field| field.0 == name).map(|field| field.1)
     }
 
-    /// The methods that some frameworks would run in place of its own.
+    /// The methods that some frameworks would run in place of its own. They differ in which item of a list they take.
     pub(crate) fn method_overrides(&self) -> impl Iterator<Item = &[u8]> {
-        const NAMES: [&str; 3] = ["x-http-method", "x-http-method-override", "x-method-override"];
-        let overrides = |name| NAMES.iter().any(|other| headers::may_be_read_as(name, other));
-        self.fields().filter(move |field| overrides(field.0)).map(|field| field.1)
+        const NAMES: [&str; 4] =
+            ["x-http-method", "x-http-method-override", "x-method-override", "x-override-method"];
+        let overrides = |name| {
+            larkwire::semantics::overrides_method(name)
+                || NAMES.iter().any(|other| headers::may_be_read_as(name, other))
+        };
+        let lists = self.fields().filter(move |field| overrides(field.0));
+        lists.flat_map(|field| field.1.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    }
+
+    /// Whether its method is safe, and so is each that a backend may run instead.
+    pub(crate) fn is_read(&self) -> bool {
+        self.method.is_safe()
+            && self.method_overrides().all(|name| Method::from_bytes(name).is_ok_and(|it| it.is_safe()))
     }
 
     /// The memory that it keeps, beyond its own size.

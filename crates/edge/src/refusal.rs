@@ -53,6 +53,7 @@ refusals! {
     BAD_TRAILERS: Invalid, 501, "bad_trailers", "These trailers cannot reach the backend, so the request was not processed. Send them as headers.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
+    HELD_STREAM: Unavailable, 408, "held_stream", "This stream stalled, and was not processed. It has no length, so it must end before a backend gets it, unless the pool has `reads_chunks`.";
     RATE_LIMITED: Unavailable, 429, "rate_limited", "This client has passed the route's rate limit. This attempt was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
     NO_ROOM: Unavailable, 503, "no_room", "The edge has no room for the request body now. This attempt was not processed.";

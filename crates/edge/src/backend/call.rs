@@ -296,7 +296,7 @@ impl Call<'_> {
     fn lane(&self) -> Lane {
         match self.head.flow {
             _ if self.delivery == Delivery::Keyed => Lane::Payments,
-            _ if self.head.method.is_safe() => Lane::Reads,
+            _ if self.head.is_read() => Lane::Reads,
             Flow::Stream => Lane::Streams,
             Flow::Whole => Lane::Writes,
         }

@@ -1,7 +1,5 @@
 //! Whether a request may be sent again after it may have reached a backend.
 
-use larkwire::semantics;
-
 use crate::head::Head;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,8 +21,7 @@ pub(crate) struct Harmless(());
 impl Delivery {
     /// For a request that is no payment.
     pub(crate) fn of(head: &Head) -> Self {
-        let is_overridden = head.fields().any(|(name, _)| semantics::overrides_method(name));
-        if head.profile.is_harmless() && !is_overridden {
+        if head.profile.is_harmless() && head.method_overrides().next().is_none() {
             Self::Repeatable(Harmless(()))
         } else {
             Self::AtMostOnce

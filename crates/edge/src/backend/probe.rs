@@ -52,6 +52,7 @@ impl Probing {
 
     /// Sends the probe. Returns whether the connection may carry another request.
     pub(super) async fn clear(&self, connection: &mut Http1, probe: &Head) -> bool {
+        debug_assert!(connection.is_intact());
         let Some(status) = ask(connection, probe, Body::empty()).await else { return false };
         if self.take_check() && !self.check(connection, probe).await {
             return false;
@@ -110,6 +111,8 @@ async fn send(connection: &mut Http1, probe: &Head, body: Body) -> Option<Status
 }
 
 async fn read_to_end(connection: &mut Http1) -> bool {
+    // The probe is always the same. If a body followed its 204, that would spoil the next answer and fail the check.
+    connection.rule_out_stray_body();
     let mut read = 0;
     while read <= MAX_ANSWER_BYTES {
         match poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES)).await {

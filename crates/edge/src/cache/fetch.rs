@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
+use super::narrow::begins_within;
 use super::policy::{Arrival, Policy, shareable_news};
 use super::store::{Found, Ticket};
 use super::wish::{Extent, narrows};
@@ -40,6 +41,8 @@ pub(super) struct Fetch {
     route: Arc<Route>,
     /// How much of the response that client wants.
     extent: Extent,
+    /// Whether the backend is asked without that client's range and conditions.
+    is_widened: bool,
     /// That client's memory.
     share: Share,
 }
@@ -65,13 +68,20 @@ struct Asker(Option<oneshot::Sender<Result<Fetched, Refusal>>>);
 
 impl Fetch {
     pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>) -> Self {
+        // There is no second request, so a client must be able to wait for all that lies before its range.
+        let most_bytes = ticket.store().most_body_bytes() as u64;
+        let is_widened = match &ticket.found {
+            Found::Nothing => begins_within(head, most_bytes, false),
+            Found::Response(_) | Found::Storable => begins_within(head, most_bytes, true),
+            Found::Unshared => false,
+        };
         let mut request = match &ticket.found {
-            Found::Nothing => head.detached(|name| !narrows(name), None),
+            _ if !is_widened => head.detached(|_| true, None),
             Found::Response(stale) => head.detached(|name| !narrows(name), stale.condition()),
-            Found::Unshared => head.detached(|_| true, None),
+            _ => head.detached(|name| !narrows(name), None),
         };
         request.reservation = Some(Reservation::default());
-        Self { ticket, request, share: route.share(head), route, extent }
+        Self { ticket, request, share: route.share(head), route, extent, is_widened }
     }
 
     /// Runs it for a client that waits.
@@ -118,6 +128,7 @@ impl Fetch {
             };
         let arrival = Arrival { time: SystemTime::now(), delay: sent.elapsed() };
         if response.status() == StatusCode::NOT_MODIFIED
+            && self.is_widened
             && let Found::Response(stale) = &self.ticket.found
             && stale.condition().is_some()
         {
@@ -131,7 +142,7 @@ impl Fetch {
         match head {
             Some(head) => self.fill(head, response, arrival, asker).await,
             None if self.is_part_of_what_can_be_stored(&response, arrival) => {
-                self.ticket.forget();
+                self.ticket.put_storable();
                 asker.tell(Ok(self.pass(response)));
             }
             None => asker.tell(Ok(self.pass_unshared(response))),
@@ -228,8 +239,7 @@ impl Fetch {
     }
 
     fn pass(&self, response: Response<Body>) -> Fetched {
-        let was_sent_as_it_came =
-            self.extent == Extent::Whole || matches!(self.ticket.found, Found::Unshared);
+        let was_sent_as_it_came = self.extent == Extent::Whole || !self.is_widened;
         let fetched = if was_sent_as_it_came { Fetched::Passed } else { Fetched::Widened };
         if response.body().as_bytes().is_some() {
             return fetched(response);

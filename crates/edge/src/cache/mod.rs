@@ -39,7 +39,7 @@ use tokio::time::{Instant, timeout_at};
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
-use self::narrow::narrow;
+use self::narrow::{cut, narrow};
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
 use self::record::{Removal, Removed};
@@ -101,7 +101,7 @@ impl Cache {
 
     /// Whether a request is one for [`Self::look_up`].
     pub(crate) fn covers(head: &Head, route: &Route) -> bool {
-        route.rules.cache && matches!(head.method, Method::GET | Method::HEAD)
+        route.rules.cache && matches!(head.method, Method::GET | Method::HEAD) && head.is_read()
     }
 
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {
@@ -138,7 +138,8 @@ impl Cache {
             }
             Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
             Ok(Fetched::Passed(response)) => Ok(response),
-            Ok(Fetched::Widened(response)) => Ok(narrow(head, response)),
+            // It may never be stored, and then only its backend could say that the client has it already.
+            Ok(Fetched::Widened(response)) => Ok(cut(head, response, self.store.most_body_bytes() as u64)),
             Ok(Fetched::Unfit) => forward().await,
             Err(refusal) => Err(refusal),
         };
@@ -256,7 +257,7 @@ impl Asked<'_> {
     fn gains_by_waiting(&self, found: &Found) -> bool {
         !self.wish.max_age.is_zero()
             && match found {
-                Found::Nothing => true,
+                Found::Nothing | Found::Storable => true,
                 Found::Response(entry) => entry.policy().serves_others(),
                 Found::Unshared => false,
             }

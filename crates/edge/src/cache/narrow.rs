@@ -1,4 +1,4 @@
-//! Applies a request's conditions and its range to a whole response, which is stored or still on its way.
+//! Applies a request's conditions to a stored response, and its range also to one that is still on its way.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -10,6 +10,7 @@ use http::header::{
 };
 use http::{HeaderName, HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
+use http_range_header::{ParsedRanges, StartPosition, parse_range_header};
 use larkwire::{Body, BoxError, semantics};
 
 use super::policy::date;
@@ -34,7 +35,7 @@ struct Slice {
     to_give: u64,
 }
 
-/// Goes by the order of RFC 9110 section 13.2.2. A body with no length is given whole, as any range allows.
+/// For a stored response. Goes by the order of RFC 9110 section 13.2.2.
 pub(super) fn narrow(request: &Head, mut response: Response<Body>) -> Response<Body> {
     if response.status().is_success() && Selected(&response).is_known_to(request) {
         *response.status_mut() = StatusCode::NOT_MODIFIED;
@@ -42,9 +43,15 @@ pub(super) fn narrow(request: &Head, mut response: Response<Body>) -> Response<B
         semantics::remove_in_order(response.headers_mut(), |name| of_content.contains(name));
         return response.map(|_| Body::empty());
     }
+    cut(request, response, u64::MAX)
+}
+
+/// Applies only the range. Any range allows the whole, which is given if it has no length or too much to skip.
+pub(super) fn cut(request: &Head, mut response: Response<Body>, most_skipped: u64) -> Response<Body> {
     let Some(whole) = headers::content_length(response.headers()) else { return response };
     let (range, length) = match Selected(&response).part(request, whole) {
         Part::All => return response,
+        Part::Bytes(first, _) if first > most_skipped => return response,
         Part::Bytes(first, last) => {
             let length = last - first + 1;
             response = response.map(|body| match body.as_bytes() {
@@ -70,6 +77,18 @@ pub(super) fn narrow(request: &Head, mut response: Response<Body>) -> Response<B
     response
 }
 
+/// Whether each of a request's ranges is sure to begin within a body's first `bytes`. `fits` says that the whole does.
+pub(super) fn begins_within(request: &Head, bytes: u64, fits: bool) -> bool {
+    ranges(request).iter().flat_map(|list| &list.ranges).all(|range| match range.start {
+        StartPosition::Index(first) => first < bytes,
+        StartPosition::FromLast(_) => fits,
+    })
+}
+
+fn ranges(request: &Head) -> Option<ParsedRanges> {
+    parse_range_header(str::from_utf8(only(request, b"range")?).ok()?).ok()
+}
+
 impl Selected<'_> {
     /// RFC 9111 section 4.3.2.
     fn is_known_to(&self, request: &Head) -> bool {
@@ -93,13 +112,12 @@ impl Selected<'_> {
         if !request.values(b"if-range").all(|validator| self.is_exactly(validator)) {
             return Part::All;
         }
-        let text = only(request, b"range").and_then(|value| str::from_utf8(value).ok());
-        match text.map(http_range_header::parse_range_header) {
-            Some(Ok(list)) if list.ranges.len() == 1 => {
+        match ranges(request) {
+            Some(list) if list.ranges.len() == 1 => {
                 match list.validate(length).as_deref() {
                     Ok([range]) => Part::Bytes(*range.start(), *range.end()),
                     // The library refuses a suffix that is longer than the body, which means all of it.
-                    _ if matches!(list.ranges[0].start, http_range_header::StartPosition::FromLast(_)) => {
+                    _ if matches!(list.ranges[0].start, StartPosition::FromLast(_)) => {
                         Part::Bytes(0, length - 1)
                     }
                     _ => Part::Nothing,

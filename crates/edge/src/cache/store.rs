@@ -50,6 +50,7 @@ enum Slot {
     /// The responses are under their variants' keys.
     Varies(Arc<Vary>),
     Unshared,
+    Storable,
 }
 
 /// What is known under a request's key.
@@ -59,6 +60,8 @@ pub(super) enum Found {
     Response(Arc<Entry>),
     /// The last response could not be stored, so the next is not worth waiting for.
     Unshared,
+    /// The last response was a part of one that could be stored.
+    Storable,
 }
 
 /// What is known of a write's effect.
@@ -238,6 +241,7 @@ impl Found {
         match slot {
             Some(Slot::Response(entry)) => Self::Response(entry),
             Some(Slot::Unshared) => Self::Unshared,
+            Some(Slot::Storable) => Self::Storable,
             Some(Slot::Varies(_)) | None => Self::Nothing,
         }
     }
@@ -277,17 +281,18 @@ impl Ticket {
 
     /// Notes that the response could not be stored, and drops the older one.
     pub(super) fn put_unshared(&self) {
-        let mut rights = self.store.rights.lock();
-        if rights.exercise(self.resource, self.id, &self.key) {
-            self.insert(&mut rights, self.key.clone(), Slot::Unshared);
-        }
+        self.put_mark(Slot::Unshared);
     }
 
-    /// Has the next request fetch as if it were the first.
-    pub(super) fn forget(&self) {
+    /// Has the next request fetch the whole response.
+    pub(super) fn put_storable(&self) {
+        self.put_mark(Slot::Storable);
+    }
+
+    fn put_mark(&self, mark: Slot) {
         let mut rights = self.store.rights.lock();
         if rights.exercise(self.resource, self.id, &self.key) {
-            self.store.slots.remove(&self.key);
+            self.insert(&mut rights, self.key.clone(), mark);
         }
     }
 
@@ -337,7 +342,7 @@ impl Weighter<Key, Listed> for Scales {
         let bytes = match &listed.slot {
             Slot::Response(entry) => entry.bytes(),
             Slot::Varies(vary) => vary.names.iter().map(|name| NAME_BYTES + name.as_str().len()).sum(),
-            Slot::Unshared => 0,
+            Slot::Unshared | Slot::Storable => 0,
         };
         // The index has the key too.
         (SLOT_BYTES + 2 * key.bytes() + bytes) as u64

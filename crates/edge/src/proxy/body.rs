@@ -66,7 +66,7 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
     }
     // Its client may be waiting for the answer before it sends on.
     let is_held_stream = head.flow == Flow::Stream && !is_passed_on(head, route);
-    let stalled = if is_held_stream { Refusal::NO_LENGTH } else { Refusal::SLOW_BODY };
+    let stalled = if is_held_stream { Refusal::HELD_STREAM } else { Refusal::SLOW_BODY };
     let mut tape = Tape::new(share, head.length);
     let mut trailers = None;
     loop {

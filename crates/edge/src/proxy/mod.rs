@@ -161,7 +161,7 @@ impl Proxy {
                     }),
                 }
             }
-            Ok(Job::Forward(head, route)) if head.method.is_safe() => {
+            Ok(Job::Forward(head, route)) if head.is_read() => {
                 Box::pin(async move { worker.finish(visit, read(&head, body, &route).await) })
             }
             Ok(Job::Forward(head, route)) => {

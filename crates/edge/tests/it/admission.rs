@@ -194,3 +194,16 @@ async fn a_token_may_come_a_little_early_but_never_late() {
         assert_eq!(status(&site, "GET", "/t", &[("authorization", &token)]).await, expected, "{claim}");
     }
 }
+
+#[tokio::test]
+async fn each_item_of_any_override_may_be_the_method() {
+    let (site, _) = site(&format!("{SIGNED_IN}{}", route("", "/pay", KEYED))).await;
+    for name in ["x-http-method-override", "x.http.method", "x-override-method", "x-app-method-override"] {
+        for list in ["#, x", "x,\t#", ",#"] {
+            let read = list.replace('#', "GET");
+            assert_eq!(status(&site, "POST", "/t", &[(name, &read)]).await, 401, "{name}: {read}");
+            let write = list.replace('#', "post");
+            assert_eq!(status(&site, "PUT", "/pay", &[(name, &write)]).await, 400, "{name}: {write}");
+        }
+    }
+}

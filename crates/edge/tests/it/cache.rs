@@ -307,8 +307,8 @@ async fn a_request_can_insist_on_the_backend() {
     for asked in [
         ("cache-control", "no-store"),
         ("if-match", "\"1\""),
-        ("x-http-method-override", "POST"),
-        ("x_http_method", "POST"),
+        ("x-http-method-override", "OPTIONS"),
+        ("x_http_method", "OPTIONS"),
     ] {
         rig.miss("/t", &[asked], PUBLIC, "not stored").await;
     }

@@ -123,3 +123,21 @@ async fn a_purge_needs_the_token_once_there_is_one() {
         assert!(answer.contains(expected), "{field}: {answer}");
     }
 }
+
+#[tokio::test]
+async fn a_read_that_a_header_turns_into_a_write_removes_its_url() {
+    let mut rig = Rig::start().await;
+    for method in ["GET", "HEAD", "OPTIONS"] {
+        for field in [
+            ("x-http-method-override", "PUT"),
+            ("x_http_method", "POST"),
+            ("x-override-method", "GET, delete"),
+        ] {
+            rig.miss("/t", &[], PUBLIC, "old").await;
+            rig.forward(request(method, "/t", &[("x-http-method", "GET")], ()), DONE).await;
+            rig.hit("/t", &[]).await;
+            rig.forward(request(method, "/t", &[field], ()), &response(200, PUBLIC, "")).await;
+        }
+    }
+    rig.miss("/t", &[], PUBLIC, "new").await;
+}

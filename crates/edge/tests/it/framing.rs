@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http_body::Frame;
-use larkwire::payment::Verdict::{Invalid, Unknown};
+use larkwire::payment::Verdict::{Unavailable, Unknown};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -89,7 +89,7 @@ async fn a_stream_that_waits_for_its_answer_in_vain_is_told_what_its_pool_must_s
     let (site, backend) = Site::with_mock("streaming = true\nbody_timeout = '1s'").await;
     let (_sender, body) = long_channel();
     let answer = site.ask(request("POST", "/", &[], body)).await;
-    assert_eq!((answer.gist(), backend.requests()), ((411, Some(Invalid)), 0));
+    assert_eq!((answer.gist(), backend.requests()), ((408, Some(Unavailable)), 0));
     assert!(answer.body.contains("reads_chunks"));
 }
 

@@ -16,9 +16,12 @@ use crate::support::{Answer, Site, eventually, one_route, request};
 
 /// Answers with the request's target and its connection's number. It leaves the body unread under `/refuse`, `/login`
 /// and `/repeated`, and for a GET, and takes whatever comes next for a request. Under `/crash` it closes.
+/// It also closes at the head of the first `POST /once`.
 #[derive(Default)]
 struct Careless {
     skips_probes_bodies: bool,
+    /// Has it answer OPTIONS with a bare 204, and send this once the next request has begun.
+    after_204: Option<&'static str>,
     connections: AtomicUsize,
     open: AtomicUsize,
     /// The first line of each request.
@@ -60,6 +63,9 @@ impl Careless {
                 [_, target, _] => (200, target),
                 _ => (400, "?"),
             };
+            if target == "/once" && self.count("POST /once") == 1 {
+                return None;
+            }
             if head.contains("expect: 100-continue") {
                 tcp.write_all(b"HTTP/1.1 100 \r\n\r\n").await.ok()?;
             }
@@ -73,6 +79,14 @@ impl Careless {
             }
             if target.starts_with("/crash") {
                 return None;
+            }
+            if let Some(stray) = self.after_204
+                && line.starts_with("OPTIONS")
+            {
+                tcp.write_all(b"HTTP/1.1 204 \r\n\r\n").await.ok()?;
+                tcp.fill_buf().await.ok()?;
+                tcp.write_all(stray.as_bytes()).await.ok()?;
+                continue;
             }
             let text = format!("{target} {number}");
             let response = format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{text}", text.len());
@@ -224,4 +238,26 @@ async fn a_write_takes_a_connection_only_after_half_the_rest_that_another_has_su
     sleep(Duration::from_millis(300)).await;
     assert_eq!(connections_for(&site, &backend, 1, "").await, 1);
     assert!(connections_for(&site, &backend, 30, "").await < 10);
+}
+
+#[tokio::test]
+async fn a_204_passes_the_check_unless_a_body_follows_it() {
+    let (site, backend) = Careless { after_204: Some(""), ..Careless::default() }.start("").await;
+    assert!(connections_for(&site, &backend, 100, "here").await < 25);
+    let (site, backend) = Careless { after_204: Some("No Content"), ..Careless::default() }.start("").await;
+    assert_eq!(connections_for(&site, &backend, 30, "here").await, 30);
+}
+
+#[tokio::test]
+async fn where_handlers_read_first_a_payment_takes_anothers_connection_and_survives_its_end() {
+    let (site, backend) = Careless::default().start("backend_reads_body_first = true").await;
+    let pay = async |target, n| {
+        let key = format!("the-key-of-payment-{n}");
+        site.ask(request("POST", target, &[("idempotency-key", &key)], "10 EUR")).await.gist()
+    };
+    for n in 0..40 {
+        assert_eq!(pay("/pay", n).await, (200, None));
+    }
+    assert!(backend.connections.load(SeqCst) < 20);
+    assert_eq!((pay("/once", 40).await, backend.count("POST /once")), ((200, None), 2));
 }

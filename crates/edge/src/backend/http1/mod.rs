@@ -226,6 +226,11 @@ impl Http1 {
         !self.last && self.writer.is_none() && self.reader.is_reusable()
     }
 
+    /// For a caller that learns in another way whether the backend sends a body that its response must not have.
+    pub(super) fn rule_out_stray_body(&mut self) {
+        self.reader.rule_out_stray_body();
+    }
+
     /// Whether the backend would read what is written next as a request.
     pub(super) fn is_at_rest(&self) -> bool {
         self.writer.is_none() && self.reader.is_at_rest()

@@ -136,6 +136,10 @@ impl Reader {
         self.next == Part::Nothing && self.unread.is_empty() && !self.last
     }
 
+    pub(super) fn rule_out_stray_body(&mut self) {
+        self.may_stray = false;
+    }
+
     /// RFC 9112 sections 6.3 and 9.3.
     fn frame_body(&mut self, response: &Response<()>, bodiless: bool, is_old: bool) -> Result<(), BoxError> {
         let headers = response.headers();
