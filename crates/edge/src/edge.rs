@@ -199,7 +199,7 @@ impl Edge {
 
         let (listener, admin, ties, claim) = match inheritance {
             None => (builder.bind(config.listen), None, Vec::new(), None),
-            Some(Inheritance { estate, admin, bequest, ties, claim }) => {
+            Some(Inheritance { estate, admin, bequest, ties, mut claim }) => {
                 let cached_responses = cache.inherit(bequest).await;
                 claim.check(&payments, &backends).await.map_err(refused)?;
                 tracing::info!(cached_responses, "taking over");

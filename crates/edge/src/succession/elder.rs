@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::kin::{Heir, Kin, Parting};
 use super::line::{Door, Line, unexpected};
-use super::message::{Hello, Note, Offer, Removal, VERSION};
+use super::message::{Hello, Note, Offer, Removal, Shards, VERSION};
 use crate::admin;
 use crate::running::Running;
 
@@ -22,6 +22,8 @@ use crate::running::Running;
 const HEIR_LIMIT: Duration = Duration::from_secs(30);
 /// How long an offer waits for a slow ledger.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+/// How often an heir that is not yet ready may be told that a shard has come or gone.
+const NEWS_GAP: Duration = Duration::from_millis(500);
 const STOPPING: &str = "it is stopping. Start this one when it has exited";
 
 /// What the program that runs an edge is asked to do. See [`Edge::next_call`](crate::Edge::next_call).
@@ -164,6 +166,7 @@ impl Elder {
                 .map(|pool| pool.name.clone())
                 .collect(),
         };
+        let mut told = Shards { up: offer.shards_up.clone(), is_paying: offer.is_paying };
         line.send(&Note::Offer(offer)).await?;
         let mut sockets = vec![door.as_fd(), their_tie.as_fd(), their_bequest.as_fd(), self.admin.as_fd()];
         sockets.extend(estate.udp.iter().map(AsFd::as_fd));
@@ -179,9 +182,19 @@ impl Elder {
         // What is removed after it was copied must reach the heir, so removals are kept from before the copy begins.
         let heir = self.kin.adopt(tie);
         cache.bequeath(bequest);
-        match line.receive().await? {
-            Note::Ready(()) => {}
-            other => return Err(unexpected(other)),
+        loop {
+            if let Ok(note) = timeout(NEWS_GAP, line.receive()).await {
+                match note? {
+                    Note::Ready(()) => break,
+                    other => return Err(unexpected(other)),
+                }
+            }
+            let shards =
+                Shards { up: payments.ledger.shards_available(), is_paying: payments.terms.is_paying() };
+            if shards != told {
+                told = shards.clone();
+                line.send(&Note::Shards(shards)).await?;
+            }
         }
         while let Some(removals) = heir.catch_up() {
             for what in removals {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use larkwire::server::Estate;
 use larkwire_ledger::Ledger;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::line::{Door, Line, unexpected};
 use super::message::{Hello, Note, Offer, VERSION};
@@ -79,7 +79,7 @@ impl Claim {
     }
 
     /// Waits until this edge can do all that its elder can.
-    pub(crate) async fn check(&self, payments: &Payments, backends: &Backends) -> io::Result<()> {
+    pub(crate) async fn check(&mut self, payments: &Payments, backends: &Backends) -> io::Result<()> {
         let limit = Instant::now() + READY_LIMIT;
         while let Some(lack) = self.lack(payments, backends) {
             let ledger = &payments.ledger;
@@ -89,7 +89,15 @@ impl Claim {
             if Instant::now() >= limit {
                 return Err(io::Error::other(lack));
             }
-            sleep(Duration::from_millis(20)).await;
+            if let Ok(note) = timeout(Duration::from_millis(20), self.line.receive()).await {
+                match note? {
+                    Note::Shards(shards) => {
+                        self.offer.shards_up = shards.up;
+                        self.offer.is_paying = shards.is_paying;
+                    }
+                    other => return Err(unexpected(other)),
+                }
+            }
         }
         if payments.ledger.is_unnamed() && !self.offer.is_unnamed && self.offer.ledger.is_some() {
             return Err(io::Error::other(
@@ -146,6 +154,7 @@ impl Claim {
         loop {
             match in_time(self.line.receive()).await? {
                 Note::Removal(removal) => cache.repeat_removal(&removal.what).await,
+                Note::Shards(_) => {}
                 Note::Yielded(()) => return Ok(self.door),
                 other => return Err(unexpected(other)),
             }

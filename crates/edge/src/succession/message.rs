@@ -9,7 +9,7 @@ pub(crate) const VERSION: u32 = 1;
 
 #[derive(Message)]
 struct Envelope {
-    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     note: Option<Note>,
 }
 
@@ -50,6 +50,17 @@ pub(crate) enum Note {
     /// In place of an offer: whether a reload was enough.
     #[prost(bool, tag = "11")]
     Reloaded(bool),
+    /// Replaces what the offer said of the ledger, until the heir is ready.
+    #[prost(message, tag = "13")]
+    Shards(Shards),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Shards {
+    #[prost(bool, repeated, tag = "1")]
+    pub(crate) up: Vec<bool>,
+    #[prost(bool, tag = "2")]
+    pub(crate) is_paying: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

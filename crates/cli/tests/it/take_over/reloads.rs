@@ -1,4 +1,4 @@
-//! Reloads that fail or that need no new edge, and signals after a take-over.
+//! Reloads, and take-overs that meet a signal or an outage.
 
 use std::fs;
 use std::process::Stdio;
@@ -109,4 +109,33 @@ async fn an_edge_that_was_taken_over_stops_at_once_only_at_its_second_signal() {
             assert_eq!(fetch(&site.connect().await, payment("/held")).await, "1");
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn an_heir_need_not_reach_a_shard_that_its_elder_has_lost_since_the_offer() {
+    let server = crate::postgres::Postgres::start(&[]);
+    let (_folder, stage) = crate::stage();
+    assert!(stage.command(["ledger", "init", "--ledger", &server.url()]).status().await.unwrap().success());
+    let settings = format!("ledger = '{}'", server.url());
+    let (site, _first) = Site::new(&settings).await;
+    fetch(&site.connect().await, payment("/fares")).await;
+    server.crash();
+    let _second = site.take_over("second", &settings).await.unwrap();
+    fetch(&site.connect().await, request(Method::GET, "/")).await;
+}
+
+#[tokio::test]
+async fn an_heir_that_cannot_match_its_elder_goes_on_when_that_dies() {
+    let (site, mut first) = Site::new("").await;
+    let silent = std::net::TcpListener::bind(crate::ANY_PORT).unwrap();
+    let settings = format!("ledger = 'postgres://ann@{}/ledger'", silent.local_addr().unwrap());
+    let (second, _dial) = tokio::join!(site.take_over("second", &settings), async {
+        // It dials its ledger once it has the offer.
+        let dial = tokio::task::spawn_blocking(move || silent.accept()).await;
+        first.kill().await.unwrap();
+        dial
+    });
+    let _second = second.unwrap();
+    fetch(&site.connect().await, request(Method::GET, "/")).await;
 }
