@@ -16,5 +16,6 @@ as it begins, unless a write or a purge of that name is under way. It loses the 
 
 One second request remains. If the edge's own condition gets a 304 that names another response, there is nothing to give the client. That read has not run, so it is sent as it came.
 
-**Limits.** During a take-over, a write on a route with no cache is reported to the other edge only if it removed something. An heir does not learn of the 60 s that began before it did.
-Whoever may write a URL can keep it out of the cache with one cancelled stream a minute.
+**Limits.** An heir learns of 4 MiB of URLs whose 60 s are running, and starts those anew. Nothing tells the edge of a write that takes effect later.
+Anyone can keep a URL out of the cache with one cancelled stream a minute. The edge cannot tell that from a write which its backend goes on to apply. Storing for 1 s at a time would bound the load,
+and was rejected because it serves the old body for that second.

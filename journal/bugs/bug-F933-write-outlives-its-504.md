@@ -9,3 +9,5 @@ A tester who followed the other tests' leads showed it. The client read the URL 
 **Test.** `cache_changes::nothing_is_stored_while_a_write_may_yet_take_effect`.
 
 **Cost.** That URL's reads go to the backend for a minute.
+
+**At a take-over.** An heir gets these URLs with the cache. The test is `an_heir_stores_nothing_while_its_elders_write_may_yet_take_effect`.

@@ -53,13 +53,18 @@ impl Cache {
         }));
     }
 
+    /// While an heir serves, writes on routes with no cache are reported too, since its routes may differ.
+    pub(crate) fn set_has_heir(&self, has_heir: bool) {
+        self.store.set_has_heir(has_heir);
+    }
+
     /// Removes what another edge has. If it cannot tell what that was, it removes everything.
     pub(crate) async fn repeat_removal(&self, removal: &[u8]) {
         let Removal { removed, host, is_unsettled } = Removal::decode(removal).unwrap_or_default();
         let prefix = match removed {
             Some(Removed::Resource(text)) => {
                 let effect = if is_unsettled { Effect::Unsettled } else { Effect::Over };
-                self.store.invalidate(self.store.resource(&Key::of_resource(text)), effect);
+                self.store.invalidate(&Key::of_resource(text), effect);
                 return;
             }
             Some(Removed::Prefix(prefix)) => prefix,
@@ -73,12 +78,18 @@ impl Cache {
 fn write_all(store: &Store, heir: UnixStream) -> io::Result<()> {
     heir.set_write_timeout(Some(COPY_LIMIT))?;
     let mut heir = BufWriter::with_capacity(BUFFER_BYTES, heir);
+    let mut write = |record: Record, body: &[u8]| {
+        heir.write_all(&(record.encoded_len() as u32).to_be_bytes())?;
+        heir.write_all(&record.encode_to_vec())?;
+        heir.write_all(body)
+    };
+    for key in store.unsettled() {
+        write(Record { resource: key.parts().0.into(), is_unsettled: true, ..Record::default() }, &[])?;
+    }
     for (key, entry) in store.responses() {
         let (resource, choice) = key.parts();
         let record = Record { resource: resource.into(), choice: choice.into(), ..entry.record() };
-        heir.write_all(&(record.encoded_len() as u32).to_be_bytes())?;
-        heir.write_all(&record.encode_to_vec())?;
-        heir.write_all(entry.body())?;
+        write(record, entry.body())?;
     }
     heir.flush()
 }
@@ -94,7 +105,9 @@ fn read_all(store: &Arc<Store>, elder: UnixStream, count: &mut usize) -> io::Res
         read_exactly(&mut elder, u32::from_be_bytes(length), &mut bytes)?;
         let record = Record::decode(&bytes[..])?;
         read_exactly(&mut elder, record.body_bytes, &mut bytes)?;
-        if bytes.len() <= store.most_body_bytes()
+        if record.is_unsettled {
+            store.invalidate(&Key::of_resource(record.resource), Effect::Unsettled);
+        } else if bytes.len() <= store.most_body_bytes()
             && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
         {
             store.adopt(&Key::of_resource(record.resource), &record.choice, Arc::new(entry));

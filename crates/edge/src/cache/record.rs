@@ -23,6 +23,9 @@ pub(super) struct Record {
     pub(super) initial_age_us: u64,
     #[prost(uint32, tag = "7")]
     pub(super) body_bytes: u32,
+    /// It is no response, and says that a write may yet take effect. Older edges skip it, since it has no status.
+    #[prost(bool, tag = "8")]
+    pub(super) is_unsettled: bool,
 }
 
 #[derive(Message)]

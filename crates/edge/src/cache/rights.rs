@@ -15,6 +15,8 @@ use super::key::{Key, Name};
 
 /// How long a write of unknown outcome is taken to go on.
 pub(super) const SETTLING: Duration = Duration::from_secs(60);
+/// How much is kept of such writes' keys, for an edge that takes over.
+const MOST_UNSETTLED_KEY_BYTES: usize = 4 << 20;
 
 pub(super) type Purge = Arc<dyn Fn(&Name) -> bool + Send + Sync>;
 
@@ -24,8 +26,8 @@ pub(super) struct Rights {
     purges: Vec<Purge>,
     /// How many writes have begun their response, and not ended it.
     writes: HashMap<Resource, usize>,
-    /// Until when a write may yet take effect.
-    unsettled: HashMap<Resource, Instant>,
+    unsettled: HashMap<Resource, Unsettled>,
+    unsettled_key_bytes: usize,
     next_sweep: Option<Instant>,
     last_id: u64,
 }
@@ -37,6 +39,12 @@ struct Generation {
     rights: BTreeMap<u64, Right>,
     /// Those that others may wait for.
     led: HashMap<Key, watch::Sender<()>>,
+}
+
+struct Unsettled {
+    /// Until when a write may yet take effect.
+    until: Instant,
+    key: Option<Key>,
 }
 
 struct Right {
@@ -55,7 +63,7 @@ impl Rights {
     pub(super) fn begin_fetch(&mut self, resource: Resource, name: Name, key: &Key) -> u64 {
         let id = self.new_id();
         let is_changing = self.writes.contains_key(&resource)
-            || self.unsettled.get(&resource).is_some_and(|&until| Instant::now() < until)
+            || self.unsettled.get(&resource).is_some_and(|it| Instant::now() < it.until)
             || self.purges.iter().any(|covers| covers(&name));
         if !is_changing {
             let new = || Generation { name, rights: BTreeMap::new(), led: HashMap::new() };
@@ -128,14 +136,25 @@ impl Rights {
     }
 
     /// No fetch of the resource that begins within [`SETTLING`] may store.
-    pub(super) fn unsettle(&mut self, resource: Resource) {
+    pub(super) fn unsettle(&mut self, resource: Resource, key: &Key) {
         let now = Instant::now();
         if self.next_sweep.is_none_or(|due| due <= now) {
-            self.unsettled.retain(|_, until| now < *until);
+            self.unsettled.retain(|_, it| now < it.until);
+            self.unsettled_key_bytes = self.unsettled.values().flat_map(|it| &it.key).map(Key::bytes).sum();
             self.unsettled.shrink_to_fit();
             self.next_sweep = Some(now + SETTLING);
         }
-        self.unsettled.insert(resource, now + SETTLING);
+        let unsettled = self.unsettled.entry(resource).or_insert(Unsettled { until: now, key: None });
+        unsettled.until = now + SETTLING;
+        if unsettled.key.is_none() && self.unsettled_key_bytes + key.bytes() <= MOST_UNSETTLED_KEY_BYTES {
+            self.unsettled_key_bytes += key.bytes();
+            unsettled.key = Some(key.clone());
+        }
+    }
+
+    pub(super) fn unsettled_keys(&self) -> Vec<Key> {
+        let now = Instant::now();
+        self.unsettled.values().filter(|it| now < it.until).filter_map(|it| it.key.clone()).collect()
     }
 
     pub(super) fn begin_purge(&mut self, covers: &Purge) {

@@ -3,6 +3,8 @@
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
 use std::hash::RandomState;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -34,6 +36,7 @@ pub(super) struct Store {
     rights: Mutex<Rights>,
     room: Arc<Room>,
     watcher: OnceLock<Watcher>,
+    has_heir: AtomicBool,
 }
 
 pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
@@ -114,6 +117,7 @@ impl Store {
             rights: Mutex::default(),
             room: Room::new(budget),
             watcher: OnceLock::new(),
+            has_heir: false.into(),
         })
     }
 
@@ -168,11 +172,12 @@ impl Store {
     }
 
     /// Removes all that is stored for a resource that has been written. Returns whether there was anything.
-    pub(super) fn invalidate(&self, resource: Resource, effect: Effect) -> bool {
+    pub(super) fn invalidate(&self, target: &Key, effect: Effect) -> bool {
+        let resource = self.resource(target);
         let mut rights = self.rights.lock();
         rights.void(resource);
         if effect == Effect::Unsettled {
-            rights.unsettle(resource);
+            rights.unsettle(resource, target);
         }
         self.index.keys_of(resource).iter().filter_map(|key| self.slots.remove(key)).count() > 0
     }
@@ -194,6 +199,19 @@ impl Store {
     pub(super) fn watch(&self, watcher: Watcher) {
         let is_first = self.watcher.set(watcher).is_ok();
         debug_assert!(is_first);
+    }
+
+    pub(super) fn has_heir(&self) -> bool {
+        self.has_heir.load(SeqCst)
+    }
+
+    pub(super) fn set_has_heir(&self, has_heir: bool) {
+        self.has_heir.store(has_heir, SeqCst);
+    }
+
+    /// The resources on which a write may yet take effect.
+    pub(super) fn unsettled(&self) -> Vec<Key> {
+        self.rights.lock().unsettled_keys()
     }
 
     pub(super) fn report(&self, removal: Removal) -> Option<JoinHandle<()>> {
@@ -392,13 +410,32 @@ mod tests {
     async fn a_write_of_unknown_outcome_bars_the_fetches_that_begin_within_a_minute() {
         let store = Store::new(1 << 20);
         let key = key("/t");
-        store.invalidate(store.resource(&key), Effect::Unsettled);
+        store.invalidate(&key, Effect::Unsettled);
         tokio::time::advance(SETTLING / 2).await;
         let slow = store.begin_alone(&key);
         tokio::time::advance(SETTLING / 2).await;
         slow.put_unshared();
         assert!(store.peek(&key).is_none());
         assert!(can_store(&store, &key));
+    }
+
+    #[tokio::test]
+    async fn an_heir_stores_nothing_while_its_elders_write_may_yet_take_effect() {
+        let [elder, heir] = [(); 2].map(|()| crate::cache::Cache::new(1 << 20, 1));
+        elder.store.invalidate(&key("/t"), Effect::Unsettled);
+        let (giving, taking) = std::os::unix::net::UnixStream::pair().unwrap();
+        elder.bequeath(giving);
+        assert_eq!(heir.inherit(taking).await, 0);
+        assert!(!can_store(&heir.store, &key("/t")) && can_store(&heir.store, &key("/other")));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known bug F933")]
+    async fn nothing_is_stored_before_a_write_that_takes_effect_after_two_minutes() {
+        let store = Store::new(1 << 20);
+        store.invalidate(&key("/t"), Effect::Unsettled);
+        tokio::time::advance(std::time::Duration::from_secs(119)).await;
+        assert!(!can_store(&store, &key("/t")), "known bug F933");
     }
 
     #[test]

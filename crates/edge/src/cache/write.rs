@@ -95,10 +95,10 @@ impl Write {
 
     /// Removes at once. The result is ready when any other edge that shares the port has done so too.
     ///
-    /// A route with no cache may have had one, and get it back with the next reload.
+    /// A route with no cache may have had one, and get it back with the next reload. It may also have one at an heir.
     fn remove(&self, target: &Key, effect: Effect) -> OptionFuture<JoinHandle<()>> {
-        let was_stored = self.store.invalidate(self.store.resource(target), effect);
-        if !was_stored && !self.is_route_cached {
+        let was_stored = self.store.invalidate(target, effect);
+        if !was_stored && !self.is_route_cached && !self.store.has_heir() {
             return None.into();
         }
         let removed = Some(Removed::Resource(target.parts().0.into()));

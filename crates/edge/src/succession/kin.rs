@@ -193,6 +193,7 @@ impl Heir {
             return Some(std::mem::take(removals));
         }
         *standing = Standing::Serving(self.tie.clone());
+        self.kin.cache.set_has_heir(true);
         None
     }
 
@@ -227,6 +228,7 @@ impl Heir {
 
 impl Drop for Heir {
     fn drop(&mut self) {
+        self.kin.cache.set_has_heir(false);
         *self.kin.heir.lock() = Standing::NoHeir;
     }
 }

@@ -266,3 +266,15 @@ async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
             .expect("it waited for the backend to close");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F935")]
+async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '5s'").await;
+    let opened = site.open(request("PUT", "/", &[], "a photo"));
+    let (_unread, mut respond) = backend.next().await;
+    let mut response = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(opened.await.unwrap().unwrap().status(), 200);
+    let reset = timeout(Duration::from_secs(40), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
+    assert!(reset.is_err(), "known bug F935");
+}

@@ -77,3 +77,16 @@ async fn a_payment_has_its_connection_to_itself_and_leaves_it_to_no_other_after_
     let _after = pay(2);
     assert_eq!(backend.next().await.1.stream_id().as_u32(), 1);
 }
+
+/// The backend ends a connection over `/fatal`, as Hypercorn does over the body of a request that it has refused.
+#[tokio::test]
+#[should_panic(expected = "known bug F936")]
+async fn a_write_with_no_key_survives_another_that_costs_its_connection() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let write = |path| site.send(crate::support::request("POST", path, &[], "here"));
+    let innocent = write("/position");
+    let (_request, mut respond) = backend.next().await;
+    assert_eq!(write("/fatal").await.unwrap().status, 502);
+    _ = respond.send_response(Response::new(()), true);
+    assert_eq!(innocent.await.unwrap().status, 200, "known bug F936");
+}

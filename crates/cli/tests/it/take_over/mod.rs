@@ -390,3 +390,19 @@ async fn another_user_gets_no_socket() {
     assert!(text(&output.stdout).ends_with("both edges must run as one user', []) b''\n"), "{output:?}");
     assert_serves(&site).await;
 }
+
+#[tokio::test]
+async fn a_write_at_the_old_edge_clears_a_cache_that_only_the_new_one_has() {
+    let (site, _first) = Site::new("").await;
+    let mut command = site.command("second", "");
+    let config = site.stage.file("second.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("cache = true", "")).unwrap();
+    let _second = site.stage.serve("second", command.arg("--take-over")).await.unwrap();
+    let (_connection, write) = site.hold(request(Method::PUT, "/tiles/held")).await;
+    let _third = site.take_over("third", "").await.unwrap();
+    let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/held")).await;
+    assert_eq!([tile().await, tile().await], ["2", "2"]);
+    site.backend.release.cancel();
+    write.await.unwrap();
+    assert_eq!(tile().await, "3");
+}
