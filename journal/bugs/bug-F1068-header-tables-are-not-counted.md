@@ -5,9 +5,9 @@ The outside test of the transport found it. With 20 changing fields of 240 bytes
 **Cause.** Each connection was charged a fixed 48 KiB for its state. The samples that the encoder learns from took such a connection to 121 kB.
 
 **Fix.** The encoder sums its table, names, samples, history and shapes after each block. What it and the decoder hold beyond 24 KiB is charged like
-buffered data. The samples are not cut down, so compression is as it was.
+buffered data. That alone left 74 MiB, so a connection's samples are also held to 48 KiB. The name with the most gives its own up first.
 
 **Test.** `header_memory`, which holds the charge against a counting allocator.
 
-**Cost.** One pass over a connection's field names for each block. An edge with such headers has room for fewer phones, and closes some if they grow
+**Cost.** Two passes over a connection's field names for each block. An edge with such headers has room for fewer phones, and closes some if they grow
 after it has filled.

@@ -56,6 +56,10 @@ impl<T: Default> Names<T> {
             + self.positions.capacity() * size_of::<(Box<[u8]>, usize)>()
     }
 
+    pub(crate) fn states_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.all.iter_mut().map(|name| &mut name.state)
+    }
+
     /// The name of the next field.
     #[inline]
     pub(crate) fn next(&mut self, text: &[u8]) -> &mut Name<T> {

@@ -66,7 +66,19 @@ const COLUMN_LINES: u16 = 24;
 /// A name's rate is known once it has been around for so many lists.
 const PROVING_LISTS: u32 = 16;
 
+/// What all of a connection's learners may hold.
+const MOST_SAMPLE_BYTES: usize = 48 * 1024;
+
 impl Policy {
+    /// The longest values are the least likely to have a pattern, so their names start afresh.
+    fn limit_samples(&mut self) {
+        while self.names.states_mut().map(|home| home.sample_bytes()).sum::<usize>() > MOST_SAMPLE_BYTES
+            && let Some(largest) = self.names.states_mut().max_by_key(|home| home.sample_bytes())
+        {
+            largest.forget_samples();
+        }
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.names.memory_bytes(Home::memory_bytes)
             + self.common.history.memory_bytes()
@@ -96,6 +108,7 @@ impl Policy {
             }
         }
         self.shapes.choose(&mut plan, draft, &mut self.common);
+        self.limit_samples();
         plan
     }
 
@@ -222,6 +235,17 @@ impl Name<Home> {
 }
 
 impl Home {
+    fn sample_bytes(&self) -> usize {
+        self.learner.memory_bytes() + self.annex.as_ref().map_or(0, |annex| annex.sample_bytes())
+    }
+
+    fn forget_samples(&mut self) {
+        self.learner = Learner::default();
+        if let Some(annex) = &mut self.annex {
+            annex.forget_samples();
+        }
+    }
+
     fn memory_bytes(&self) -> usize {
         self.learner.memory_bytes()
             + self.annex.as_ref().map_or(0, |annex| size_of::<Self>() + annex.memory_bytes())
