@@ -34,6 +34,8 @@ mod one_phone;
 mod order;
 #[path = "client/payments.rs"]
 mod payments;
+#[path = "client/restarts.rs"]
+mod restarts;
 #[path = "client/rests.rs"]
 mod rests;
 #[path = "client/retries.rs"]
@@ -44,6 +46,8 @@ mod rider;
 mod rough_trips;
 #[path = "client/scope.rs"]
 mod scope;
+#[path = "client/shedding.rs"]
+mod shedding;
 #[path = "client/spare_ids.rs"]
 mod spare_ids;
 #[path = "client/steering.rs"]

@@ -14,10 +14,14 @@ mod network;
 mod payments;
 #[path = "client/progress.rs"]
 mod progress;
+#[path = "client/restarts.rs"]
+mod restarts;
 #[path = "client/retries.rs"]
 mod retries;
 #[path = "client/scope.rs"]
 mod scope;
+#[path = "client/shedding.rs"]
+mod shedding;
 #[path = "client/suspension.rs"]
 mod suspension;
 #[path = "client/suspicion.rs"]

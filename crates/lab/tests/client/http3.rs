@@ -9,7 +9,7 @@ use larkwire::{Body, ErrorKind, Outcome};
 use tokio::time::Instant;
 
 use crate::payments::verdict;
-use crate::retries::rejected;
+use crate::retries::{hasty_get, rejected};
 use crate::suspicion::{during_a_drain, enter_tunnel, pause_edge};
 use crate::world::{
     Visit, World, address, get, ok, pass, post, slowly, stamp, streamed, trickle, unkeyed_post,
@@ -219,7 +219,7 @@ async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
     let phone = world.phone_at(0).await;
     phone.fetch(get()).await.unwrap().unwrap();
     let burst = (0..60).map(|_| {
-        let mut request = get();
+        let mut request = hasty_get();
         request.headers_mut().insert("priority", "u=5".parse().unwrap());
         phone.fetch(request)
     });
@@ -237,7 +237,7 @@ async fn what_a_phone_holds_back_under_a_ration_ends_as_not_processed_and_never_
     let phone = world.phone_at(0).await;
     let mut answered = 0;
     for _ in 0..100 {
-        match phone.fetch(get()).await.unwrap() {
+        match phone.fetch(hasty_get()).await.unwrap() {
             Ok(_) => answered += 1,
             Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
         }

@@ -23,6 +23,13 @@ pub(crate) fn rejected() -> Response<Body> {
     Response::builder().extension(Rejected).body(Body::empty()).unwrap()
 }
 
+/// It has no time to wait out an overload.
+pub(crate) fn hasty_get() -> Request<Body> {
+    let mut request = get();
+    request.extensions_mut().insert(Timeouts { head: Duration::from_secs(2), ..Timeouts::default() });
+    request
+}
+
 async fn echo_slowly(_: Visit, request: Request<Body>) -> Response<Body> {
     let body = request.into_body().bytes(usize::MAX).await.unwrap_or_default();
     pass(1000).await;
@@ -252,9 +259,11 @@ async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_e
             if has_room && visit.edge == 1 { ok() } else { rejected() }
         });
         let phone = world.phone_at(0).await;
-        let fetched = join_all((0..60).map(|_| phone.fetch(get()))).await;
-        assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_ok() == has_room));
+        let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(get())));
+        pass(2200).await;
         assert_eq!(world.seen().len(), if has_room { 120 } else { 65 });
+        assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_ok() == has_room));
+        assert!(world.seen().len() <= if has_room { 120 } else { 100 }, "{}", world.seen().len());
     }
 }
 
@@ -265,7 +274,7 @@ async fn after_its_tiles_are_shed_a_phone_keeps_most_of_the_next_burst_to_itself
     let sent_of_60 = async |priority: &str| {
         let before = world.seen().len();
         let burst = (0..60).map(|_| {
-            let mut request = get();
+            let mut request = hasty_get();
             request.headers_mut().insert("priority", priority.parse().unwrap());
             phone.fetch(request)
         });

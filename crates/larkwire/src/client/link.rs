@@ -21,10 +21,10 @@ use tokio_util::sync::CancellationToken;
 use super::announcement::Announcement;
 use super::context::Context;
 use super::early::EarlyDial;
-use super::moment::Moment;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
 use super::repeat::Hop;
+use super::rest::{Proof, Usage};
 use super::tcp::{FirstDial, Tcp};
 use crate::connection::EarlyRequest;
 use crate::directory::Edition;
@@ -35,15 +35,6 @@ const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
 
 /// How many open reads are remembered.
 const MAX_READS: usize = 16;
-
-/// An edge may have restarted in a rest this long. A write that comes at the app's usual pace follows no rest.
-const SHORTEST_REST: Duration = Duration::from_secs(3);
-/// A rest counts from the last request, though the edge may be heard for this much longer as its answer settles.
-const SETTLING: Duration = Duration::from_secs(1);
-/// This long is a rest whatever that pace, and also while open requests have the edge pinged now and then.
-const LONGEST_REST: Duration = Duration::from_secs(10);
-/// A rest is so many times the longest recent gap between writes. Under 1% of writes may be held even if they come at random.
-const GAPS_IN_A_REST: u32 = 8;
 
 /// A shared handle to a connection. The connection closes after the last handle and the last request.
 #[derive(Clone)]
@@ -70,15 +61,6 @@ pub(super) struct Inner {
     /// The heads of the latest reads, each for as long as it could be sent again.
     reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
-}
-
-#[derive(Clone, Copy)]
-struct Usage {
-    requests: u64,
-    last_request: Moment,
-    last_write: Option<Instant>,
-    /// The longest recent time between two writes.
-    write_gap: Duration,
 }
 
 /// Counts a request until it is dropped.
@@ -151,12 +133,7 @@ impl Link {
             abandoned: CancellationToken::new(),
             is_dead: watch::Sender::new(false),
             activity,
-            usage: Mutex::new(Usage {
-                requests: 0,
-                last_request: Moment::now(),
-                last_write: None,
-                write_gap: Duration::ZERO,
-            }),
+            usage: Mutex::new(Usage::new()),
             unanswered_requests: AtomicUsize::new(0),
             own_requests: AtomicUsize::new(0),
             reads: Mutex::default(),
@@ -212,7 +189,8 @@ impl Link {
 
     fn on_request(&self, head: &Parts) -> Counted<'_> {
         let counted = Counted::new(&self.unanswered_requests);
-        self.usage.lock().on_request(head);
+        let proof = self.proof();
+        self.usage.lock().on_request(!head.method.is_safe(), proof);
         self.activity.notify_one();
         counted
     }
@@ -314,19 +292,32 @@ impl Link {
         })
     }
 
-    /// Whether the edge has not been heard for so long that it may have forgotten the connection. It could then answer a
-    /// write only with a reset, which proves nothing: a copy may have reached it before. TCP's end is told by the kernel.
     pub(super) fn write_follows_a_rest(&self) -> bool {
-        let Some(connection) = self.quic() else { return false };
-        let usage = *self.usage.lock();
-        // An app that connects ahead does so to have its first request go at once.
-        let has_fallen_idle = usage.requests > 0 && connection.open_requests() == 0;
-        let usual = match has_fallen_idle {
-            true => (usage.write_gap * GAPS_IN_A_REST).clamp(SHORTEST_REST, LONGEST_REST),
-            false => LONGEST_REST,
+        self.proof().is_some_and(|proof| self.usage.lock().follows_a_rest(proof))
+    }
+
+    /// `None` where the server cannot be asked for one.
+    pub(super) fn proof(&self) -> Option<Proof> {
+        let (answered_sent_at, open_requests) = match &self.wire {
+            Wire::Quic(connection) => {
+                connection.inspect(|h3| (Some(h3.quic().acked_sent_at().into()), h3.open_requests()))
+            }
+            Wire::Tcp(tcp) if tcp.can_ping() => (tcp.liveness().answered_sent_at(), tcp.open_requests()),
+            Wire::Tcp(_) => return None,
         };
-        let unheard = connection.heard_at().elapsed() + usage.last_request.time_asleep();
-        usage.last_request.elapsed().min(unheard + SETTLING) > usual
+        let as_of = answered_sent_at.map_or(self.connected_at, |at: Instant| at.max(self.connected_at));
+        Some(Proof { as_of, is_idle: open_requests == 0 })
+    }
+
+    pub(super) fn ask_for_proof(&self) {
+        match &self.wire {
+            Wire::Quic(connection) => connection.ping(),
+            Wire::Tcp(tcp) => tcp.liveness().ask(),
+        }
+    }
+
+    pub(super) fn is_rationed(&self) -> bool {
+        self.overload.is_rationed()
     }
 
     pub(super) fn time_since_request(&self) -> Duration {
@@ -563,20 +554,6 @@ impl Deref for Link {
 impl PartialEq for Link {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
-impl Usage {
-    fn on_request(&mut self, head: &Parts) {
-        self.requests += 1;
-        self.last_request = Moment::now();
-        if !head.method.is_safe() {
-            let now = Instant::now();
-            let gap = self.last_write.replace(now).map_or(Duration::ZERO, |last| now - last);
-            // A long rest sets no pace, and nor do the writes of one burst.
-            self.write_gap =
-                if gap > LONGEST_REST { Duration::ZERO } else { gap.max(self.write_gap * 3 / 4) };
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
 //! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
-//! *probe* ahead. If the probe is answered the rest follow. If it is shed they fail as it did, unsent.
+//! *probe* ahead. If the probe is answered the rest follow. If it is shed they count as shed too, unsent.
 //!
 //! An edge that cannot even serve the interactive requests names a *ration*. No bulk request is then sent, and only that
 //! share of the interactive ones. Payments always are.
@@ -72,6 +72,10 @@ impl Overload {
     /// and second dials would only add to them.
     pub(super) fn is_busy(&self) -> bool {
         is_recent(self.news.lock().warned_at, BUSY_FOR)
+    }
+
+    pub(super) fn is_rationed(&self) -> bool {
+        self.news.lock().ration.is_some()
     }
 
     /// Whether copies of packets would do more harm than good.

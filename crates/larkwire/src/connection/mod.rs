@@ -177,11 +177,6 @@ impl Connection {
         self.0.session.lock().h3.listening_since().into()
     }
 
-    /// When a packet last came.
-    pub(crate) fn heard_at(&self) -> tokio::time::Instant {
-        self.0.session.lock().h3.quic().heard_at().into()
-    }
-
     /// Waits for an acknowledgement that comes after `time`.
     pub(crate) async fn answers_after(&self, time: std::time::Instant) {
         loop {

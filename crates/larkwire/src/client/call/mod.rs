@@ -79,6 +79,7 @@ pub(super) struct Call {
     first_link: Option<(Instant, bool)>,
     meter: Option<Meter>,
     policy: RetryPolicy,
+    was_shed: bool,
     /// The way to another edge, after a refusal.
     detour: Option<Arc<Detour>>,
     /// Those at which an attempt waits, and which have said that it may be in vain.
@@ -183,6 +184,7 @@ impl Call {
             first_link: None,
             meter: None,
             policy: RetryPolicy::default(),
+            was_shed: false,
             detour: None,
             sick_edges: Vec::new(),
         })
@@ -223,6 +225,10 @@ impl Call {
             self.body.end_replays();
         }
         self.route.budget.earn();
+        // Under a ration, followers would take the phone past its share.
+        if std::mem::take(&mut self.was_shed) && !link.is_rationed() {
+            self.route.shed.line(self.profile).call_followers();
+        }
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
@@ -376,7 +382,7 @@ impl Call {
         let caution = if Safeguard::of(&self.head, self.profile, None).allows_attempt_after(Past::MayHaveRun)
         {
             Caution::Repeatable
-        } else if self.handle.is_some() {
+        } else if self.handle.is_some() && !self.may_restamp() {
             Caution::Write
         } else {
             Caution::OnlyOnce
@@ -537,12 +543,15 @@ impl Call {
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
         let is_patient = self.handle.is_some() && self.may_have_run();
         let pause = self.policy.pause_for(link.target.address, error.kind(), remedy, is_patient);
+        if remedy == Remedy::Shed && is_safe {
+            self.was_shed = true;
+            if pause.is_none() || self.handle.is_none() && !self.route.budget.spend() {
+                return self.wait_out_overload(link).await.then_some(()).ok_or_else(|| self.fail(error));
+            }
+        }
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));
         };
-        if remedy == Remedy::Shed && self.handle.is_none() && !self.route.budget.spend() {
-            return self.follow_the_others(link).await.then_some(()).ok_or_else(|| self.fail(error));
-        }
         tracing::debug!(%error, ?pause, "sending a request again");
         if matches!(remedy, Remedy::BackOff(_) | Remedy::AwaitLedger(_) | Remedy::Shed) {
             // Turns are taken, since the fault may be in either edge.
@@ -569,11 +578,18 @@ impl Call {
         Ok(())
     }
 
-    /// With no budget for a retry of its own, waits to see whether those of others find a better edge.
-    async fn follow_the_others(&mut self, overloaded: &Link) -> bool {
+    /// With no quick retry left, waits for its turn, or for those of others to find a better edge. It gives up a little
+    /// before its deadline, since an attempt that met that would end in doubt.
+    async fn wait_out_overload(&mut self, overloaded: &Link) -> bool {
         let was_on_detour = self.detour.take().is_some();
-        let give_up = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
-        !was_on_detour && timeout_at(give_up, self.route.leaves(&overloaded.target)).await.is_ok()
+        self.waiting_since = None;
+        let chance = async {
+            tokio::select! {
+                () = self.route.leaves(&overloaded.target), if !was_on_detour => {}
+                () = self.route.shed.line(self.profile).turn() => {}
+            }
+        };
+        timeout_at(self.deadline - DETOUR_TIMEOUT.min(self.timeouts.head / 4), chance).await.is_ok()
     }
 
     fn is_timed_by_caller(&self) -> bool {

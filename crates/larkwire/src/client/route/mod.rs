@@ -35,6 +35,7 @@ use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
 use super::oversight::Peer;
 use super::retry::RetryBudget;
 use super::saved_state::SavedState;
+use super::shed::ShedRequests;
 use crate::{Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
@@ -122,6 +123,7 @@ impl Routes {
 pub(super) struct Route {
     pub(super) context: Arc<Context>,
     pub(super) budget: RetryBudget,
+    pub(super) shed: ShedRequests,
     shared: Arc<Shared>,
     driver: Mutex<Option<AbortHandle>>,
     /// Its lock is taken before the state's.
@@ -143,6 +145,7 @@ impl Route {
         Arc::new(Self {
             context: context.clone(),
             budget: RetryBudget::default(),
+            shed: ShedRequests::default(),
             shared: Arc::new(Shared::new(context.clone(), navigator)),
             driver: Mutex::default(),
             detour: Mutex::default(),

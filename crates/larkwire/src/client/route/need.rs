@@ -30,7 +30,8 @@ pub(in crate::client) enum Caution {
     Repeatable,
     /// It also waits out any silence.
     Write,
-    /// It can never be sent again, so after a rest the edge must first show that it still knows the connection.
+    /// Once it may have run, it can never be sent again, or never with another stamp. So after a rest the edge must
+    /// first show that it still knows the connection.
     OnlyOnce,
 }
 
@@ -111,14 +112,22 @@ impl Need {
             return false;
         }
         match pinged {
-            Some((asked, at)) if asked == link => link.heard_at() > *at,
-            _ if self.caution == Caution::OnlyOnce && link.write_follows_a_rest() => {
-                link.ping();
-                *pinged = Some((link.clone(), Instant::now()));
-                false
+            Some((asked, at)) if asked == link => {
+                if link.proof().is_none_or(|proof| proof.covers(*at)) {
+                    return true;
+                }
+                // What has been heard since was old, or named no packet that shows when it left.
+                if link.heard_at() > *at {
+                    link.ask_for_proof();
+                }
             }
-            _ => true,
+            _ if self.caution == Caution::OnlyOnce && link.write_follows_a_rest() => {
+                *pinged = Some((link.clone(), Instant::now()));
+                link.ask_for_proof();
+            }
+            _ => return true,
         }
+        false
     }
 }
 

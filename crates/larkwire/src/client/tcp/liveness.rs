@@ -28,6 +28,7 @@ pub(in crate::client) struct Liveness {
     state: Mutex<State>,
     is_used: Notify,
     is_heard: Notify,
+    is_asked: Notify,
     is_given_up: Notify,
 }
 
@@ -37,6 +38,8 @@ struct State {
     /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
     heard_at: Option<Instant>,
+    /// When the newest request or [question](Liveness::ask) left that has been answered.
+    answered_sent_at: Option<Instant>,
     /// When a ping left that nothing has followed. It is owed an answer even after the last request has ended.
     pinged_at: Option<Instant>,
     /// The server may not be pinged, so its quiet means nothing.
@@ -56,6 +59,33 @@ impl Liveness {
 
     pub(super) fn stop_pinging(&self) {
         self.state.lock().is_left_alone = true;
+    }
+
+    pub(super) fn may_ping(&self) -> bool {
+        !self.state.lock().is_left_alone
+    }
+
+    /// Has the server pinged, though no request is open.
+    pub(in crate::client) fn ask(&self) {
+        self.state.lock().pinged_at.get_or_insert_with(Instant::now);
+        self.is_asked.notify_one();
+    }
+
+    pub(super) fn on_answer_to(&self, sent_at: Instant) {
+        let mut state = self.state.lock();
+        state.answered_sent_at = state.answered_sent_at.max(Some(sent_at));
+    }
+
+    pub(in crate::client) fn answered_sent_at(&self) -> Option<Instant> {
+        self.state.lock().answered_sent_at
+    }
+
+    fn on_life(&self) {
+        let mut state = self.state.lock();
+        state.heard_at = Some(Instant::now());
+        state.quiet_since = state.heard_at;
+        state.pinged_at = None;
+        self.is_heard.notify_waiters();
     }
 
     pub(super) fn open_requests(&self) -> usize {
@@ -85,7 +115,19 @@ impl Liveness {
     pub(super) async fn ping_until_silent(&self, pings: &Pings, limit: Duration) {
         tokio::select! {
             () = self.ping(pings, limit) => {}
+            () = self.put_questions(pings) => {}
             () = self.is_given_up.notified() => {}
+        }
+    }
+
+    async fn put_questions(&self, pings: &Pings) {
+        loop {
+            self.is_asked.notified().await;
+            let sent_at = Instant::now();
+            if pings.round_trip().await {
+                self.on_answer_to(sent_at);
+                self.on_life();
+            }
         }
     }
 
@@ -196,13 +238,6 @@ impl WatchedStream {
     pub(super) fn new(stream: Box<dyn Stream>, liveness: Arc<Liveness>) -> Self {
         Self { stream, liveness, was_full: false }
     }
-
-    fn on_life(&self) {
-        let (mut state, now) = (self.liveness.state.lock(), Some(Instant::now()));
-        (state.quiet_since, state.heard_at) = (now, now);
-        state.pinged_at = None;
-        self.liveness.is_heard.notify_waiters();
-    }
 }
 
 impl AsyncRead for WatchedStream {
@@ -212,7 +247,7 @@ impl AsyncRead for WatchedStream {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
-        self.on_life();
+        self.liveness.on_life();
         Poll::Ready(Ok(()))
     }
 }
@@ -222,7 +257,7 @@ impl AsyncWrite for WatchedStream {
         let written = Pin::new(&mut self.stream).poll_write(cx, buf);
         // Room in a buffer that was full was made by acknowledgements. A slow upload may bring no other news.
         if std::mem::replace(&mut self.was_full, written.is_pending()) && written.is_ready() {
-            self.on_life();
+            self.liveness.on_life();
         }
         written
     }

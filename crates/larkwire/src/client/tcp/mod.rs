@@ -174,6 +174,7 @@ impl Tcp {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };
         let (mut response, delivered) = response.ok_or_else(late)??;
+        self.dialer.liveness.on_answer_to(asked);
         let timeouts = stream_limit.and_then(|it| it.after(response.headers(), timeouts)).unwrap_or(timeouts);
         if owes_delivery {
             let delivered = async { delivered.await.then_some(()).ok_or_else(undelivered) };
@@ -199,6 +200,10 @@ impl Tcp {
 
     pub(super) fn liveness(&self) -> &Liveness {
         &self.dialer.liveness
+    }
+
+    pub(super) fn can_ping(&self) -> bool {
+        matches!(self.version, Version::Http2(_)) && self.dialer.liveness.may_ping()
     }
 
     pub(super) fn owed_since(&self) -> Option<Instant> {
@@ -239,7 +244,8 @@ impl Dialer {
             dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {
                 let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
                 let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
-                unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
+                let cause = format!("cannot connect to {} over TCP: {error}", self.address);
+                unsent(kind, std::io::Error::new(error.kind(), cause))
             })?;
         let presented = stream.get_ref().1.peer_certificates().unwrap_or_default();
         if self.certificates.get_or_init(|| presented.to_vec()) != presented {
