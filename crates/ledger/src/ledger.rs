@@ -98,9 +98,10 @@ impl Ledger {
         self.shards.drivers.get(shard).is_some_and(|driver| driver.testimony.is_from_elsewhere())
     }
 
-    /// Why a witness keeps all payments from this shard, if one does.
+    /// Why a witness or an unsafe failover keeps new payments from this shard, if one does.
     pub fn refutation(&self, shard: usize) -> Option<Error> {
-        self.shards.drivers.get(shard)?.refutation()
+        let driver = self.shards.drivers.get(shard)?;
+        driver.refutation().or_else(|| driver.check_takes_payments().err())
     }
 
     /// Whether an earlier release made the ledger. It is `None` until a store has been reached.
@@ -138,11 +139,14 @@ impl Ledger {
         !self.shards_available().contains(&false)
     }
 
-    /// For each shard, whether it has been reached, is the store that belongs in its place, and has no commit overdue.
+    /// For each shard, whether it has been reached, is the store that belongs in its place, has no commit overdue,
+    /// and takes new payments.
     pub fn shards_available(&self) -> Vec<bool> {
         let layout = self.shards.watch().ok();
         let is_up = |(shard, driver): (usize, &Driver)| {
-            layout.as_ref().is_some_and(|layout| layout.view(shard).is_some()) && driver.check().is_ok()
+            layout.as_ref().is_some_and(|layout| layout.view(shard).is_some())
+                && driver.check().is_ok()
+                && driver.check_takes_payments().is_ok()
         };
         self.shards.drivers.iter().enumerate().map(is_up).collect()
     }

@@ -79,6 +79,8 @@ async fn without_the_guard_a_server_with_a_standby_takes_new_payments_only_on_it
     server.reload(&format!("{STATEMENT} = off")).await;
     until_refused(&edges, STATEMENT).await;
     for (edge, claim) in edges.iter().zip(running) {
+        // An heir goes by these two.
+        assert!(!edge.is_available() && edge.refutation(0).is_some());
         claim.complete(&receipt("paid")).await.unwrap();
         assert_eq!(refusal(edge, &attempt("running")).await, paid());
         edge.claim(&attempt("new"), &payment(), Reclaim::Never).await.unwrap_err();
