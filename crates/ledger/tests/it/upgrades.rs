@@ -151,9 +151,8 @@ async fn no_patroni_stays_in_a_shard_of_another_release() {
     run.check().await;
 }
 
-#[tokio::test]
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn a_disk_with_a_timeline_that_the_earlier_release_abandoned_wins_nothing_and_is_replaced() {
+/// Upgrades a shard and stops it. The second node has a disk with other WAL under the live timeline's number.
+async fn stop_with_a_twin_timeline() -> (Run, [String; 3]) {
     let run = Run::on_release(V0_2_0, &[]).await;
     let [primary, unheard, third] = run.roles().await;
     // It is promoted, and crashes before any other node hears of that.
@@ -178,6 +177,29 @@ async fn a_disk_with_a_timeline_that_the_earlier_release_abandoned_wins_nothing_
 
     run.lose(&NODES).await;
     run.cluster(&["restore", &unheard]).await;
+    (run, [primary, unheard, third])
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_starting_node_streams_nothing_from_a_candidate_with_an_abandoned_timeline() {
+    let (run, [primary, unheard, third]) = stop_with_a_twin_timeline().await;
+    let streams = || run.log_of(&third).matches("started streaming").count();
+    let before = streams();
+    run.cluster(&["start", &unheard]).await;
+    run.until_logged(&unheard, "counts as none").await;
+    run.cluster(&["start", &third]).await;
+    run.until_logged(&unheard, &format!("['node{third}'] hold more")).await;
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    assert_eq!(streams(), before, "its WAL has been overwritten");
+    run.survive(&["start", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_disk_with_a_timeline_that_the_earlier_release_abandoned_wins_nothing_and_is_replaced() {
+    let (run, [primary, unheard, third]) = stop_with_a_twin_timeline().await;
     run.cluster(&["start", &unheard]).await;
     run.cluster(&["start", &third]).await;
     run.survive(&["start", &primary]).await;

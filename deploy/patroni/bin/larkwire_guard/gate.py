@@ -9,13 +9,16 @@ from typing import Any
 from patroni import psycopg
 
 from . import wal
-from .node import Node, log
+from .folder import MARK
+from .node import Node, leads_to, log
 from .register import View
 from .rules import Report
 from .trust import Trust
 
 # How much of the primary's timeline is fetched. The first record would do.
 PAST_THE_FORK = 1 << 16
+# A stream writes its first WAL file anew. Foreign data may have other WAL under the same timeline's number.
+IS_NATIVE = f"SELECT (pg_stat_file('{MARK}', true)).size IS NOT NULL"
 
 
 class Gate:
@@ -28,13 +31,15 @@ class Gate:
         node, view = self.node, self.node.register.read()
         if not (standby := wal.of_standby(node, view, view.member(node.name))):
             return
-        own, _ = standby
-        if view.may_stream(own.origin, own.timeline):
-            self.trust.open_gate()
-        elif view.holder != node.name and (leader := view.member(view.holder)):
-            # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
-            with suppress(psycopg.Error):
+        own, sources = standby
+        if view.holder == node.name or not (leader := view.member(view.holder)):
+            return
+        # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
+        with suppress(psycopg.Error):
+            if not view.may_stream(own.origin, own.timeline):
                 self.cross_the_fork(view, leader, own)
+            elif all(leads_to(it, leader) for it in sources) and node.ask(leader, IS_NATIVE)[0]:
+                self.trust.open_gate()
 
     def cross_the_fork(self, view: View, leader: Any, own: Report) -> None:
         """Patroni rewinds a node that has diverged."""

@@ -1,0 +1,12 @@
+# A starting node streamed from a candidate with an abandoned timeline
+
+A test of upgrades failed once. A disk from before the upgrade held the key, with other WAL under the live timeline's number.
+The node that then won was still turned to it and streamed. That overwrote its last WAL file, and its server never started again.
+
+**Cause.** The gate looked only at the node's own data, and a stream writes its first file from the beginning.
+
+**Fix.** `gate.py` opens only while the server is turned to the holder of the key, and that one's data is native. It costs one query.
+
+**Test.** `upgrades::a_starting_node_streams_nothing_from_a_candidate_with_an_abandoned_timeline`.
+
+**Left.** A gate that is open already stays so when such a disk takes the key, and `launch.py` does not ask. By reading, either can do the same harm.
