@@ -1,7 +1,7 @@
 # A starting node streamed from a candidate with an abandoned timeline
 
 A test of upgrades failed once. A disk from before the upgrade held the key, with other WAL under the live timeline's number.
-The node that then won was still turned to it and streamed. That overwrote its last WAL file, and its server never started again.
+Both other nodes were turned to it and streamed. That overwrote their last WAL file, confirmed commits included, and the winner never started again.
 
 **Cause.** The gate looked only at the node's own data, and a stream writes its first file from the beginning.
 

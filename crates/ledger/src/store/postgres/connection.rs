@@ -372,7 +372,7 @@ async fn dial(server: &Server) -> io::Result<Socket> {
 }
 
 /// The `synchronous_commit` for a session. Setting it there keeps a reload from lowering it.
-fn commit_level(facts: &Facts) -> Result<&str, Error> {
+pub(super) fn commit_level(facts: &Facts) -> Result<&str, Error> {
     if facts.version < 140_000 {
         return Err(Error::Unusable("the ledger needs PostgreSQL 14 or later".into()));
     }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connection::{Connection, Facts, Login};
+use super::connection::{Connection, Facts, Login, commit_level};
 use super::failovers::NOTE_A_STANDBY;
 use super::senders::streaming_standbys;
 use super::standby::see_a_commit_wait;
@@ -165,7 +165,7 @@ impl Servers {
     async fn note_any_standby(&self, login: &Login, facts: &mut Facts) -> Result<(), Error> {
         if !facts.has_had_a_standby
             && (self.owes_a_note.load(Relaxed)
-                || facts.waits_for_standby
+                || (facts.waits_for_standby && commit_level(facts).is_ok())
                 || (facts.standby.is_some() && has_a_standby(login).await?))
         {
             self.owes_a_note.store(true, Relaxed);
