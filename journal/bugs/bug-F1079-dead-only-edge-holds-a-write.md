@@ -1,12 +1,12 @@
-# F1079: With its only edge dead, a write waited 75 s
+# F1079: With its only edge dead, a write waits 75 s (open)
 
 The outside test of the phone found it. The edge's machine was up, and its ports were closed.
 
-**Cause.** A link was given up only if some edge answered, since silence looks like a tunnel.
+**Cause.** A link is given up only if some edge answers, since silence looks like a tunnel.
 
-**Fix.** A refused TCP dial shows that there is no tunnel. After 10 s of those the silent link is given up. With no TCP, or a machine that says
-nothing, the wait is as before.
+**Fix.** None yet. Giving the link up after 10 s of refused TCP dials ended the write in time, and was undone. Behind a relay that carries only UDP,
+TCP is refused all along, so a tunnel of 15 s then failed a write that used to survive. The evidence has to be of the UDP port itself.
 
-**Test.** `changing_links::closed_ports_end_a_write_at_the_only_edge_and_a_read_waits_for_its_return`.
+**Test.** None in the suites.
 
-**Cost.** A firewall that drops UDP and refuses TCP for that long ends an open write too.
+**Cost.** None.

@@ -9,7 +9,7 @@ use larkwire::{Body, Outcome, Timeouts};
 use larkwire_lab::link::{LinkSpec, Rates};
 use tokio::time::{Instant, advance, timeout};
 
-use crate::world::{Phone, Visit, World, address, get, ok, pass, slowly, unkeyed_post};
+use crate::world::{Phone, Visit, World, get, ok, pass, slowly, unkeyed_post};
 
 pub(crate) async fn swallow(_: Visit, request: Request<Body>) -> Response<Body> {
     _ = request.into_body().bytes(usize::MAX).await;
@@ -164,20 +164,4 @@ async fn a_write_over_tcp_that_a_new_network_has_cut_off_ends_long_before_its_de
     let changed = Instant::now();
     assert_eq!(write.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
     assert!((10..15).contains(&changed.elapsed().as_secs()), "{:?}", changed.elapsed());
-}
-
-#[tokio::test(start_paused = true)]
-async fn closed_ports_end_a_write_at_the_only_edge_and_a_read_waits_for_its_return() {
-    let mut world = World::new(1, slowly).on_both_wires();
-    let phone = world.connected_phone().await;
-    let [read, write] = [get(), unkeyed_post()].map(|request| phone.fetch(request));
-    pass(500).await;
-    world.kill(0);
-    world.internet.close_ports(address(0));
-    let killed = Instant::now();
-    assert_eq!(write.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
-    assert!((10..25).contains(&killed.elapsed().as_secs()), "{:?}", killed.elapsed());
-    pass(20_000).await;
-    world.start(0);
-    assert_eq!(read.await.unwrap().unwrap(), "ok");
 }

@@ -33,8 +33,6 @@ pub(crate) struct Internet(Arc<Mutex<Hosts>>);
 struct Hosts {
     edges: HashMap<SocketAddr, Port>,
     mappings: HashMap<SocketAddr, (Radio, Inbox)>,
-    /// The machines that refuse TCP connections while no edge runs there.
-    closed: Vec<SocketAddr>,
     addresses_used: u32,
 }
 
@@ -88,15 +86,6 @@ impl Internet {
 
     pub(crate) fn unplug(&self, edge: SocketAddr) {
         self.0.lock().edges.remove(&edge);
-    }
-
-    pub(crate) fn close_ports(&self, edge: SocketAddr) {
-        self.0.lock().closed.push(edge);
-    }
-
-    fn refuses(&self, edge: SocketAddr) -> bool {
-        let hosts = self.0.lock();
-        hosts.closed.contains(&edge) && !hosts.edges.contains_key(&edge)
     }
 
     pub(crate) fn pause(&self, edge: SocketAddr) {
@@ -300,13 +289,7 @@ impl Radio {
 impl Network for Radio {
     fn connect(&self, edge: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let radio = self.clone();
-        Box::pin(async move {
-            if radio.0.internet.refuses(edge) {
-                tokio::time::sleep(radio.0.rtt).await;
-                return Err(io::ErrorKind::ConnectionRefused.into());
-            }
-            Ok(Box::new(radio.open_stream(edge).await) as _)
-        })
+        Box::pin(async move { Ok(Box::new(radio.open_stream(edge).await) as _) })
     }
 
     fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {

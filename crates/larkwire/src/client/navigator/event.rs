@@ -36,8 +36,6 @@ pub(in crate::client) enum Event {
 pub(in crate::client) enum DialFailure {
     /// Silence, or a socket's error. That is most likely the client's own network, and may end at any moment.
     Unanswered,
-    /// The edge's machine is in reach, and nothing listens there.
-    PortClosed,
     /// The edge is overloaded or draining, and more dials would add to its load.
     Refused,
     Untrusted,

@@ -19,7 +19,7 @@ use super::board::Board;
 use super::edges::Target;
 use super::farewell::{Farewell, is_farewell};
 use super::health::Fault;
-use super::parting::{Cause, OFFLINE_AFTER, PATIENCE, Parting};
+use super::parting::{Cause, OFFLINE_AFTER, Parting};
 use super::search::{Found, Search};
 use super::suspicion::{Standby, Suspicion};
 
@@ -215,11 +215,6 @@ impl Lane {
             return Some(left);
         };
         self.dark_since = vitals.hearing.owed_since;
-        if suspicion.refused_for() >= PATIENCE {
-            board.act(Action::GiveUp(link));
-            self.phase = Phase::Resting;
-            return None;
-        }
         let quiet_since = self.dark_since.max(board.heard_at).unwrap_or(board.now);
         let quiet_since = quiet_since.max(vitals.hearing.listening_since);
         self.is_offline = board.is_due(quiet_since + vitals.hearing.beyond_stalls(OFFLINE_AFTER));

@@ -21,7 +21,7 @@ const ROUNDS_TO_DEATH: u32 = 7;
 /// The length of a round while nothing answers.
 const SLOW_ROUND: Duration = Duration::from_millis(500);
 /// How long its requests wait, while other packets are answered and its own are not. An edge may be paused so long.
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 /// Rounds that go unanswered for this long mean a tunnel, which starts that wait again.
 const TUNNEL: Duration = Duration::from_secs(2);
 

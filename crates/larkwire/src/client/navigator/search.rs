@@ -85,8 +85,6 @@ pub(super) struct Search {
     is_cautious: bool,
     is_beside_pings: bool,
     follows_a_silence: bool,
-    /// When the first and the last of the TCP dials in a row failed that found their ports closed.
-    closed_ports: Option<(Instant, Instant)>,
 }
 
 /// The edge that is being left.
@@ -166,7 +164,6 @@ impl Search {
             is_cautious: false,
             is_beside_pings: false,
             follows_a_silence: false,
-            closed_ports: None,
         }
     }
 
@@ -218,11 +215,6 @@ impl Search {
             }
         }
         self
-    }
-
-    /// For how long closed ports have shown that the device is in no tunnel.
-    pub(super) fn refused_for(&self) -> Duration {
-        self.closed_ports.map_or(Duration::ZERO, |(first, last)| last - first)
     }
 
     pub(super) fn has_dialled(&self) -> bool {
@@ -502,12 +494,7 @@ impl Search {
         let transport = board.transport(link);
         let tried = self.tried.entry((transport, board.target(link).address)).or_default();
         tried.failure = Some(failure);
-        if failure == DialFailure::PortClosed {
-            // A longer gap than between any two dials was a tunnel.
-            self.closed_ports.take_if(|(_, last)| now > *last + MAX_STAGGER * 3 / 2);
-            self.closed_ports.get_or_insert((now, now)).1 = now;
-        }
-        let is_refusal = matches!(failure, DialFailure::Refused | DialFailure::Untrusted);
+        let is_refusal = failure != DialFailure::Unanswered;
         if is_refusal {
             tried.not_before = Some(board.after_about(doubled([STAGGER, MAX_REFUSAL_PAUSE], tried.refusals)));
             tried.refusals += 1;

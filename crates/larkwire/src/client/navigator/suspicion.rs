@@ -140,11 +140,6 @@ impl Suspicion {
         !hearing.is_unanswered(board.now) || hearing.answered_at > self.began
     }
 
-    /// See [`Search::refused_for`].
-    pub(super) fn refused_for(&self) -> Duration {
-        self.search.refused_for()
-    }
-
     /// Gives the link's successor, once its edge is shown to have failed.
     pub(super) fn advance(&mut self, board: &mut Board, is_offline: bool) -> Option<LinkId> {
         if let Some(Found::Link(link)) = self.search.advance(board) {

@@ -133,9 +133,7 @@ impl Driver {
             }
             Done::Dialled(id, transport, Err(error)) => {
                 tracing::debug!(?transport, %error, "a dial failed");
-                let cause = error.cause().downcast_ref().map(io::Error::kind);
                 let failure = match error.kind() {
-                    _ if cause == Some(io::ErrorKind::ConnectionRefused) => DialFailure::PortClosed,
                     ErrorKind::Tls => DialFailure::Untrusted,
                     ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout => DialFailure::Unanswered,
                     _ => DialFailure::Refused,

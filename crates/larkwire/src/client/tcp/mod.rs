@@ -244,8 +244,7 @@ impl Dialer {
             dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {
                 let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
                 let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
-                let cause = format!("cannot connect to {} over TCP: {error}", self.address);
-                unsent(kind, std::io::Error::new(error.kind(), cause))
+                unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
             })?;
         let presented = stream.get_ref().1.peer_certificates().unwrap_or_default();
         if self.certificates.get_or_init(|| presented.to_vec()) != presented {
