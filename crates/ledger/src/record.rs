@@ -68,6 +68,13 @@ pub(crate) struct SettledRecord {
     pub(crate) owner: Option<Owner>,
 }
 
+impl SettledRecord {
+    /// Only a backend's error can be. Every other result is final, so it holds in any copy of the ledger.
+    pub(crate) fn can_be_corrected(&self) -> bool {
+        self.status >= 400 && !matches!(self.response, Stored::ByOperator(_))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stored {
     /// It was too large or cut short, or nobody could prove a right to it.

@@ -60,6 +60,14 @@ pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory
     Status::Absent
 }
 
+/// Why the ledger may lack a commit about the attempt's key, other than by expiry.
+pub(crate) fn judge_loss(stamp: Option<Stamp>, is_dated: bool, memory: Memory) -> Option<Status> {
+    match judge_absence(stamp, is_dated, Memory { horizon: i64::MIN, ..memory }) {
+        loss @ (Status::WrongLedger | Status::MayBeLost) => Some(loss),
+        _ => None,
+    }
+}
+
 /// The earliest date for a result. It then expires only once the horizon has passed its stamp.
 pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
     match Safeguard::LateDate.holds() {
@@ -73,13 +81,14 @@ pub(crate) fn was_given_out(stamp: Stamp, last_heard: Option<i64>) -> bool {
     last_heard.is_some_and(|heard| stamp.millis() <= heard || !Safeguard::Heartbeat.holds())
 }
 
-/// The row at the attempt's own address. Without `payment`, the attempt is only a question.
+/// The row at the attempt's own address. Without `payment`, the attempt is only a question. `loss` is from [`judge_loss`].
 pub(crate) fn judge_row(
     view: &View,
     id: KeyId,
     row: Row,
     attempt: &Attempt,
     payment: Option<&Payment>,
+    loss: Option<Status>,
 ) -> Result<Finding, Error> {
     let caller = attempt.caller.as_user(attempt.key.named_user());
     let status = match row {
@@ -96,7 +105,11 @@ pub(crate) fn judge_row(
         Row::Settled(row) => {
             let record: SettledRecord = record::read(&row.record)?;
             match admit(&record.lock, &record.fingerprint, id, &caller, payment) {
-                Ok(key) => replay(record, &key, id, attempt, payment)?,
+                Ok(key) => match loss {
+                    // Its correction, and a retry that ran, may be among the lost commits.
+                    Some(loss) if record.can_be_corrected() => loss,
+                    _ => replay(record, &key, id, attempt, payment)?,
+                },
                 Err(status) => status,
             }
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bstr::ByteVec;
 use bytes::Bytes;
 use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, StoredError, Unsettled};
@@ -210,7 +210,6 @@ impl Resolve {
     async fn settle(&self, operator: &mut Operator) -> anyhow::Result<()> {
         let (key, resolution) = (self.selector.name(), self.resolution()?);
         let entries = self.selector.find(operator).await?;
-        let records = entries.len();
         let mut targets: Vec<_> = entries.into_iter().filter_map(Target::of).collect();
         ensure!(!targets.is_empty(), "{key} is already settled");
         if let Some(id) = self.claim {
@@ -222,12 +221,15 @@ impl Resolve {
         }
         let target = &targets[0];
         if self.claim.is_none() {
-            let (is_used_elsewhere, was_freed) = match target {
-                Target::Doubt(claim) => {
-                    (operator.is_used_elsewhere(&claim.key).await?, operator.was_freed(&claim.key).await?)
-                }
-                Target::Error(error) => (records > 1, operator.was_freed_before(error).await?),
+            // The operator may mean a doubt, whose edge has answered since.
+            let Target::Doubt(claim) = target else {
+                bail!(
+                    "{key} has an error as its result; if that is wrong by the backend's records, name it with --claim as \
+                     `show` prints it"
+                )
             };
+            let is_used_elsewhere = operator.is_used_elsewhere(&claim.key).await?;
+            let was_freed = operator.was_freed(&claim.key).await?;
             ensure!(
                 targets.len() == 1 && (self.selector.host.is_some() || !is_used_elsewhere),
                 "{key} is in use on several hosts or by several users; choose with --claim, or with --host and --user"

@@ -118,6 +118,9 @@ impl Evidence {
     pub(super) fn weigh(self) -> Finding {
         match self {
             Self { unclear: Some(why), .. } => Finding::Unclear(why),
+            Self { ran: Some(_), did_not_run: true, .. } => Finding::Unclear(
+                "its records say both that it ran and that it did not, so one may be of another key; export one for each key",
+            ),
             Self { ran: Some(outcome), .. } => Finding::Ran(outcome),
             Self { other_scope: true, names_scope: false, .. } => Finding::Unclear(
                 "a record has its key with another `host` or `user`; if that column means something else, leave it out",

@@ -180,6 +180,13 @@ impl Args {
             _ if !had_ended => {
                 "this attempt had not ended when the doubts were listed; list and export again"
             }
+            Finding::DidNotRun if !is_plain(&claim.spelling) => {
+                return Some(Err(format!(
+                    "its key was sent as {}, so a search for the listed key can miss its run; look it up by hand, and use \
+                     `resolve`",
+                    escaped(&claim.spelling)
+                )));
+            }
             Finding::DidNotRun => match flaw {
                 Some(flaw) => flaw,
                 None => {
@@ -191,6 +198,12 @@ impl Args {
         };
         Some(Err(why.into()))
     }
+}
+
+/// Whether a backend holds the key as it is listed, but for one pair of quotes, however it parses and decodes the header.
+fn is_plain(spelling: &[u8]) -> bool {
+    let ([b'"', text @ .., b'"'] | text) = spelling;
+    text.iter().all(|byte| matches!(byte, b' '..=b'~') && !b"\"\\;".contains(byte))
 }
 
 /// A file's time moves in steps of a few milliseconds, so a script's two files can have the same. On some file systems a step is seconds.

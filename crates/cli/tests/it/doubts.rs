@@ -197,7 +197,8 @@ async fn an_earlier_attempts_row_frees_nothing_in_an_export_that_may_be_cut() {
     desk.refuses(&cut, LISTED, "--count").await;
     desk.refuses(&cut, &format!("{LISTED} --count 2"), "export it again").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&format!("{cut}{A},true\n"), LISTED).await.unwrap();
+    desk.refuses(&format!("{cut}{A},true\n"), &format!("{LISTED} --count 2"), "say both").await;
+    desk.reconcile(&format!("key,ran\n{A},true\n"), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Unstored { status: 200 });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use bstr::ByteSlice;
 use larkwire_ledger::{Ledger, Options, Payment, Reclaim, Status};
 use serde_json::{Value, json};
 
@@ -59,6 +60,37 @@ async fn a_key_that_the_export_has_made_into_another_is_not_freed() {
         desk.reconcile(&export, LISTED).await.unwrap();
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
     }
+}
+
+#[tokio::test]
+async fn a_key_that_a_search_for_its_listed_form_can_miss_is_freed_only_by_hand() {
+    let plain: [&[u8]; 2] = [b"%", br#""%""#];
+    let others: [&[u8]; 6] = [br#""%";v=1"#, b"%;v=1", br#""CORP\\%""#, br#""\"%\"""#, br#"%""#, b"%-\xe9"];
+    for form in plain.into_iter().chain(others) {
+        let sent = form.replace("%", A);
+        let desk = Desk::with_doubts(&[]).await;
+        desk.doubt(&attempt(HOST, &sent)).await;
+        let listed: Value = desk.list("").await.parse().unwrap();
+        let export = json!([{"key": listed["key"], "ran": false}]).to_string();
+        if plain.contains(&form) {
+            desk.reconcile(&export, LISTED).await.unwrap();
+        } else {
+            desk.refuses(&export, LISTED, "was sent as").await;
+            assert_eq!(desk.status(&sent).await, Status::InDoubt);
+            desk.run_with(["resolve", listed["key"].as_str().unwrap(), "--did-not-run"]).await.unwrap();
+        }
+        assert_eq!(desk.status(&sent).await, Status::Absent);
+    }
+}
+
+#[tokio::test]
+async fn records_that_contradict_each_other_settle_nothing() {
+    let desk = Desk::with_doubts(&[A]).await;
+    for (ran, flags) in [(true, ""), (false, LISTED)] {
+        let export = json!([{"key": A, "ran": ran}, {"key": A, "ran": !ran}]).to_string();
+        desk.refuses(&export, flags, "say both").await;
+    }
+    assert_eq!(desk.status(A).await, Status::InDoubt);
 }
 
 #[tokio::test]
@@ -163,8 +195,12 @@ async fn only_resolve_frees_or_replaces_a_stored_error_and_only_the_one_that_was
     desk.reconcile(&json!([{"key": A, "ran": false}]).to_string(), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Unstored { status: 503 });
     let (free, first) = (format!("resolve {A} --did-not-run"), id().await);
-    desk.run(&format!("{free} --dead-edge 7")).await.unwrap_err();
-    desk.run(&free).await.unwrap();
+    for unnamed in [&format!("resolve {A} --ran"), &free] {
+        assert!(desk.run(unnamed).await.unwrap_err().contains("--claim"));
+    }
+    desk.run(&format!("{free} --claim {first} --dead-edge 7")).await.unwrap_err();
+    assert_eq!(desk.status(A).await, Status::Unstored { status: 503 });
+    desk.run(&format!("{free} --claim {first}")).await.unwrap();
 
     fail().await;
     assert!(desk.run(&free).await.unwrap_err().contains("--claim"));
@@ -175,8 +211,12 @@ async fn only_resolve_frees_or_replaces_a_stored_error_and_only_the_one_that_was
     assert_eq!(desk.status(A).await, receipt("paid", false));
 
     desk.claim(&attempt("food.example", C)).await.complete_unstored(401).await.unwrap();
-    assert!(desk.run(&format!("resolve {C} --did-not-run")).await.unwrap_err().contains("--host"));
-    desk.run(&format!("resolve {C} --did-not-run --host food.example")).await.unwrap();
+    assert!(desk.run(&format!("resolve {C} --did-not-run")).await.unwrap_err().contains("--claim"));
+    let shown: Value =
+        desk.run(&format!("show {C} --host food.example --json")).await.unwrap().parse().unwrap();
+    desk.run(&format!("resolve {C} --did-not-run --claim {}", shown["claim"].as_str().unwrap()))
+        .await
+        .unwrap();
     assert_eq!(desk.status(C).await, RAN);
 }
 

@@ -120,7 +120,7 @@ async fn settle_many_doubts(shards: &[String]) {
 
     let json = serde_json::json!([
         {"key": key(2), "body": {"cents": 740}}, {"key": key(3), "ran": false},
-        {"key": key(4), "ran": false}, {"key": key(4), "ran": true},
+        {"key": key(4), "ran": true}, {"key": key(4), "ran": true},
         {"key": key(5), "host": "food.example"}, {"key": key(9)},
     ]);
     let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());

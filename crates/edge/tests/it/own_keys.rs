@@ -98,12 +98,20 @@ fn the_key_of_a_handle_that_does_not_say_is_the_apps_own() {
 
 #[tokio::test]
 async fn a_drawn_key_that_has_expired_does_not_run_again_without_its_handle() {
+    tokio::join!(send_an_expired_drawn_key(true), send_an_expired_drawn_key(false));
+}
+
+async fn send_an_expired_drawn_key(is_prepared: bool) {
     let backend = paying_backend();
     let site = Site::start(&format!("key_retention = '3s'\n{}", one_route(&[&backend.url], ""))).await;
     let mut keyed = payment();
     keyed.headers_mut().remove("idempotency-key");
     let client = site.client();
-    client.prepare(&mut keyed).await.unwrap();
+    if is_prepared {
+        client.prepare(&mut keyed).await.unwrap();
+    } else {
+        keyed.extensions_mut().insert(larkwire::client::Keyed);
+    }
     let response = client.send(keyed).await.unwrap();
     let key = response.extensions().get::<Handle>().unwrap().key().to_str().unwrap();
     let bare = || with(payment(), &[("idempotency-key", key)]);

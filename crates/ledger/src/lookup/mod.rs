@@ -82,7 +82,7 @@ impl<'a> Lookup<'a> {
         Ok(match look {
             Look::Empty(Status::Absent) => self.judge_other_logins().await?,
             Look::Empty(status) => status,
-            Look::Row { view, row, .. } => match rules::judge_row(&view, self.id, row, self.attempt, None)? {
+            Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None)? {
                 Finding::Status(status) => status,
                 Finding::InDoubt(_) => Status::InDoubt,
             },
@@ -146,7 +146,7 @@ impl<'a> Lookup<'a> {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Halt> {
-        match (rules::judge_row(&view, self.id, row, self.attempt, Some(payment))?, reclaim) {
+        match (self.judge_row(shard, &view, row, Some(payment))?, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
             // 0.4.0 did not note its terms, but took a claim over on no others.
             (Finding::InDoubt(doubt), Reclaim::InDoubt)
@@ -304,6 +304,17 @@ impl<'a> Lookup<'a> {
     fn holders(&self, route: Slot) -> impl Iterator<Item = usize> + use<> {
         let route = if Safeguard::LookBack.holds() { route } else { Slot { from: None, ..route } };
         route.holders()
+    }
+
+    fn judge_row(
+        &self,
+        shard: usize,
+        view: &View,
+        row: Row,
+        payment: Option<&Payment>,
+    ) -> Result<Finding, Error> {
+        let loss = rules::judge_loss(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view));
+        rules::judge_row(view, self.id, row, self.attempt, payment, loss)
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {

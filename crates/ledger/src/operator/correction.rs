@@ -59,11 +59,6 @@ impl Operator {
         self.stores.commit(shard, &[]).await?;
         if changed == 0 { Err(Error::Superseded.into()) } else { Ok(()) }
     }
-
-    /// As [`was_freed`](Self::was_freed), for the key of `error`.
-    pub async fn was_freed_before(&mut self, error: &StoredError) -> Result<bool, Error> {
-        self.has_note_of_freeing(error.address).await
-    }
 }
 
 fn hex(bytes: &[u8]) -> String {

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
+
 use crate::claimant::Claimant;
 use crate::clock::View;
 use crate::format1::{OldClaim, OldLock, OldResult};
@@ -38,6 +40,8 @@ pub enum Entry {
 pub struct Unsettled {
     /// The key, without quotes, and its scope. On a shared host it has no user.
     pub key: Key,
+    /// The key's text as the backend got it.
+    pub spelling: Bytes,
     /// The request's method and path.
     pub request: String,
     /// When it was claimed, by the claimant's clock.
@@ -56,7 +60,7 @@ pub struct Unsettled {
     heritage: Heritage,
 }
 
-/// A result with a status from 400 up, which was stored since any migration.
+/// A backend's result with a status from 400 up, which was stored since any migration.
 #[derive(Debug)]
 pub struct StoredError {
     pub(super) address: KeyId,
@@ -138,9 +142,10 @@ impl Entry {
             Row::Settled(_) if is_copy(&row)? => return Ok(None),
             Row::Settled(row) => row,
         };
-        let SettledRecord { status, response, .. } =
+        let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
-        let error = StoredError::of(id, row, status);
+        let error = (result.can_be_corrected() && !row.is_old).then_some(StoredError { address: id, row });
+        let SettledRecord { status, response, .. } = result;
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
         Ok(Some(Self::Settled {
             status,
@@ -173,10 +178,6 @@ pub(super) fn is_copy(row: &Row) -> Result<bool, Error> {
 }
 
 impl StoredError {
-    fn of(address: KeyId, row: Settled, status: u16) -> Option<Self> {
-        (status >= 400 && !row.is_old).then_some(Self { address, row })
-    }
-
     /// Tells it from an earlier or later result of the same key.
     pub fn id(&self) -> u64 {
         u64::from_be_bytes(*hash("result", [&self.row.record[..]]).first_chunk().expect("32 bytes"))
@@ -202,6 +203,7 @@ impl Unsettled {
         };
         Ok(Self {
             key: key.bare(),
+            spelling: Bytes::copy_from_slice(key.text()),
             request,
             claimed_at: SystemTime::UNIX_EPOCH + Duration::from_secs(claimed_at),
             claimant,

@@ -94,11 +94,7 @@ impl Operator {
 
     /// Whether an operator has freed `key`, or begun to, within the retention.
     pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
-        self.has_note_of_freeing(self.places(key)?.0).await
-    }
-
-    pub(super) async fn has_note_of_freeing(&mut self, id: KeyId) -> Result<bool, Error> {
-        let note = id.of_freeing();
+        let note = self.places(key)?.0.of_freeing();
         Ok(!self.read(&[Table::Results], |_| vec![note..=note]).await?.is_empty())
     }
 

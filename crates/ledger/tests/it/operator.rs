@@ -17,6 +17,7 @@ on_both_stores![
     an_edge_that_wakes_cannot_overwrite_an_operators_answer,
     an_edge_that_wakes_cannot_overwrite_a_takeover,
     a_stored_error_is_freed_or_replaced_once,
+    an_error_whose_correction_may_be_lost_is_no_answer,
     a_running_claim_cannot_be_settled,
     a_claim_that_changed_since_it_was_listed_is_left_alone,
     every_claim_is_listed_and_a_key_is_found_in_any_scope,
@@ -111,6 +112,34 @@ async fn a_stored_error_is_freed_or_replaced_once(location: &str) {
         earlier = Some(error);
     }
     assert!(matches!(operator.get(&key("a")).await, Ok(Some(Entry::Settled { error: None, .. }))));
+}
+
+async fn an_error_whose_correction_may_be_lost_is_no_answer(location: &str) {
+    let ledger = open(location).await;
+    let dated = stamped("dated", &ledger);
+    let undated = attempt("undated");
+    let declined = Status::Unstored { status: 402 };
+    for attempt in [&dated, &undated] {
+        claim(&ledger, attempt).await.complete_unstored(402).await.unwrap();
+        assert_eq!(refusal(&ledger, attempt).await, declined);
+    }
+    let mut operator = Operator::after_restore(location, &[]).await.unwrap();
+    for (attempt, status) in [(&dated, Status::WrongLedger), (&undated, Status::MayBeLost)] {
+        assert_eq!(refusal(&ledger, attempt).await, status);
+        assert_eq!(ledger.status(attempt).await, Ok(status));
+    }
+
+    let later = stamped("later", &ledger);
+    claim(&ledger, &later).await.complete_unstored(402).await.unwrap();
+    let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&dated.key).await else {
+        panic!()
+    };
+    operator.correct(&error, Resolution::RanUnstored(402)).await.unwrap();
+    assert!(matches!(operator.get(&dated.key).await, Ok(Some(Entry::Settled { error: None, .. }))));
+    operator.accept_loss().await.unwrap();
+    for attempt in [&later, &dated, &undated] {
+        assert_eq!(refusal(&ledger, attempt).await, declined);
+    }
 }
 
 async fn a_running_claim_cannot_be_settled(location: &str) {

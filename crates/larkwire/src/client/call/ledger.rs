@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use larkwire_runtime::payment::drawn_at;
+
 use super::Call;
 use crate::client::link::Link;
 use crate::client::payments::{self, Ledger, Question};
 use crate::client::retry::{Failure, Remedy, left_behind};
 use crate::client::worth::Keeper;
-use crate::payment::Handle;
+use crate::payment::{Handle, Stamp};
 use crate::{Error, ErrorKind, Outcome};
 
 impl Call {
@@ -19,7 +21,7 @@ impl Call {
             // It goes once, with only its key.
             Ledger::NotKnown(_) | Ledger::Absent => None,
         };
-        if self.should_redraw(link) {
+        if self.should_redraw(link) || stamp.is_some_and(|stamp| self.should_date_key(stamp)) {
             self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
         } else if self.may_restamp() {
             self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
@@ -54,6 +56,13 @@ impl Call {
         let is_shut_out =
             |handle: &Handle| payments::open_slots(link).is_some_and(|open| !open.take(handle.key()));
         self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
+    }
+
+    /// A key that was drawn before its stamp was known could run again once it has expired.
+    fn should_date_key(&self, stamp: Stamp) -> bool {
+        let lacks_date =
+            |handle: &Handle| drawn_at(handle.key().as_bytes()).is_none_or(|time| time > stamp.time);
+        self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(lacks_date)
     }
 
     pub(super) fn keeper(&self) -> Keeper {
