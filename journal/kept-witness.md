@@ -28,6 +28,8 @@ Three first versions were wrong, as we found by reasoning before they ran:
 
 An heir asks for the offer before it opens the ledger. Otherwise it would write a witness of the copy that it is about to refuse.
 
+An outside test then broke two of those repairs (F1135 to F1137, F1140). A witness of another location now never declares a loss, and only a dated announcement ends a witness.
+
 ## Reading a run on PostgreSQL
 
 The stored function is part of the format, and reads no run. A plain query follows the commit instead. Gatherers need a new operation for that, so both ends now

@@ -14,6 +14,8 @@ use crate::{Error, Key, random};
 /// How many slots the keys hash to, whatever the number of shards.
 pub const SLOTS: usize = 1024;
 pub(crate) const MAX_SHARDS: usize = 64;
+/// The bits of a term that hold a version, which is in milliseconds. They last until 2109.
+const VERSION_BITS: i64 = (1 << 42) - 1;
 
 /// It is stored in postcard's wire format, so a change to these types needs a new [`FORMAT`](crate::store::FORMAT).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,9 +180,17 @@ impl Charter {
         self.shards.get(shard).is_some_and(|seat| seat.identity == identity)
     }
 
-    /// Whether it was a command that gave the shard's store that identity, and no edge.
+    /// Whether a command has announced the loss of a store with that identity. Edges that were running find the same loss
+    /// afterwards, and change the identity again.
     pub(crate) fn has_announced(&self, shard: usize, identity: i64) -> bool {
-        self.shards.get(shard).is_some_and(|seat| seat.term == identity)
+        self.shards
+            .get(shard)
+            .is_some_and(|seat| seat.term == identity || seat.announced_in() == self.version)
+    }
+
+    /// Whether a command has announced a loss at `shard` after `time`.
+    pub(crate) fn has_announced_since(&self, shard: usize, time: i64) -> bool {
+        self.shards.get(shard).is_some_and(|seat| (time + 1..=self.version).contains(&seat.announced_in()))
     }
 
     /// How many slots each shard is the home of.
@@ -225,6 +235,16 @@ impl Slot {
 }
 
 impl Seat {
+    /// A term for the charter of that `version`, which announces a loss. The format has no other room for that date.
+    pub(crate) fn term_in(version: i64) -> i64 {
+        random::identity() & !VERSION_BITS | version & VERSION_BITS
+    }
+
+    /// The version that last announced a loss here. Without one, it is random over 139 years.
+    fn announced_in(self) -> i64 {
+        self.term & VERSION_BITS
+    }
+
     pub(crate) fn new(identity: i64) -> Self {
         Self { term: identity, identity, has_slots: false }
     }

@@ -3,12 +3,12 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::layout::Layout;
-use crate::charter::{Charter, Membership, PerUser, host_name};
+use crate::charter::{Charter, Membership, PerUser, Seat, host_name};
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
-use crate::{Error, random, record};
+use crate::{Error, record};
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
@@ -144,12 +144,20 @@ impl Stores {
     }
 
     /// Makes `charter` the next version, on every shard. The caller has made sure that each store belongs in its place.
-    pub(crate) async fn change(&mut self, mut charter: Charter) -> Result<(), Error> {
+    pub(crate) async fn change(&mut self, charter: Charter) -> Result<(), Error> {
+        self.change_to(self.next_version(&charter), charter).await
+    }
+
+    fn next_version(&self, charter: &Charter) -> i64 {
+        (charter.version + 1).max(self.view(0).wall)
+    }
+
+    async fn change_to(&mut self, version: i64, mut charter: Charter) -> Result<(), Error> {
         charter.check_all_listed(self.sessions.len())?;
         for (seat, seen) in charter.shards.iter_mut().zip(&self.seen) {
             seat.identity = seen.view.identity;
         }
-        charter.version = (charter.version + 1).max(self.view(0).wall);
+        charter.version = version;
         self.charter = Some(charter);
         self.publish().await
     }
@@ -187,14 +195,15 @@ impl Stores {
                 self.commit(shard, &[Op::DeclareLoss { identity: self.view(shard).identity }]).await?;
             }
         }
+        let version = self.next_version(&charter);
         for &shard in shards {
             self.sessions[shard].check_intact()?;
-            let identity = random::identity();
+            let identity = Seat::term_in(version);
             self.commit(shard, &[Op::DeclareLoss { identity }]).await?;
             self.bring_in_step(shard, now).await?;
             charter.shards[shard].term = identity;
         }
-        self.change(charter).await
+        self.change_to(version, charter).await
     }
 
     /// First the host stops taking keys, on every shard. Only then can the lack of a note show that it never had one.

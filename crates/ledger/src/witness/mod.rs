@@ -33,6 +33,8 @@ pub(crate) struct Witness {
     batch: Mark,
     /// The store's clock.
     heard: i64,
+    /// That of its machine.
+    wall: i64,
 }
 
 impl Witness {
@@ -56,6 +58,7 @@ impl Witness {
             history,
             batch: seen.batch,
             heard: seen.view.clock.now,
+            wall: seen.view.wall,
         })
     }
 }

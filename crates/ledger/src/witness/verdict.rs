@@ -30,12 +30,18 @@ impl<'a> Hearing<'a> {
         let mut verdict = Verdict::Sound;
         for &witness in self.missing {
             if witness.ledger != self.member.charter.name {
+                // An operator has put this ledger in that one's place.
+                if witness.place == self.place
+                    && self.member.charter.has_announced_since(self.member.index, witness.wall)
+                {
+                    continue;
+                }
                 return Verdict::AnotherLedger(witness);
             }
             if self.has_lapsed(witness) || self.is_answered(witness) {
                 continue;
             }
-            if witness.place != self.place && witness.identity != self.view.identity {
+            if witness.place != self.place {
                 return Verdict::Forked(witness);
             }
             if Safeguard::KeptWitness.holds() {
@@ -47,26 +53,18 @@ impl<'a> Hearing<'a> {
 
     fn has_lapsed(&self, witness: &Witness) -> bool {
         let charter = &self.member.charter;
-        // Any command that is run on a backup writes a later charter, with an identity of the past.
-        let is_seated_anew = charter.version > witness.version
+        // A later charter alone shows nothing, since any command that is run on a backup writes one.
+        let is_seated_anew = charter.has_announced_since(witness.shard, witness.version)
             && !witness.history.iter().any(|&identity| charter.seats(witness.shard, identity));
         // A run's row can be dated a little before the clock that its batch saw.
         let may_be_expired = witness.heard - MAX_LEAD < self.view.clock.horizon - RUN_LIFE;
         is_seated_anew || may_be_expired
     }
 
-    /// Whether a witness that holds shows that the two histories have been told apart already.
+    /// Whether a witness that holds shows that the store has given up that one's identity already.
     fn is_answered(&self, witness: &Witness) -> bool {
-        let follows = |later: &Witness, earlier: &Witness| {
-            later.identity != earlier.identity && later.history.contains(&earlier.identity)
-        };
-        self.held.iter().any(|held| {
-            // An edge strayed to a copy, which took neither undated keys nor this store's stamps.
-            let has_strayed = held.place == self.place
-                && witness.place != self.place
-                && witness.is_lost
-                && follows(witness, held);
-            follows(held, witness) || has_strayed
-        })
+        self.held
+            .iter()
+            .any(|held| held.identity != witness.identity && held.history.contains(&witness.identity))
     }
 }

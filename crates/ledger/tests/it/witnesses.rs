@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::simulation::Simulated;
-use larkwire_ledger::{Error, Growth, Ledger, Reclaim, Start, Status, WitnessFolder};
+use larkwire_ledger::{Attempt, Error, Growth, Ledger, Reclaim, Start, Status, WitnessFolder};
 use larkwire_runtime::payment::Slots;
 use tempfile::TempDir;
 
@@ -330,6 +330,61 @@ async fn an_undated_key_runs_once_among_live_copies_on_two_machines() {
 }
 
 #[tokio::test]
+async fn a_trial_on_a_copy_leaves_the_sound_ledger_unmarked() {
+    let (machine, (_a, live), (_b, copy)) = (Machine::new(), sqlite_file(), sqlite_file());
+    init(&live).await;
+    fs::copy(&live, &copy).unwrap();
+    machine.start(&copy).await.close().await.unwrap();
+    let edge = machine.start(&live).await;
+    assert!(refutation(&edge).await.contains(&copy));
+    machine.folder().discard(&copy).unwrap();
+    until_status(&edge, &attempt("new"), Status::Absent).await;
+}
+
+#[tokio::test]
+async fn a_command_on_a_backup_of_an_unwitnessed_identity_does_not_hide_its_loss() {
+    let store = Store::sqlite();
+    let (machine, location) = ledger_on(&store).await;
+    store.back_up();
+    Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
+    machine.pay(&location, "lost").await;
+    store.restore();
+    Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
+    assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
+}
+
+#[tokio::test]
+async fn another_ledger_takes_a_lost_ones_place_once_the_loss_is_announced() {
+    let (machine, (_a, path), (_b, other)) = (Machine::new(), sqlite_file(), sqlite_file());
+    init(&other).await;
+    Operator::after_restore(&other, &[]).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    machine.pay(&path, "lost").await;
+    fs::rename(&other, &path).unwrap();
+    let edge = machine.start(&path).await;
+    assert!(refutation(&edge).await.contains("another ledger"));
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    Operator::after_restore(&path, &[]).await.unwrap();
+    until_status(&edge, &many("lost")[0], Status::MayBeLost).await;
+}
+
+#[tokio::test]
+async fn an_announced_loss_that_an_edge_finds_again_stays_on_its_shard() {
+    let stores = Simulated::new(2);
+    init(&stores.location()).await;
+    let ways = stores.from_afar(|_| Duration::ZERO, Duration::ZERO);
+    let edge = open(&ways.location()).await;
+    let cut = ways.stall(1).await;
+    stores.with_database(1, |db| db.execute_batch("DELETE FROM runs")).unwrap();
+    Operator::after_restore(&stores.location(), &[1]).await.unwrap();
+    drop(cut);
+    edge.flush().await.unwrap();
+    let mut on_the_other = many("any").into_iter().filter(|it| Slots::of(it.key.text()) < 512);
+    pay(&edge, &on_the_other.next().unwrap()).await;
+    pay(&edge, &Attempt { stamp: edge.stamp(), ..on_the_other.next().unwrap() }).await;
+}
+
+#[tokio::test]
 async fn a_deleted_file_is_made_anew_only_once_its_witness_is_discarded() {
     let (machine, (_folder, path)) = (Machine::new(), sqlite_file());
     machine.pay(&path, "paid").await;
@@ -369,6 +424,8 @@ async fn a_file_that_is_moved_whole_pays_and_one_without_its_log_runs_nothing_ag
     // All that follows is in the log.
     fs::copy(&second, &third).unwrap();
     machine.pay(&second, "late").await;
+    assert!(refutation(&machine.start(&third).await).await.contains("lacks commits"));
+    Operator::after_restore(&third, &[]).await.unwrap();
     assert_eq!(refusal(&machine.start(&third).await, &many("late")[0]).await, Status::MayBeLost);
 }
 
@@ -378,11 +435,13 @@ async fn an_edge_that_strayed_to_a_backup_does_not_shut_out_the_live_ledger() {
     machine.pay(&live, "early").await;
     fs::copy(&live, &backup).unwrap();
     machine.pay(&live, "late").await;
-    let stray = machine.start(&backup).await;
-    assert!(stray.has_lost_commits());
+    refutation(&machine.start(&backup).await).await;
     machine.pay(&live, "afterwards").await;
 
-    // Once the backup takes every key, either could be the ledger.
+    // Once an operator has seated the backup, either could be the ledger.
+    Operator::after_restore(&backup, &[]).await.unwrap();
+    let stray = machine.start(&backup).await;
+    assert!(stray.has_lost_commits());
     accept_loss(&backup).await;
     until_status(&stray, &attempt("there"), Status::Absent).await;
     pay(&stray, &attempt("there")).await;

@@ -56,7 +56,7 @@ async fn a_killed_edges_payments_run_again_only_once_its_witness_is_discarded() 
     assert_eq!(pay(&site, "/ride").await, 200);
     edge.kill().await.unwrap();
     fs::rename(site.stage.file("ledger.db"), site.stage.file("moved.db")).unwrap();
-    for (settings, status) in [("ledger = 'moved.db'", 412), ("", 503)] {
+    for (settings, status) in [("ledger = 'moved.db'", 503), ("", 503)] {
         let mut edge = site.take_over("restarted", settings).await.unwrap();
         assert_eq!(pay(&site, "/ride").await, status);
         assert!(edge.terminate().await.unwrap().success());
