@@ -88,7 +88,7 @@ impl Ledger {
     /// What this process has seen committed, for [an heir](Start::elder). It waits up to `patience` for one more batch,
     /// which no earlier copy of a store can have.
     pub async fn testimony(&self, patience: Duration) -> Vec<Vec<u8>> {
-        let working = self.shards.drivers.iter().filter(|driver| driver.reach().is_some());
+        let working = self.shards.drivers.iter().filter(|driver| driver.check().is_ok());
         let _ = timeout(patience, join_all(working.map(Driver::flush))).await;
         self.shards.drivers.iter().flat_map(|driver| driver.testimony.records()).collect()
     }

@@ -20,8 +20,8 @@ use crate::running::Running;
 
 /// How long an heir has from its hello until it is ready.
 const HEIR_LIMIT: Duration = Duration::from_secs(30);
-/// How long an offer waits for a slow ledger.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long an offer waits for a slow ledger. A shard that takes longer counts as down, so the heir need not reach it.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(5);
 /// How often an heir that is not yet ready may be told that a shard has come or gone.
 const NEWS_GAP: Duration = Duration::from_millis(500);
 const STOPPING: &str = "it is stopping. Start this one when it has exited";

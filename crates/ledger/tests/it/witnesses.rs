@@ -303,6 +303,7 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
     primary.crash();
     standby.admin().await.batch_execute("SELECT pg_promote()").await.unwrap();
     standby.admin().await.batch_execute("DROP SCHEMA larkwire_standby").await.unwrap();
+    connect(&standby.url()).await.batch_execute("DROP SCHEMA IF EXISTS larkwire_standby").await.unwrap();
     machine.pay(&standby.url(), "promoted").await;
 }
 
