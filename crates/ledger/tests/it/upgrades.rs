@@ -151,8 +151,8 @@ async fn no_patroni_stays_in_a_shard_of_another_release() {
     run.check().await;
 }
 
-/// Upgrades a shard and stops it. The second node has a disk with other WAL under the live timeline's number.
-async fn stop_with_a_twin_timeline() -> (Run, [String; 3]) {
+/// Upgrades a shard. The second node's saved disk has other WAL under the live timeline's number.
+async fn upgrade_with_a_twin_timeline() -> (Run, [String; 3]) {
     let run = Run::on_release(V0_2_0, &[]).await;
     let [primary, unheard, third] = run.roles().await;
     // It is promoted, and crashes before any other node hears of that.
@@ -174,10 +174,54 @@ async fn stop_with_a_twin_timeline() -> (Run, [String; 3]) {
     for node in [&primary, &unheard] {
         assert!(run.log_of(node).contains("selected new timeline ID: 2"));
     }
+    (run, [primary, unheard, third])
+}
 
+/// Stops that shard, and gives the second node its saved disk.
+async fn stop_with_a_twin_timeline() -> (Run, [String; 3]) {
+    let (run, [primary, unheard, third]) = upgrade_with_a_twin_timeline().await;
     run.lose(&NODES).await;
     run.cluster(&["restore", &unheard]).await;
     (run, [primary, unheard, third])
+}
+
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
+#[should_panic(expected = "known bug F1163")]
+async fn a_running_standby_keeps_its_wal_when_a_candidate_has_an_abandoned_timeline() {
+    const WAL_FILE: usize = 16 << 20;
+    let (run, [primary, unheard, third]) = upgrade_with_a_twin_timeline().await;
+    run.until_healthy().await;
+    // From here on, only the third node can confirm a commit.
+    run.survive(&["kill", &unheard]).await;
+
+    // Its Patroni misses the race for the key. Its server runs on, with the gate open.
+    let patroni = pause(run.process("patroni", &third).as_raw());
+    run.lose(&[&primary]).await;
+    run.cluster(&["restore", &unheard]).await;
+    let candidate = run.first_to_log("counts as none");
+    run.cluster(&["start", &unheard]).await;
+    assert_eq!(candidate.await, unheard);
+
+    let last_byte = "SELECT (pg_last_wal_replay_lsn() - '0/1')::int8";
+    let last_byte: i64 = run.admin(&third).await.query_one(last_byte, &[]).await.unwrap().get(0);
+    let (number, offset) = (last_byte as usize / WAL_FILE, last_byte as usize % WAL_FILE);
+    let file = run.file(&third, &format!("disk/data/pg_wal/00000002{number:016X}"));
+    let replayed = || fs::read(&file).unwrap()[..=offset].to_vec();
+    let before = replayed();
+
+    drop(patroni);
+    let resumed = Instant::now();
+    while resumed.elapsed() < PATIENT {
+        if replayed() != before {
+            // A panic would leave its disks behind.
+            drop(run);
+            panic!("known bug F1163: WAL that the standby had replayed has been overwritten");
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+    run.survive(&["start", &primary]).await;
+    run.check().await;
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-# A starting node streamed from a candidate with an abandoned timeline
+# F1163: A standby streamed from a candidate with an abandoned timeline
 
 A test of upgrades failed once. A disk from before the upgrade held the key, with other WAL under the live timeline's number.
 Both other nodes were turned to it and streamed. That overwrote their last WAL file, confirmed commits included, and the winner never started again.
@@ -9,4 +9,5 @@ Both other nodes were turned to it and streamed. That overwrote their last WAL f
 
 **Test.** `upgrades::a_starting_node_streams_nothing_from_a_candidate_with_an_abandoned_timeline`.
 
-**Left.** A gate that is open already stays so when such a disk takes the key, and `launch.py` does not ask. By reading, either can do the same harm.
+**Left.** A gate that is open already stays so when such a disk takes the key, and `launch.py` does not ask.
+`upgrades::a_running_standby_keeps_its_wal_when_a_candidate_has_an_abandoned_timeline` shows the first on a real cluster, and is expected to panic: WAL that the standby had replayed changes on its disk. The second is known only by reading.
