@@ -143,7 +143,7 @@ async fn a_read_that_a_header_turns_into_a_write_removes_its_url() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1150")]
+#[should_panic(expected = "known bug F1164")]
 async fn a_stream_that_is_cancelled_before_its_refusal_keeps_no_url_out_of_the_cache() {
     let mut rig = Rig::start().await;
     let write = rig.0.open(request("PUT", "/t", &[("larkwire-stream", "?1")], ()));
@@ -154,5 +154,5 @@ async fn a_stream_that_is_cancelled_before_its_refusal_keeps_no_url_out_of_the_c
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     rig.miss("/t", &[], PUBLIC, "tile").await;
     rig.1.always("fetched again");
-    assert_eq!(rig.0.ask(get("/t")).await.body, "tile", "known bug F1150");
+    assert_eq!(rig.0.ask(get("/t")).await.body, "tile", "known bug F1164");
 }

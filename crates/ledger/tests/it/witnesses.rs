@@ -308,7 +308,7 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug J70")]
+#[should_panic(expected = "known bug F1165")]
 async fn a_rollback_that_takes_every_witness_along_runs_nothing_again() {
     let store = Store::sqlite();
     let (machine, location) = ledger_on(&store).await;
@@ -316,18 +316,18 @@ async fn a_rollback_that_takes_every_witness_along_runs_nothing_again() {
     machine.pay(&location, "lost").await;
     store.restore();
     let status = Machine::new().start(&location).await.status(&many("lost")[0]).await;
-    assert_ne!(status, Ok(Status::Absent), "known bug J70");
+    assert_ne!(status, Ok(Status::Absent), "known bug F1165");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug J2")]
+#[should_panic(expected = "known bug F1166")]
 async fn an_undated_key_runs_once_among_live_copies_on_two_machines() {
     let [(_a, original), (_b, copy)] = [(); 2].map(|()| sqlite_file());
     init(&original).await;
     fs::copy(&original, &copy).unwrap();
     Machine::new().pay(&original, "paid").await;
     let status = Machine::new().start(&copy).await.status(&many("paid")[0]).await;
-    assert_ne!(status, Ok(Status::Absent), "known bug J2");
+    assert_ne!(status, Ok(Status::Absent), "known bug F1166");
 }
 
 #[tokio::test]
