@@ -281,3 +281,21 @@ async fn a_long_silence_fails_only_the_requests_that_have_waited_the_limit() {
     late.await.unwrap().unwrap();
     assert_eq!((phone.client.stats().dials, world.seen().len()), (1, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_has_stalled_before_is_kept_through_a_longer_stall_within_the_silence_limit() {
+    let world = world(1, LinkSpec::clean(), 0);
+    let phone = world.phone_of([0], |builder| match crate::SILENCE_LIMIT {
+        Some(_) => builder.silence_limit(16 * SECOND),
+        None => builder,
+    });
+    phone.client.connect().await.unwrap();
+    for stall_ms in [2000, 14_000] {
+        phone.radio.set_in_tunnel(true);
+        let waiting = phone.fetch(get());
+        pass(stall_ms).await;
+        phone.radio.set_in_tunnel(false);
+        waiting.await.unwrap().unwrap();
+    }
+    assert_eq!(phone.client.stats().dials, 1);
+}

@@ -215,3 +215,15 @@ async fn a_name_is_held_until_the_end_of_its_response() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_whose_route_declares_a_stream_gets_its_head_at_once() {
+    let world = World::new(1, async |_, _| {
+        let head = http::Response::builder().header("larkwire-stream", "?1");
+        head.body(crate::world::trickle(["line"; 8], 1000)).unwrap()
+    });
+    let phone = world.connected_phone().await;
+    let sent = tokio::time::timeout(Duration::from_secs(4), phone.client.send(position(&phone, 1)));
+    let response = sent.await.expect("the head is held").unwrap();
+    assert_eq!(response.into_body().bytes(100).await.unwrap().len(), 32);
+}

@@ -147,3 +147,21 @@ async fn an_edge_retires_the_connection_of_a_phone_that_it_cannot_tell_of_a_stal
         assert_eq!(connection.is_going_away(), is_retired);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_only_ever_refused_is_not_processed_wherever_its_deadline_falls() {
+    for (status, reason) in [(429, "rate_limited"), (503, "ledger_down")] {
+        let mut world = unavailable(status, reason);
+        world.link.rtt = Duration::from_millis(300);
+        let phone = world.connected_phone().await;
+        let calls = (0..60).map(|n| {
+            let mut request = if n % 2 == 0 { post() } else { unkeyed_post() };
+            let head = Duration::from_millis(12_000 + 70 * n);
+            request.extensions_mut().insert(larkwire::Timeouts { head, ..Default::default() });
+            phone.fetch(request)
+        });
+        for ended in futures_util::future::join_all(calls).await {
+            assert_eq!(ended.unwrap().unwrap_err().outcome(), Outcome::NotProcessed, "{reason}");
+        }
+    }
+}

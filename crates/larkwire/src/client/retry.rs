@@ -36,7 +36,7 @@ pub(super) enum Remedy {
     None,
     /// Try at once, on whatever link there is.
     Resend,
-    /// A server that works has retired its connection before this had its turn. Try the next, however many it takes.
+    /// The connection was retired before this had its turn, so this did it no harm. Try the next, however many it takes.
     Requeue,
     /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
     BackOff(Duration),
@@ -53,7 +53,7 @@ impl Failure {
         let remedy = match (error.kind(), link.takes_requests()) {
             (ErrorKind::Rejected, true) => Remedy::Shed,
             (ErrorKind::Rejected | ErrorKind::ConnectionLost, false)
-                if error.outcome() == Outcome::NotProcessed && link.has_served() =>
+                if error.outcome() == Outcome::NotProcessed =>
             {
                 Remedy::Requeue
             }
@@ -120,7 +120,7 @@ impl RetryPolicy {
                 return Some(if self.requeues <= MAX_LOST_LINKS {
                     Duration::ZERO
                 } else {
-                    jittered(REFUSAL_PAUSES[0])
+                    jittered(doubled(REFUSAL_PAUSES, (self.requeues / MAX_LOST_LINKS - 1) as u32))
                 });
             }
             Remedy::AskAgain(at_least) => return Some(at_least + jittered(REFUSAL_PAUSES[0])),

@@ -122,12 +122,13 @@ impl Write {
     }
 
     fn wait_for(self, response: &Response<Body>) -> Wait {
-        if self.is_latest && !self.is_stream && !semantics::is_stream(response.headers()) {
+        let is_stream = self.is_stream || whole_writes::declares_stream(response.headers());
+        if self.is_latest && !is_stream {
             // A backend may write its head before it acts, and the next value must not overtake that.
             Wait::End
         } else if !semantics::is_success(response.status()) || response.headers().get(UPLOAD) == Some(&OVER) {
             Wait::Nothing
-        } else if !self.is_stream && !whole_writes::declares_stream(response.headers()) {
+        } else if !is_stream {
             Wait::End
         } else if self.is_in_memory && (self.has_key || !self.is_stream) {
             Wait::Upload

@@ -159,3 +159,39 @@ async fn late_answers_to_cancelled_reads_fail_no_write() {
     assert!(tiles.is_err());
     write.unwrap();
 }
+
+#[tokio::test]
+async fn queued_requests_outlast_graceful_closes_that_come_before_any_response() {
+    let (client, url) = start(b"h2", async |stream| {
+        let mut connection =
+            h2::server::Builder::new().max_concurrent_streams(1).handshake::<_, Bytes>(stream).await.ok()?;
+        loop {
+            let (_, mut respond) = connection.accept().await?.ok()?;
+            connection.graceful_shutdown();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(100)).await;
+                respond.send_response(Response::new(()), true).ok()
+            });
+        }
+    })
+    .await;
+    for answer in futures_util::future::join_all((0..16).map(|_| fetch(&client, post(&url, 0)))).await {
+        answer.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_payment_is_prepared_at_a_server_that_takes_options_for_an_error() {
+    let (client, url) = start(b"h2", move |stream| async move {
+        let mut connection = h2::server::handshake(stream).await.ok()?;
+        loop {
+            let (request, mut respond) = connection.accept().await?.ok()?;
+            let status: u16 = if request.method() == "OPTIONS" { 400 } else { 200 };
+            respond.send_response(Response::builder().status(status).body(()).ok()?, true).ok()?;
+        }
+    })
+    .await;
+    let mut payment = post(&url, 0);
+    assert!(client.prepare(&mut payment).await.unwrap().stamp().is_none());
+    assert_eq!(client.send(payment).await.unwrap().status(), 200);
+}

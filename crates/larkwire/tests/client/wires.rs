@@ -150,8 +150,12 @@ async fn seen_on_each_wire(adjust: impl Fn(&mut Request<Body>)) -> Vec<Bytes> {
         let authority = request.uri().authority().map(|authority| authority.as_str()).or(host).unwrap();
         let names = [payment::KEY, payment::SECRET, payment::STAMP, HeaderName::from_static("connection")];
         let present = names.map(|name| request.headers().contains_key(name));
-        let marked = Response::builder().header("larkwire-upload", "over");
-        marked.body(format!("{authority} {present:?}").into()).unwrap()
+        let mut head = Response::builder();
+        // The HTTP/1.1 server stands for a proxy, which passes on its edge's mark.
+        if request.version() == Version::HTTP_11 {
+            head = head.header("larkwire-upload", "over");
+        }
+        head.body(format!("{authority} {present:?}").into()).unwrap()
     };
     let site = Site::new();
     let server = site.serve_with(describe);
@@ -543,4 +547,18 @@ async fn a_verdict_counts_only_from_a_named_edge_or_a_server_with_a_ledger() {
         assert_eq!(runs.load(SeqCst), 1);
         assert_eq!(client.send(order(&edge)).await.unwrap_err().outcome(), Outcome::NotProcessed);
     }
+}
+
+#[tokio::test]
+async fn an_unmarked_success_from_a_named_server_that_is_not_larkwire_settles_no_payment() {
+    let site = Site::new();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let page = async |_: Request<Body>| Response::new(Body::from("back soon"));
+    let proxy = site.serve_http1_on(listener, site.acceptor(&[]), page);
+    let client = site.over(Version::HTTP_11, proxy).build().unwrap();
+    let mut request = post("/pay", "12.50");
+    let handle = client.prepare(&mut request).await.unwrap();
+    request.extensions_mut().insert(Timeouts { head: Duration::from_secs(5), ..Default::default() });
+    let error = client.send(request).await.unwrap_err();
+    assert_eq!((error.outcome(), error.handle()), (Outcome::OutcomeUnknown, Some(&handle)));
 }

@@ -73,6 +73,13 @@ impl Call {
         }
     }
 
+    /// Where nothing speaks of an edge, 400 is how some servers answer any OPTIONS, and asking again would not help.
+    pub(super) fn is_a_plain_servers_answer(&self, link: &Link, failure: &Failure) -> bool {
+        !self.is_for_an_edge()
+            && !link.has_ledger()
+            && failure.error.status() == Some(http::StatusCode::BAD_REQUEST)
+    }
+
     fn is_for_an_edge(&self) -> bool {
         self.route.context.has_edges && !self.route.context.may_name_plain_servers
     }

@@ -284,6 +284,7 @@ impl Call {
             let stamp = match self.ledger_of(&link, true).await {
                 Ok(Ledger::Kept(stamp)) => Some(stamp),
                 Ok(Ledger::Absent) => None,
+                Ok(Ledger::NotKnown(failure)) if self.is_a_plain_servers_answer(&link, &failure) => None,
                 Ok(Ledger::NotKnown(failure)) | Err(failure) => {
                     self.recover(&link, failure).await?;
                     continue;
@@ -549,7 +550,9 @@ impl Call {
                 return self.wait_out_overload(link).await.then_some(()).ok_or_else(|| self.fail(error));
             }
         }
-        let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
+        let is_refused = !self.may_have_run() && pause != Some(Duration::ZERO);
+        let limit = if is_refused { self.last_departure(link) } else { self.deadline };
+        let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < limit) else {
             return Err(self.fail(error));
         };
         tracing::debug!(%error, ?pause, "sending a request again");
@@ -578,8 +581,12 @@ impl Call {
         Ok(())
     }
 
-    /// With no quick retry left, waits for its turn, or for those of others to find a better edge. It gives up a little
-    /// before its deadline, since an attempt that met that would end in doubt.
+    /// A refused request gives up a little before its deadline, since an attempt that met that would end in doubt.
+    fn last_departure(&self, link: &Link) -> Instant {
+        self.deadline - DETOUR_TIMEOUT.min(self.timeouts.head / 4).max(2 * link.vitals().hearing.rtt)
+    }
+
+    /// With no quick retry left, waits for its turn, or for those of others to find a better edge.
     async fn wait_out_overload(&mut self, overloaded: &Link) -> bool {
         let was_on_detour = self.detour.take().is_some();
         self.waiting_since = None;
@@ -589,7 +596,7 @@ impl Call {
                 () = self.route.shed.line(self.profile).turn() => {}
             }
         };
-        timeout_at(self.deadline - DETOUR_TIMEOUT.min(self.timeouts.head / 4), chance).await.is_ok()
+        timeout_at(self.last_departure(overloaded), chance).await.is_ok()
     }
 
     fn is_timed_by_caller(&self) -> bool {
