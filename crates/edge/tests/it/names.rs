@@ -7,8 +7,8 @@ use std::time::Duration;
 use std::{env, fs};
 
 use hickory_resolver::proto::op::{Message, ResponseCode};
-use hickory_resolver::proto::rr::rdata::{CNAME, SRV};
-use hickory_resolver::proto::rr::{RData, Record, RecordType};
+use hickory_resolver::proto::rr::rdata::{CNAME, NS, SRV};
+use hickory_resolver::proto::rr::{Name, RData, Record, RecordType};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UdpSocket};
@@ -43,7 +43,7 @@ fn on_machine(resolv_conf: &str, hosts: &[u8]) -> bool {
 }
 
 /// A DNS server. Each line of its zone is a name and an address, an alias, `srv:TARGET`, `SERVFAIL`, `SERVFAIL-A` or
-/// `REFUSED`. With a line `DROP-AAAA`, it answers no such question.
+/// `REFUSED`. With a line `DROP-AAAA`, it answers no such question. `SLOW-A` delays those for A, and `REFER` refers to the root.
 #[derive(Clone)]
 struct Dns(Arc<Mutex<String>>);
 
@@ -73,6 +73,8 @@ impl Dns {
                 reply.truncate(512);
                 reply[2] |= 2;
             }
+            let is_slow = kind == RecordType::A && self.0.lock().contains("SLOW-A");
+            let delay = if is_slow { Duration::from_millis(800) } else { delay };
             let socket = socket.clone();
             tokio::spawn(async move {
                 sleep(delay).await;
@@ -98,9 +100,20 @@ impl Dns {
     fn reply(&self, packet: &[u8]) -> Vec<u8> {
         let mut reply = Message::from_vec(packet).unwrap().into_response();
         let question = reply.queries[0].clone();
+        if self.0.lock().contains("REFER") {
+            let server = RData::NS(NS("a.root.test.".parse().unwrap()));
+            reply.authorities.push(Record::from_rdata(Name::root(), 1, server));
+            return reply.to_vec().unwrap();
+        }
         reply.metadata.recursion_available = true;
         reply.metadata.response_code = ResponseCode::NXDomain;
         let owner = format!("{} ", question.name().to_ascii().trim_end_matches('.'));
+        let once = format!("DENY-ONCE {owner}");
+        if question.query_type() == RecordType::A && self.0.lock().contains(&once) {
+            let zone = self.0.lock().replace(&once, "");
+            self.set(&zone);
+            return reply.to_vec().unwrap();
+        }
         for value in self.0.lock().lines().filter_map(|line| line.strip_prefix(&owner)) {
             reply.metadata.response_code = match value {
                 "SERVFAIL" => ResponseCode::ServFail,
@@ -109,6 +122,8 @@ impl Dns {
                     reply.metadata.response_code = ResponseCode::NoError;
                     continue;
                 }
+                "SERVFAIL-AAAA" if question.query_type() == RecordType::AAAA => ResponseCode::ServFail,
+                "SERVFAIL-AAAA" => continue,
                 "REFUSED" => ResponseCode::Refused,
                 _ => ResponseCode::NoError,
             };
@@ -318,5 +333,42 @@ async fn an_answer_that_is_cut_in_mid_record_is_asked_for_over_tcp() {
         for rules in ["", STATED] {
             until_members_are(&Site::start(&one_route(&["http://api.test"], rules)).await, &addresses).await;
         }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn one_denial_moves_no_pool_to_a_search_domain() {
+    if on_machine("nameserver 127.0.1.1\nsearch corp.test\n", b"") {
+        let zone = "api.test 127.0.0.11\napi.test.corp.test 127.0.0.12";
+        let dns = Dns::start(FIRST, 0, zone).await;
+        let site = assert_finds("http://api.test", "", "127.0.0.11").await;
+        dns.set(&format!("{zone}\nDENY-ONCE api.test "));
+        sleep(Duration::from_secs(4)).await;
+        assert!(!site.admin("/metrics").await.contains("127.0.0.12"));
+        dns.set("api.test.corp.test 127.0.0.12");
+        until_members_are(&site, &["127.0.0.12"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn the_answer_about_ipv4_counts_though_it_comes_last() {
+    if on_machine("nameserver 127.0.1.1\nsearch other.test corp.test\n", b"") {
+        let zone = "SLOW-A\napi.other.test SERVFAIL-AAAA\napi.corp.test 127.0.0.11\napi.corp.test ::1";
+        Dns::start(FIRST, 0, zone).await;
+        for url in ["http://api.corp.test.", "http://api"] {
+            until_members_are(&Site::start(&one_route(&[url], "")).await, &["127.0.0.11", "[::1]"]).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_referral_is_no_answer() {
+    if on_machine(BOTH, b"") {
+        Dns::start(FIRST, 0, "REFER").await;
+        Dns::start(SPARE, 0, "api.test 127.0.0.11").await;
+        assert_finds("http://api.test", "", "127.0.0.11").await;
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::{Either, join_all, select};
+use futures_util::future::{join_all, maybe_done};
 use hickory_resolver::proto::rr::{Name, RData, RecordType};
 use http::uri::Authority;
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ const SHORTEST_TTL: Duration = Duration::from_secs(1);
 const LONGEST_TTL: Duration = Duration::from_secs(30);
 /// A server that is starting may deny a name, so that counts only when it has been said this often in a row.
 const DENIALS: u8 = 3;
-/// Once one family of addresses has come, the other is waited for this long. Some servers drop questions for AAAA.
+/// Once IPv4 addresses have come, IPv6 ones are waited for this long. Some servers drop those questions.
 const OTHER_FAMILY: Duration = Duration::from_millis(500);
 const TARGETS_AT_ONCE: usize = 16;
 const FAMILIES: [RecordType; 2] = [RecordType::A, RecordType::AAAA];
@@ -42,6 +42,12 @@ struct Answer {
     full_name: Name,
     records: Vec<RData>,
     denials: u8,
+}
+
+impl Answer {
+    fn outlasts_a_denial(&self) -> bool {
+        self.denials + 1 < DENIALS
+    }
 }
 
 /// One look at all of a URL's records.
@@ -181,8 +187,12 @@ impl Round<'_> {
     async fn search<F: Future<Output = Replies>>(&self, name: &Name, ask: impl Fn(Name) -> F) -> Vec<RData> {
         let mut replies = Replies::new();
         for full_name in self.servers.meanings(name) {
+            let is_trusted = [RecordType::A, RecordType::AAAA, RecordType::SRV]
+                .iter()
+                .filter_map(|&kind| self.earlier.get(&(name.clone(), kind)))
+                .any(|last| last.full_name == full_name && last.outlasts_a_denial());
             replies = ask(full_name).await;
-            if !replies.iter().all(|(_, reply)| matches!(reply, Ok(None))) {
+            if is_trusted || !replies.iter().all(|(_, reply)| matches!(reply, Ok(None))) {
                 break;
             }
         }
@@ -190,25 +200,24 @@ impl Round<'_> {
     }
 
     async fn ask_families(&self, name: &Name, full_name: Name) -> Replies {
-        let [four, six] = FAMILIES.map(|family| self.servers.ask(&full_name, family));
-        let four = pin!(four);
-        let six = pin!(six);
-        let ((reply, pending), first, other) = match select(four, six).await {
-            Either::Left(race) => (race, RecordType::A, RecordType::AAAA),
-            Either::Right(race) => (race, RecordType::AAAA, RecordType::A),
+        let mut six = pin!(maybe_done(self.servers.ask(&full_name, RecordType::AAAA)));
+        let mut four = pin!(self.servers.ask(&full_name, RecordType::A));
+        let four = tokio::select! {
+            reply = &mut four => reply,
+            () = &mut six => four.await,
         };
-        // Some servers deny a name when they are asked for its AAAA (RFC 4074 section 4.2).
-        if first == RecordType::A && matches!(reply, Reply::NoSuchName) {
-            return vec![(first, Ok(None)), (other, Ok(None))];
+        // Only this denial is of the name. Some servers deny any name that is asked for its AAAA (RFC 4074 section 4.2).
+        if matches!(four, Reply::NoSuchName) {
+            return FAMILIES.map(|family| (family, Ok(None))).into();
         }
-        let answer = self.read(&full_name, first, reply);
-        let other_reply =
-            if matches!(answer, Ok(Some(_))) && !self.earlier.contains_key(&(name.clone(), other)) {
-                timeout(OTHER_FAMILY, pending).await.unwrap_or(Reply::Records(Vec::new()))
-            } else {
-                pending.await
-            };
-        vec![(first, answer), (other, self.read(&full_name, other, other_reply))]
+        let four = self.read(&full_name, RecordType::A, four);
+        if matches!(four, Ok(Some(_))) && !self.earlier.contains_key(&(name.clone(), RecordType::AAAA)) {
+            _ = timeout(OTHER_FAMILY, &mut six).await;
+        } else {
+            six.as_mut().await;
+        }
+        let six = six.take_output().map_or(Ok(None), |reply| self.read(&full_name, RecordType::AAAA, reply));
+        vec![(RecordType::A, four), (RecordType::AAAA, six)]
     }
 
     /// Notes a reply's TTL, and keeps the records that were asked for.
@@ -242,7 +251,7 @@ impl Round<'_> {
             let question = (name.clone(), kind);
             let answer = match (reply, self.earlier.get(&question).filter(is_the_owners)) {
                 (Ok(Some(answer)), _) => answer,
-                (Ok(None), Some(last)) if !exists && last.denials + 1 < DENIALS => {
+                (Ok(None), Some(last)) if !exists && last.outlasts_a_denial() => {
                     Answer { denials: last.denials + 1, ..last.clone() }
                 }
                 (Ok(None), _) => continue,

@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use hickory_resolver::config::{NameServerConfig, ResolveHosts, ResolverConfig};
-use hickory_resolver::net::NetError;
 use hickory_resolver::net::runtime::TokioRuntimeProvider;
+use hickory_resolver::net::{DnsError, NetError};
 use hickory_resolver::proto::op::Query;
 use hickory_resolver::proto::rr::{Name, RData, Record, RecordType};
 use hickory_resolver::{Hosts, TokioResolver};
@@ -82,6 +82,12 @@ impl Servers {
             match outcome {
                 Ok(lookup) => return Reply::Records(lookup.answers().to_vec()),
                 Err(error) if error.is_nx_domain() => return Reply::NoSuchName,
+                // RFC 2308 section 2.2 tells a referral from an empty answer so.
+                Err(NetError::Dns(DnsError::NoRecordsFound(empty)))
+                    if empty.ns.is_some() && empty.soa.is_none() =>
+                {
+                    failures.push("it refers to other servers".into());
+                }
                 Err(error) if error.is_no_records_found() => return Reply::Records(Vec::new()),
                 Err(error) => failures.push(error.to_string()),
             }
