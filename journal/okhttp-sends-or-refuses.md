@@ -18,8 +18,8 @@ followed a payment's redirect, or handed a request to OkHttp without its pins. I
 | A repeat of a write with no key | It is refused, with the first status. OkHttp's follow-ups are shown a disguised 408 or 503, which they do not retry. | Comparing headers too needs a list of those that may differ, such as trace IDs, and no list is right. The copy also lacked trailers. |
 | Pins at the exit | The `certificatePinner` must be as strict. | Checking them on OkHttp's handshake needs no upgrade step, but also a second implementation of pins, on a chain that has to be cleaned first. |
 | The fallback's URL | It moves before the follow-ups, back for cookies and the cache, and again to connect. | Moving it only to connect: the follow-ups choose the address. A nested call would need its own cancellation and events. |
-| A token request in a payment's call | It needs the tag, and another path and body. A call in which the payment itself was ever tagged has none. | The tag and another URL alone: one interceptor that tags every request and one that moves it would send the payment with no key. |
-| A short request at the write's own URL | If the call has a `REPEATABLE` request, the app's body is written once more, and must still have its stated length. | Trusting the tag reopens F734 for a tagged upload. Trusting it only beside an untagged request fails GraphQL queries. |
+| A token request in a payment's call | It is refused. | Letting it go with the tag and another path and body was built, and charged twice (F1144): one interceptor can make just that of the payment. |
+| A short request at the write's own URL | It is refused. | Letting it go if the app's body can be written again was built, and sent an empty retry (F1145): the spent source may be an interceptor's. |
 | Interceptors before Larkwire's | Payments are refused, and writes that they have replaced. | Refusing only payments leaves F1000. Refusing all writes also stops a plain logger. |
 | A cancelled wait | It cancels the call until the head has come. | Cancelling after it too: `read` and `write` are documented as safe to cancel, and by then the request has left. |
 | OkHttp's timeouts | Java adds up the library's waits that brought nothing, and each wait has the client's grace after a suspension. | Whole timeouts in Rust: a thread must still come back every 250 ms to see an interrupt, and an app can change a source's timeout between reads. |

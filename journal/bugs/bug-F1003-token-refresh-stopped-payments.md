@@ -4,8 +4,6 @@ The outside test of the JVM bindings showed it. An app that fetched its token th
 
 **Cause.** A payment's call refused every other write.
 
-**Fix.** A `REPEATABLE` write with its own path and body, and no key or handle, may go, unless the payment itself has been seen with that tag.
+**Tried in vain.** A `REPEATABLE` write with its own path and body was let through. That charged twice (F1144), and was undone. The bug is open.
 
-**Cost.** A single interceptor that tags, moves and rewrites a payment, and drops its key and handle, is believed.
-
-**Test.** `OkHttpEndingsTest.kt`: "a token request that is REPEATABLE goes beside a payment", and the next.
+**Test.** `OkHttpEndingsTest.kt`: "known bug F1003, expected to show".

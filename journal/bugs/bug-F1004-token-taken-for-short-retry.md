@@ -4,8 +4,6 @@ The outside test of the JVM bindings showed it. A GraphQL app behind a gzip inte
 
 **Cause.** Every request of unknown length at the app's URL had to be as long as the last.
 
-**Fix.** In a call with a `REPEATABLE` request a shorter one may go, if the app's body proves to be whole still.
+**Tried in vain.** A shorter request was let through if the app's body was still whole. That sent an empty retry (F1145), and was undone. The bug is open.
 
-**Cost.** That body is written once more. If it is one-shot or states no length, the token still needs its own URL or call.
-
-**Test.** `OkHttpEndingsTest.kt`: "a shorter token request goes to the write's own URL".
+**Test.** `OkHttpEndingsTest.kt`: "known bug F1004, expected to show".

@@ -145,23 +145,18 @@ def _cancellations() -> int:
     return task.cancelling() if task else 0
 
 
-_cut_files: weakref.WeakValueDictionary[int, io.IOBase] = weakref.WeakValueDictionary()
+# Those that cannot be rewound, and that an upload has read from. Another would get only the rest.
+_spent_files: weakref.WeakValueDictionary[int, io.IOBase] = weakref.WeakValueDictionary()
 
 
-async def _read(file: io.RawIOBase | io.BufferedIOBase, call: Any) -> bytes | None:
+async def _read(file: io.RawIOBase | io.BufferedIOBase, call: Any, can_rewind: bool) -> bytes | None:
     """No cancel stops a read that has begun, and that must not take a piece of the next upload."""
-    if id(file) in _cut_files:
-        raise ValueError("a cancelled upload has taken a piece of this file, which cannot be rewound")
-    # Not during the read, which may hold the file's lock.
-    can_rewind = _can_rewind(file)
     reading = asyncio.get_running_loop().run_in_executor(None, contextvars.copy_context().run, file.read, 256 * 1024)
     try:
         return await asyncio.shield(reading)
     except asyncio.CancelledError:
         call.cancel()
-        if not can_rewind:
-            # A pipe's read may never end.
-            _cut_files[id(file)] = file
+        # A pipe's read may never end.
         while can_rewind and not reading.done():
             with contextlib.suppress(asyncio.CancelledError, Exception):
                 await asyncio.shield(reading)
@@ -170,16 +165,23 @@ async def _read(file: io.RawIOBase | io.BufferedIOBase, call: Any) -> bytes | No
 
 
 def _can_rewind(file: io.IOBase) -> bool:
+    # A GzipFile claims to seek, whatever it reads from.
+    source = getattr(file, "fileobj", None) or getattr(file, "raw", None)
     try:
-        return file.seekable()
+        return file.seekable() and (not isinstance(source, io.IOBase) or _can_rewind(source))
     except AttributeError:  # a member of a tar file that is read as a stream
         return False
 
 
 async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
     if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
+        if id(pieces) in _spent_files:
+            raise ValueError("an earlier upload has read from this file, which cannot be rewound")
+        can_rewind = _can_rewind(pieces)
+        if not can_rewind:
+            _spent_files[id(pieces)] = pieces
         # A file would give its lines, which can have any length.
-        while piece := await _read(pieces, call):
+        while piece := await _read(pieces, call, can_rewind):
             yield piece
         if piece is None:
             raise BlockingIOError("the file has not ended, but does not wait for more: pass an async iterable instead")

@@ -93,9 +93,10 @@ suspend fun declarationsThroughOkHttp() {
             }
             assertEquals(0, count(name))
         }
-        test("no token request that could do harm leaves the call of a payment with $mark") { name ->
+        test("no token request leaves the call of a payment with $mark") { name ->
             val tokens = listOf<(Request) -> Request>(
                 { post("/open/token/valid?of=$name", "refresh").build() },
+                { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
                 { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).header("Idempotency-Key", name).build() },
                 { post("/guarded/$name?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
                 { get("/open/token/valid?of=$name").post(it.body()!!).marked(Kind.REPEATABLE).build() },
@@ -111,7 +112,7 @@ suspend fun declarationsThroughOkHttp() {
             assertEquals("200 paid 12.50", ours { addInterceptor(refreshingInItsOwnCall) }.fetch(post("/guarded/$name").declare(name)))
         }
         test("once a payment with $mark has run, a refusal of another write has its handle") { name ->
-            val report = again { post("/open/pay/report-$name", "sent").build() }
+            val report = again { post("/open/pay/report-$name", "sent").marked(Kind.REPEATABLE).build() }
             val handle = assertNotNull(doubtOf { ours(settings = report).fetch(post("/pay/$name").declare(name)) })
             assertEquals("200 paid 12.50", ours().fetch(post("/pay/$name").resuming(handle)))
             assertEquals(1 to 0, count(name) to count("report-$name"))

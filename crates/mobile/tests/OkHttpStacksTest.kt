@@ -79,8 +79,11 @@ private data class Stack(
     val drawsEachKey = mark == Mark.NONE && all.lastOrNull { it == Change.KEY || it == Change.DRAWN_KEY } == Change.DRAWN_KEY
     private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
     private val isKeyed = mark != Mark.NONE || Change.KEY in all && Change.TAG_PAYMENT !in all
-    val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound } && place == 0
-    val mayFetchToken = parts.any { it is Token && !it.isAtPayment && it.isTagged }
+    /** Before Larkwire's, an interceptor bars a payment, and any write that it replaces. */
+    private val isInOrder = parts.take(place).all {
+        mark == Mark.NONE && (it in listOf<Part>(Change.LOGGER, Flow.RETRY, Flow.RETRY_ALWAYS) || it == Flow.TOKEN_IN_ITS_OWN_CALL && !isExpired)
+    }
+    val mustBeAnswered = isKeyed && fault != Fault.PAYMENT && getsToken && all.all { it.isSound } && isInOrder
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()
@@ -213,7 +216,7 @@ private class Purchase(val stack: Stack) {
                 stack.mustBeAnswered && !answered.startsWith(answer) -> "it did not get $answer"
                 stack.mark != Mark.NONE && stack.place > 0 && records.isNotEmpty() -> "it paid behind another interceptor"
                 stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
-                records.any { it != charge && !(stack.mayFetchToken && it.target.startsWith("/open/") && it.key == "none") } -> "another write left a payment's call"
+                records.any { it != charge } -> "another write left a payment's call"
                 charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"
                 (handles.map(Handle::key) + listOfNotNull(appsKey, charge?.key)).distinct().size > 1 -> "it has the wrong key or handle"
                 charge != null && handles.size != (if (outcome is RequestException.OutcomeUnknown) 2 else 1) -> "it lacks its handle"
@@ -262,5 +265,6 @@ suspend fun stacksThroughOkHttp() {
     test("${purchases.size} stacks of interceptors, of which $charged charge, never charge twice or report the wrong handle") {
         assertEquals("", flaws.mapNotNull { it.get() }.take(50).joinToString("") { "\n$it" })
         assertTrue(purchases.any { it.stack.mustBeAnswered })
+        assertTrue(purchases.filter { it.stack.mustBeAnswered && it.stack.redirect == null }.all { it.hasCharged })
     }
 }

@@ -178,6 +178,12 @@ suspend fun paymentsThroughOkHttp() {
                 val http = ours(interceptor) { readTimeout(3, TimeUnit.SECONDS) }
                 val sentOn = write("/send-on/$name", "https://127.0.0.1:$closedPort/")
                 if (isKeyed) assertEquals("303 ", http.fetch(sentOn)) else assertNull(doubtOf { http.fetch(sentOn) })
+                val following = http.newBuilder().followRedirects(false).addInterceptor { chain ->
+                    val receipt = chain.proceed(chain.request()).use { it.header("Location")!! }
+                    chain.proceed(Request.Builder().url(receipt).build())
+                }
+                val outcome = outcomeOf { following.build().fetch(sentOn) }
+                assertEquals(isKeyed, assertIs<RequestException.OutcomeUnknown>(outcome).handle != null)
             }
         }
         for ((action, expected) in listOf("pay" to "200 paid 12.50", "fail" to "500 failed", "see-other" to "303 ")) {

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import gzip
 import http.client
 import io
+import os
 import socket
 import threading
 import unittest
@@ -75,6 +77,27 @@ class Sources(unittest.IsolatedAsyncioTestCase):
         file.go.set()
         with self.assertRaisesRegex(ValueError, "cannot be rewound"):
             await self.upload(file)
+
+    async def test_a_pipe_serves_one_upload_however_that_ends(self):
+        for is_cancelled in (True, False):
+            file = SlowFile(can_rewind=False)
+            file.go.set()
+            call = self.client.upload(self.post("upload"))
+            if is_cancelled:
+                call.cancel()
+            with contextlib.suppress(RequestError.Cancelled):
+                await call.write_all(file)
+            with self.assertRaisesRegex(ValueError, "cannot be rewound"):
+                await self.upload(file)
+
+    async def test_a_cancel_does_not_wait_for_a_gzipped_pipe(self):
+        reader, writer = os.pipe()
+        with io.FileIO(reader) as pipe, io.FileIO(writer, "w"):
+            task = asyncio.create_task(self.upload(gzip.GzipFile(fileobj=pipe)))
+            await asyncio.sleep(0.1)
+            task.cancel()
+            await asyncio.wait([task], timeout=10)
+            self.assertTrue(task.cancelled())
 
     async def test_a_download_that_is_cut_is_not_uploaded_as_whole(self):
         def download(body):

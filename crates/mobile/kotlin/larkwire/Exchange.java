@@ -154,7 +154,7 @@ final class Exchange {
     private void send(Chain chain, RequestBody appsBody, boolean isFollowUp) throws IOException {
         okhttp3.Request request = chain.request();
         Marks marks = new Marks(request);
-        Payment payment = writes.paymentIn(request, appsBody);
+        Payment payment = writes.paymentIn(request);
         isDuplex = Eligibility.isDuplex(request.body());
         if (payment != null || request.body() == null) {
             leave(chain, appsBody, isFollowUp, payment == null ? ByteString.EMPTY : payment.contentOf(request, cancellation));

@@ -2,27 +2,18 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
-import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.HttpUrl;
 import okhttp3.RequestBody;
 import okio.ByteString;
 
-/** The method, URL and body that the app gave a payment. No other write that could do harm leaves its call. */
+/** The method, URL and body that the app gave a payment. They are the only write that its call may send. */
 final class Payment {
-    private static final String ADVICE = ". Send any other write in a call of its own. A token request may instead have"
-            + " the tag REPEATABLE, a path and a body of its own, and no key or handle. Give a payment its final URL and"
-            + " body, signed or encrypted if need be, before newCall";
+    private static final String ADVICE = ". Fetch a token, or send any other write, in a call of its own. Give a payment"
+            + " its final URL and body, signed or encrypted if need be, before newCall";
 
     private final okhttp3.Request own;
     /** It is not the app's only under a stored handle that has a {@link Handle#location}. */
     private final HttpUrl url;
-    /** Those that have been seen on a write which may be the payment. */
-    private final Set<RequestBody> bodies = Collections.newSetFromMap(new IdentityHashMap<>());
-    /** The payment itself has been tagged as REPEATABLE, so that tag no longer tells another write from it. */
-    private boolean wasTagged;
     private ByteString content;
     /** Why its one reading has stopped. A second could give only the rest. */
     private Exception failure;
@@ -33,25 +24,6 @@ final class Payment {
         String location = handle == null ? null : handle.location(own.url().toString());
         this.own = own;
         url = location == null ? own.url() : HttpUrl.parse(location);
-        note(own, own.body());
-    }
-
-    /** Follows the payment from one interceptor to the next. {@code body} is that of {@code write}, or was before. */
-    synchronized void note(okhttp3.Request write, RequestBody body) {
-        if (new Marks(write).kind != Kind.REPEATABLE) {
-            bodies.add(body);
-        } else if (bodies.contains(body) || hasItsPath(write)) {
-            wasTagged = true;
-        }
-    }
-
-    /** Whether {@code write} is harmless and is not made of the payment, as a token request is. */
-    synchronized boolean isBeside(okhttp3.Request write) {
-        return new Marks(write).isRepeatable() && !wasTagged && !hasItsPath(write);
-    }
-
-    private boolean hasItsPath(okhttp3.Request write) {
-        return write.url().pathSegments().equals(own.url().pathSegments()) || write.url().equals(url);
     }
 
     boolean isTargetOf(okhttp3.Request request) {

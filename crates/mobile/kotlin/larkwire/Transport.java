@@ -162,15 +162,24 @@ final class Transport implements Interceptor {
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
             throw Unguarded.safeToPassOn(asOwn(failure), chain, writes);
         }
+        if (!isUnauthorized && writes.isRefusalHiddenBy(response)) {
+            discard(response);
+            String reason = "the payment was refused, and the " + response.code() + " is not its answer";
+            throw writes.conclude(new LarkwireException(new RequestException.NotProcessed(Cause.REJECTED, reason)));
+        }
         if (!isUnauthorized && !couldPassForAnswer(response)) {
             return response;
         }
-        if (response != null && response.body() != null) {
-            response.close();
-        }
+        discard(response);
         throw writes.isUnauthorized() || response.code() == 401
                 ? writes.inDoubt(Cause.UNAUTHORIZED, "the payment may have run: resume it with a fresh token", failure)
                 : writes.inDoubt(Cause.REJECTED, "the payment may have run, and the " + response.code() + " is not its answer", null);
+    }
+
+    private static void discard(okhttp3.Response response) {
+        if (response != null && response.body() != null) {
+            response.close();
+        }
     }
 
     /** Whether it is not the answer of a keyed write that may have run. Beside an interceptor's key, only a refusal misleads. */
@@ -316,7 +325,7 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response sendByAnyOwner(Chain chain) throws IOException, Objection {
         okhttp3.Request request = chain.request();
-        Payment payment = writes.paymentIn(request, body);
+        Payment payment = writes.paymentIn(request);
         if (payment != null) {
             HttpUrl location = payment.locationFor(request);
             if (location != null) {
@@ -346,7 +355,7 @@ final class Transport implements Interceptor {
     /** Fails if OkHttp would set aside something that the app has asked of Larkwire. */
     private void checkLeaving(Chain chain, Objection objection) throws LarkwireException {
         okhttp3.Request request = chain.request();
-        if (writes.paymentIn(request, body) != null) {
+        if (writes.paymentIn(request) != null) {
             throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
         }
         if (request.header(Places.HEADER) != null) {

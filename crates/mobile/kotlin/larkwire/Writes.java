@@ -28,7 +28,6 @@ final class Writes {
 
     private final Lengths lengths = new Lengths();
     private final okhttp3.Request own;
-    private final long ownLength;
     private final Marks declared;
     /** Null unless the app's own request declares one. */
     private final Payment payment;
@@ -203,7 +202,6 @@ final class Writes {
 
     Writes(okhttp3.Request own) throws IOException {
         this.own = own;
-        ownLength = own.body() == null ? 0 : own.body().contentLength();
         declared = new Marks(own);
         payment = declared.declarePayment() ? new Payment(own, declared.handle) : null;
         isOurs = payment != null;
@@ -233,13 +231,9 @@ final class Writes {
         return payment;
     }
 
-    /** The payment that {@code request} has to be, or null. {@code appsBody} is its body from before the network interceptors. */
-    Payment paymentIn(okhttp3.Request request, RequestBody appsBody) throws LarkwireException {
-        if (!check(request).isWrite || payment == null) {
-            return null;
-        }
-        payment.note(request, appsBody);
-        return payment.isBeside(request) ? null : payment;
+    /** The payment that {@code request} has to be, or null. No tag exempts a write, which may be the payment in another form. */
+    Payment paymentIn(okhttp3.Request request) throws LarkwireException {
+        return check(request).isWrite ? payment : null;
     }
 
     synchronized void becomeOurs() {
@@ -269,9 +263,6 @@ final class Writes {
         if (marks.kind == Kind.PAYMENT && payment == null) {
             throw refusal(request, "an interceptor has tagged it as PAYMENT. Tag the request before newCall");
         }
-        if (marks.isWrite && payment != null) {
-            payment.note(request, request.body());
-        }
         return marks;
     }
 
@@ -288,7 +279,7 @@ final class Writes {
         if (wasReplacedUnseen && isOurs) {
             throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + Unguarded.ADVICE);
         }
-        if (payment == null ? marks.isRepeatable() : payment.isBeside(request)) {
+        if (payment == null && marks.isRepeatable()) {
             return new Attempt(write, false, null, null);
         }
         if (payment != null && !write.isByLarkwire()) {
@@ -360,13 +351,7 @@ final class Writes {
 
     /** Those of the earlier tries of {@code request}. */
     Lengths lengthsOf(okhttp3.Request request) {
-        if (isAside(request)) {
-            return new Lengths();
-        }
-        if (new Marks(request).isRepeatable()) {
-            lengths.allowOthersBeside(own.body(), ownLength);
-        }
-        return lengths;
+        return isAside(request) ? new Lengths() : lengths;
     }
 
     /** An interceptor may draw another key on each pass, or drop it. */
@@ -420,6 +405,12 @@ final class Writes {
             return false;
         }
         return status >= 400 || !response.isSuccessful();
+    }
+
+    /** Whether {@code response} is another request's success, although the payment was refused. */
+    synchronized boolean isRefusalHiddenBy(okhttp3.Response response) {
+        return payment != null && place != Place.TAKEN && status >= 400 && response.isSuccessful()
+                && !payment.isTargetOf(response.request());
     }
 
     /** Whether the app's handle may have run, in this call or in another. */
