@@ -53,6 +53,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
 | [upload-progress](upload-progress.md) | What is counted on each wire? |
+| [true-outcomes](true-outcomes.md) | What does an answer prove, and when is a refusal waited out? |
 
 ## The bindings
 
@@ -67,6 +68,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [url-session](url-session.md) | What does Linux's Foundation do to a protocol? |
 | [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
+| [okhttp-sends-or-refuses](okhttp-sends-or-refuses.md) | Why does the interceptor answer nothing from memory? |
 
 ## The edge's CPU and memory
 
@@ -106,6 +108,10 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [take-over](take-over.md) | Who reads the port while two edges run? |
 | [log-queue](log-queue.md) | What happens when the log takes nothing? |
 | [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
+| [admission](admission.md) | Which routes must admit a request? |
+| [framing](framing.md) | What shows a whole body or a clean connection? |
+| [cache-changes](cache-changes.md) | Which fetch may store after a write or a purge? |
+| [resolving-names](resolving-names.md) | Why are backends' names not left to `getaddrinfo`? |
 
 ## Payments
 
@@ -119,6 +125,9 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [stated-refusals](stated-refusals.md) | Which statuses free a key? |
 | [proxies](proxies.md) | What does a refusal prove behind a proxy that repeats writes? |
 | [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
+| [one-reading-of-a-key](one-reading-of-a-key.md) | How do edges and operators come to read a key alike? |
+| [one-ending-of-a-claim](one-ending-of-a-claim.md) | What ends a claim? |
+| [only-a-record-frees](only-a-record-frees.md) | Why does absence from an export free nothing? |
 
 ## The ledger
 
@@ -140,6 +149,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
 | [ledger-limits-of-three-nodes](ledger-limits-of-three-nodes.md) | Which faults must stop a shard of three nodes? |
 | [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
+| [kept-witness](kept-witness.md) | How does an edge notice a ledger that has lost commits? |
+| [facts-that-refuse](facts-that-refuse.md) | Which facts keep a node from leading, or a server from paying? |
 
 ## Tests
 

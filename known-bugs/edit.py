@@ -39,6 +39,8 @@ def unused(bugs: list[Bug]) -> list[Path]:
 
 def is_expected_failure(test: str, bug: Bug) -> bool:
     file, _, name = test.partition("::")
+    if not file.endswith(".rs"):
+        return (ROOT / file).is_file() and bug.name in name and name in (ROOT / file).read_text()
     head = rf'#\[(tokio::)?test\b.*\n *#\[should_panic\(expected = "known bug {bug.name}"\)\]\n *(async )?fn {name}\('
     return (ROOT / file).is_file() and bool(re.search(head, (ROOT / file).read_text()))
 
