@@ -166,10 +166,7 @@ impl Silence {
                     && (main.transport == Transport::Tcp || !is_quic)
                     && !main.is_unanswered(now))
         });
-        // The app's word for a new network does as well, since TCP cannot follow there.
-        let is_cut_off = !is_quic && !board.is_on_this_network(link);
-        let others_answer =
-            (self.round.others_answer || main_answers || is_cut_off) && now >= self.excused_until;
+        let others_answer = (self.round.others_answer || main_answers) && now >= self.excused_until;
         // A TCP connection cannot follow a new address, so a live edge would not save it.
         let own_answers = self.round.own_answers && is_quic;
         self.rounds_alone = if own_answers { 0 } else { self.rounds_alone + u32::from(others_answer) };

@@ -1,0 +1,11 @@
+# F1156: A tunnel that the app reported cut its TCP requests
+
+The outside test of the client's fixes found it. Open writes and downloads failed 12 s after `set_networks([])`, though the same address returned. No release has it.
+
+**Cause.** The fix of F1115 took the app's report for a sign that an edge was in reach.
+
+**Fix.** That fix is undone.
+
+**Cost.** F1115 is open again.
+
+**Test.** F1115's test, which is expected to fail, fails the suite if that rule returns.
