@@ -44,3 +44,14 @@ The likely cause is a full disk. The time limit's SIGTERM ended `run.py` without
 tried it again. On a disk of 20 GB the next run then crashed the primary: `PANIC: could not write to file "pg_wal/xlogtemp.31996": No space left on device`.
 `run.py` now cleans up after a SIGTERM. We had suspected the guard, but it signals no backend: only the postmaster, for a shutdown, and its own `pg_basebackup`.
 The 70 s were too few in any case, since `run.py` first fills the WAL and then waits 30 s. `bench/ledger/failover.py` is a shorter measure.
+
+## The fixes after 0.4.0
+
+`larkwire sim --kind trips --phones 80 --seconds 75` with seeds 1 to 3, at ba82fcae and a9e25417. The table has the p99 wait of small requests, in ms. No request failed.
+
+| Link | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| `city` | 395, 357, 357 | 394, 357, 364 |
+| `rural` | 1,118, 1,059, 995 | 1,124, 1,066, 995 |
+
+Tiles' waits and link bytes moved by under 1%. This covers only the simulated transport. The cost to payments, to the edge and on real sockets is not measured.

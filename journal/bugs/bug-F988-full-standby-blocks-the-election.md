@@ -10,3 +10,5 @@ Each node keeps 2 MB back, which it frees when the key changes, so that Patroni 
 **Test.** `failover::a_candidate_with_a_full_disk_passes_the_key_on_and_votes`.
 
 **Cost.** 2 MB a node. A server that its full disk has stopped counts as down.
+
+The test of a full candidate later failed once in CI: a restartpoint crashed its server while the reserve was unspent. A candidate now spends it at once, and the chore reads the key itself.

@@ -10,7 +10,7 @@ use crate::quic;
 /// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
 const CONNECTION_STATE_BYTES: usize = 48 * 1024;
 /// The part of that which is for the two header tables and what the encoder has learned.
-const USUAL_TABLE_BYTES: usize = 24 * 1024;
+const USUAL_TABLE_BYTES: usize = 22 * 1024;
 /// The control stream and the two of QPACK, from each end.
 const CRITICAL_STREAMS: usize = 6;
 

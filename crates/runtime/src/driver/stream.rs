@@ -85,7 +85,7 @@ impl Receiver {
         let (session, id) = (&self.stream.session, self.stream.id);
         let mut state = session.lock();
         let moved = Arc::new(Mutex::new(state.h3.uploaded_at(id).unwrap_or_else(super::now).into()));
-        if !state.h3.quic().is_delivering(id) {
+        if !self.stream.slot(&mut state).has_upload_failed && !state.h3.quic().is_delivering(id) {
             return Delivery::new(moved, std::future::ready(Ok(())));
         }
         let watcher = Watcher(Stream::new(session, &mut state, id));

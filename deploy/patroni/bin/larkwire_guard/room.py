@@ -39,9 +39,15 @@ class Room:
                 (data / RESERVE).rename(data / FULL)
                 log.warning("this node's disk is full, so it leads only if no other node can")
                 return 0
-            elif key_revision != self.key_revision:
+            elif self.has_election_begun():
                 spend_reserve(data)
         return 1
+
+    def has_election_begun(self) -> bool:
+        """It asks etcd itself, since the guard's other chores do not while the server is down."""
+        node, view = self.node, self.node.register.read()
+        is_candidate = view.holder == node.name and (node.data / "standby.signal").exists()
+        return is_candidate or view.key_revision != self.key_revision
 
 
 def is_full(data: Path) -> bool:
