@@ -1,5 +1,6 @@
 //! Whether a request may be served at all. That is decided once, before any job, and every route that it may mean has a say.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use crate::head::Head;
@@ -56,14 +57,14 @@ pub(crate) fn is_surely_safe(method: &[u8]) -> bool {
 }
 
 fn may_write(head: &Head) -> bool {
-    !methods(head).all(is_surely_safe)
+    !methods(head).all(|method| is_surely_safe(method.as_bytes()))
 }
 
 /// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.
 fn may_mean(head: &Head, names: &[&str]) -> bool {
-    methods(head).any(|method| names.iter().any(|name| method.eq_ignore_ascii_case(name.as_bytes())))
+    methods(head).any(|method| names.iter().any(|name| method.eq_ignore_ascii_case(name)))
 }
 
-fn methods(head: &Head) -> impl Iterator<Item = &[u8]> {
-    [head.method.as_str().as_bytes()].into_iter().chain(head.method_overrides())
+fn methods(head: &Head) -> impl Iterator<Item = Cow<'_, str>> {
+    [head.method.as_str().into()].into_iter().chain(head.method_overrides())
 }

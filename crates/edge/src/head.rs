@@ -2,6 +2,7 @@
 //!
 //! It has this one form from the route on. Each kind of connection spells it out as it writes, and nothing reads that text.
 
+use std::borrow::Cow;
 use std::io::Write;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -198,7 +199,7 @@ impl Head {
     }
 
     /// The methods that some frameworks would run in place of its own. They differ in which item of a list they take.
-    pub(crate) fn method_overrides(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn method_overrides(&self) -> impl Iterator<Item = Cow<'_, str>> {
         const NAMES: [&str; 4] =
             ["x-http-method", "x-http-method-override", "x-method-override", "x-override-method"];
         let overrides = |name| {
@@ -206,13 +207,14 @@ impl Head {
                 || NAMES.iter().any(|other| headers::may_be_read_as(name, other))
         };
         let lists = self.fields().filter(move |field| overrides(field.0));
-        lists.flat_map(|field| field.1.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+        let items = lists.flat_map(|field| field.1.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii);
+        items.map(String::from_utf8_lossy).chain(larkwire::semantics::methods_in_query(&self.uri))
     }
 
     /// Whether its method is safe, and so is each that a backend may run instead.
     pub(crate) fn is_read(&self) -> bool {
         self.method.is_safe()
-            && self.method_overrides().all(|name| Method::from_bytes(name).is_ok_and(|it| it.is_safe()))
+            && self.method_overrides().all(|name| name.parse::<Method>().is_ok_and(|it| it.is_safe()))
     }
 
     /// The memory that it keeps, beyond its own size.

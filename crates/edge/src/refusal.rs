@@ -107,7 +107,7 @@ impl From<Refusal> for Response<Body> {
         if matches!(refusal.verdict, Verdict::Running | Verdict::Unavailable) {
             headers.insert(RETRY_AFTER, refusal.retry_after.into());
         } else if refusal == Refusal::BAD_TOKEN {
-            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"Bearer realm="larkwire""#));
         }
         response
     }

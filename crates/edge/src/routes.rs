@@ -105,7 +105,10 @@ impl Routes {
         }
         // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
         let without_parameters = path.contains(';').then(|| without_parameters(path));
-        let readings = [without_parameters.as_deref(), after_authority(path)];
+        // A gateway before the backend may decode too.
+        let unescaped =
+            path.contains('%').then(|| String::from_utf8_lossy(&unescape(path.as_bytes())).into_owned());
+        let readings = [without_parameters.as_deref(), after_authority(path), unescaped.as_deref()];
         for reading in readings.into_iter().flatten() {
             if !Arc::ptr_eq(route, self.find_loosely(host, reading)?) {
                 return Err(Refusal::BAD_PATH);
@@ -338,6 +341,22 @@ fn loosest_reading(path: &str) -> Option<Cow<'_, [u8]>> {
         }
     }
     Some(loose.into())
+}
+
+/// Also decodes the escapes that decoding brings out, so it does not matter how often a backend decodes.
+pub(crate) fn unescape(text: &[u8]) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(text.len());
+    for &byte in text {
+        plain.push(byte);
+        while let Some(escape @ [b'%', high, low]) = plain.last_chunk().copied()
+            && high.is_ascii_hexdigit()
+            && low.is_ascii_hexdigit()
+        {
+            plain.truncate(plain.len() - escape.len());
+            plain.extend(percent_encoding::percent_decode(&escape));
+        }
+    }
+    plain
 }
 
 /// What is left of a decoded path's segments once all that any backend ignores is gone.

@@ -1,7 +1,9 @@
 //! What a head says about its request or response. The client, the server and the edge all go by these rules, and must agree.
 
+use std::borrow::Cow;
+
 use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri};
 use larkwire_h3::{Priority, Profile};
 
 use crate::payment::KEY;
@@ -22,6 +24,12 @@ pub fn overrides_method(name: &[u8]) -> bool {
         (last.next(), last.next()),
         (Some(b"override"), Some(b"method")) | (Some(b"method"), Some(b"http"))
     )
+}
+
+/// The methods that a query names for a backend to run in place of the request's own.
+pub fn methods_in_query(uri: &Uri) -> impl Iterator<Item = Cow<'_, str>> {
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    parameters.filter(|(name, _)| name == "_method").map(|(_, method)| method)
 }
 
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).

@@ -8,7 +8,7 @@ use http::uri::Authority;
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers::may_be_read_as;
-use crate::routes::loose_segments;
+use crate::routes::{loose_segments, unescape};
 
 /// No host, target or field holds it, so keys of different parts never read alike.
 const END: u8 = b'\n';
@@ -125,20 +125,4 @@ fn fold(target: &[u8]) -> Vec<u8> {
         folded.extend_from_slice(query);
     }
     folded
-}
-
-/// Also decodes the escapes that decoding brings out, so it does not matter how often a purge's prefix was escaped.
-fn unescape(text: &[u8]) -> Vec<u8> {
-    let mut plain = Vec::with_capacity(text.len());
-    for &byte in text {
-        plain.push(byte);
-        while let Some(escape @ [b'%', high, low]) = plain.last_chunk().copied()
-            && high.is_ascii_hexdigit()
-            && low.is_ascii_hexdigit()
-        {
-            plain.truncate(plain.len() - escape.len());
-            plain.extend(percent_encoding::percent_decode(&escape));
-        }
-    }
-    plain
 }

@@ -74,6 +74,35 @@ async fn whatever_may_run_as_a_read_needs_a_token_but_a_preflight_does_not() {
 }
 
 #[tokio::test]
+async fn a_method_in_the_query_counts_as_one_in_a_header_does() {
+    let (site, _) = site(&(SIGNED_IN.to_owned() + &route("", "/pay", KEYED))).await;
+    for query in ["_method=GET", "a=1&_method=get", "%5Fmethod=%47ET", "_method=PUT&_method=GET"] {
+        assert_eq!(status(&site, "POST", &format!("/t?{query}"), &[]).await, 401, "{query}");
+    }
+    assert_eq!(status(&site, "PUT", "/pay?_method=POST", &[]).await, 400);
+    for query in ["payment_method=GET", "next=_method%3DGET", "_method=PUT"] {
+        assert_eq!(status(&site, "POST", &format!("/t?{query}"), &[]).await, 200, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_path_that_is_another_routes_once_it_is_decoded_twice_is_refused() {
+    let (site, _) = site(&route("", "/pay", KEYED)).await;
+    for path in ["/%2570ay", "/pay%252F7", "/%252570ay", "/x/%252e%252e/pay"] {
+        assert_eq!(status(&site, "POST", path, &[]).await, 400, "{path}");
+    }
+    for path in ["/sale/50%25", "/go/https%253A%252F%252Fa.test%252Fpay", "/%25ff"] {
+        assert_eq!(status(&site, "POST", path, &[]).await, 200, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn the_challenge_for_a_token_has_the_parameter_that_its_scheme_demands() {
+    let (site, _) = site(SIGNED_IN).await;
+    assert_eq!(site.ask(get("/t")).await.headers["www-authenticate"], r#"Bearer realm="larkwire""#);
+}
+
+#[tokio::test]
 async fn whatever_may_run_as_a_write_counts_as_one() {
     let (site, _) = site("rate_limit = { requests = 1, per = '1h', writes_only = true }").await;
     for (method, expected) in [("POST", 200), ("GET", 200), ("QUERY", 429)] {

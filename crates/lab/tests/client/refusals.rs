@@ -91,6 +91,16 @@ async fn a_get_with_a_key_or_another_method_is_not_sent_again_once_it_may_have_r
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_get_whose_query_names_a_method_is_not_sent_again_once_it_may_have_run() {
+    for (name, runs) in [("_method", 1), ("payment_method", 5)] {
+        let world = World::new(2, async |_, _| refusal(502, Verdict::Unknown, "backend_failed"));
+        let read = http::Request::get(format!("https://api.test/?{name}=DELETE")).body(Body::empty());
+        world.phone().fetch(read.unwrap()).await.unwrap().unwrap_err();
+        assert_eq!(world.seen().len(), runs, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refusal_stands_once_the_attempt_that_was_left_open_is_refused_too() {
     for (status, verdict, expected) in [
         (401, Verdict::Invalid, Ok(401)),
