@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 from record import Json, load_runs
 from system import System
@@ -23,6 +24,8 @@ async def reconcile(system: System) -> list[Json]:
         await asyncio.sleep(2)  # For requests that are still on their way to a backend.
         ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
         rows = [{"key": doubt["key"], "host": doubt["host"], "ran": doubt["key"] in ran} for doubt in doubts]
+        # The backend closes each payment that it has not run.
+        rows = [row | {"failed_at": "" if row["ran"] else time.time()} for row in rows]
         # A living edge may yet send its payment.
         may_be_sent = {doubt["key"] for doubt in silent if doubt["pid"] in living}
         rows = [row for row in rows if row["ran"] or row["key"] not in may_be_sent]
@@ -32,5 +35,6 @@ async def reconcile(system: System) -> list[Json]:
 
 
 def as_psql(rows: list[Json]) -> str:
-    table = "".join(f" {row['key']:36} | {row['host']} | {'t' if row['ran'] else 'f'}\n" for row in rows)
-    return f" {'key':^36} | host | ran \n{'-' * 38}+------+-----\n{table}({len(rows)} row{'s' * (len(rows) != 1)})\n\n"
+    table = "".join(f" {row['key']:36} | {row['host']} | {'t' if row['ran'] else 'f'} | {row['failed_at']}\n" for row in rows)
+    heading = f" {'key':^36} | host | ran | failed_at \n{'-' * 38}+------+-----+-----------\n"
+    return f"{heading}{table}({len(rows)} row{'s' * (len(rows) != 1)})\n\n"

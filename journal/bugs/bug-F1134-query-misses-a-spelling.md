@@ -11,3 +11,5 @@ The outside test of the ledger's fixes found it. Five forms of key, such as `"id
 **Cost.** Other keys need `resolve`. For a plain key, `ran` false is still the operator's word.
 
 The same test noticed that records which say both true and false settled a key as ran, though they may be of two keys that a spreadsheet merged. Now it stays in doubt (`freeing::records_that_contradict_each_other_settle_nothing`), so an export with a row for each attempt must be grouped by key.
+
+**Later.** [Another rule](../freeing-by-record.md) has replaced this one and its test.

@@ -66,12 +66,21 @@ pub(crate) struct SettledRecord {
     pub(crate) response: Stored,
     #[serde(deserialize_with = "or_default", skip_serializing_if = "Option::is_none")]
     pub(crate) owner: Option<Owner>,
+    /// An operator has made a backend's error final. Only [`confirmed`](Self::confirmed) writes it.
+    #[serde(deserialize_with = "or_default", skip_serializing)]
+    pub(crate) is_confirmed: bool,
 }
 
 impl SettledRecord {
+    /// Here a missing owner is written too, since a field follows it.
+    pub(crate) fn confirmed(self) -> Bytes {
+        let owner = self.owner;
+        write(&(Self { owner: None, ..self }, owner, true))
+    }
+
     /// Only a backend's error can be. Every other result is final, so it holds in any copy of the ledger.
     pub(crate) fn can_be_corrected(&self) -> bool {
-        self.status >= 400 && !matches!(self.response, Stored::ByOperator(_))
+        self.status >= 400 && !self.is_confirmed && !matches!(self.response, Stored::ByOperator(_))
     }
 }
 
@@ -85,7 +94,9 @@ pub(crate) enum Stored {
     ByOperator(Option<Response>),
 }
 
-fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
+pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
 }
 

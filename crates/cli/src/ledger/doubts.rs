@@ -56,9 +56,9 @@ pub(super) struct Resolve {
     /// It did not run, so a retry may run it. If its edge is silent, this needs --dead-edge
     #[arg(long, group = "outcome", conflicts_with_all = ["status", "body", "header"])]
     did_not_run: bool,
-    /// The response's status
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(200..600))]
-    status: u16,
+    /// The response's status, for a doubt 200 by default. A stored error's own, with no --body, confirms it as it is
+    #[arg(long, value_parser = clap::value_parser!(u16).range(200..600))]
+    status: Option<u16>,
     /// A file with the response's body. It is stored unencrypted
     #[arg(long, value_name = "FILE")]
     body: Option<PathBuf>,
@@ -247,7 +247,13 @@ impl Resolve {
         }
         let result = match target {
             Target::Doubt(claim) => operator.resolve(claim, resolution).await,
-            Target::Error(error) => operator.correct(error, resolution).await,
+            Target::Error(error) => {
+                ensure!(
+                    self.did_not_run || self.status.is_some(),
+                    "{key} has an error as its result; give --status, with the same to confirm it or another to replace it"
+                );
+                operator.correct(error, resolution).await
+            }
         };
         match result {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
@@ -261,9 +267,10 @@ impl Resolve {
         if self.did_not_run {
             return Ok(Resolution::DidNotRun { dead_edge: self.dead_edge });
         }
-        let Some(path) = &self.body else { return Ok(Resolution::RanUnstored(self.status)) };
+        let status = self.status.unwrap_or(200);
+        let Some(path) = &self.body else { return Ok(Resolution::RanUnstored(status)) };
         let body = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?.into();
-        ran_with(Response { status: self.status, headers: self.header.clone(), body })
+        ran_with(Response { status, headers: self.header.clone(), body })
     }
 }
 

@@ -8,7 +8,7 @@ use larkwire_ledger::operator::{Operator, Resolution, Unsettled};
 
 use super::doubts::printable;
 use super::export::Extent;
-use super::records::{Record, Records, Says};
+use super::records::{Record, Records, Says, SignOfRun};
 
 /// How many keys the ledger is asked about at once.
 const PAGE: usize = 256;
@@ -27,6 +27,8 @@ pub(super) struct Gathered {
 pub(super) struct Evidence {
     ran: Option<Resolution>,
     did_not_run: bool,
+    /// The backend has recorded that since this attempt began.
+    has_failed: bool,
     turned_away: bool,
     /// Why a record that may be about it cannot be used.
     unclear: Option<&'static str>,
@@ -41,18 +43,20 @@ pub(super) struct Evidence {
 
 pub(super) enum Finding {
     Ran(Resolution),
-    DidNotRun,
+    Failed,
+    /// It is said not to have run, as a search that missed it would say too.
+    NotFound,
     Unclear(&'static str),
     /// No record is about it.
     Lacking,
 }
 
-/// `host` is that of records which name none. Strays are looked for only if the export `may_free` a key.
+/// `host` is that of records which name none. Strays are looked for only if the export answers a list, and so may free a key.
 pub(super) async fn gather(
     path: &Path,
     host: Option<&str>,
     doubts: &[Unsettled],
-    may_free: bool,
+    sign: SignOfRun,
     operator: &mut Operator,
 ) -> Result<Gathered> {
     let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
@@ -62,7 +66,8 @@ pub(super) async fn gather(
         spellings.into_iter().for_each(|spelling| by_key.entry(spelling).or_default().push(index));
     }
     let mut evidence: Vec<_> = doubts.iter().map(|_| Evidence::default()).collect();
-    let mut records = Records::read(path);
+    let may_free = sign == SignOfRun::Nothing;
+    let mut records = Records::read(path, sign);
     let mut unchecked = Vec::new();
     let mut stray = None;
     while let Some(mut record) = records.next().await {
@@ -104,7 +109,10 @@ impl Evidence {
                     self.unclear = Some("its records give different responses; keep only the last attempt's");
                 }
                 Says::Ran(outcome) => self.ran = Some(outcome.clone()),
-                Says::DidNotRun => self.did_not_run = true,
+                Says::DidNotRun(failed_at) => {
+                    self.did_not_run = true;
+                    self.has_failed |= failed_at.is_some_and(|time| time >= claim.claimed_at);
+                }
                 Says::TurnedAway => self.turned_away = true,
             }
         }
@@ -128,7 +136,8 @@ impl Evidence {
             Self { turned_away: true, .. } => Finding::Unclear(
                 "its record has a status that asks for another attempt, so it may be of an earlier one",
             ),
-            Self { did_not_run: true, .. } => Finding::DidNotRun,
+            Self { has_failed: true, .. } => Finding::Failed,
+            Self { did_not_run: true, .. } => Finding::NotFound,
             Self { .. } => Finding::Lacking,
         }
     }

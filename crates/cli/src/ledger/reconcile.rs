@@ -13,6 +13,7 @@ use super::doubts::{claim_json, escaped, host_name, may_have_settled, parse_id, 
 use super::evidence::{self, Finding, Gathered};
 use super::export::{Extent, written_at};
 use super::listing::Listing;
+use super::records::SignOfRun;
 use crate::process;
 
 /// A route may have any status from here on in its `refused_statuses`, which the ledger does not record.
@@ -24,17 +25,24 @@ const NAMES_NO_HOST: &str = "its record may be of another host's payment, which 
                              `host` to the records, or give --host if they are all of one host";
 const ADDS_A_USER: &str = "an earlier release claimed its key for no user, so its record may be of a user's payment that \
                            has expired; export `user` only for payments on routes that had one";
+const NOT_FOUND: &str = "its record has no `failed_at` since this attempt began, in seconds since 1970, so it may come from \
+                         a search that missed its run; export the backend's own record of the failure, or look it up \
+                         by hand and use `resolve`";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
 pub(super) struct Args {
     /// The backend's records, or - for standard input: a key on each line, a table with a heading, or JSON objects.
-    /// The fields are key, and if need be ran, status, body, content_type, host and user
+    /// The fields are key and ran, and if need be failed_at, status, body, content_type, host and user
     records: PathBuf,
     /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed, each
-    /// by a record with `ran` false. That needs --count, unless the records are one JSON array or end in psql's count of rows
+    /// by a record with `ran` false and the backend's `failed_at`.
+    /// That needs --count, unless the records are one JSON array or end in psql's count of rows
     #[arg(long, value_name = "LIST")]
     list: Option<PathBuf>,
+    /// State that records with no `ran`, such as bare keys, are all of payments that ran
+    #[arg(long, conflicts_with = "list")]
+    all_ran: bool,
     #[arg(long, hide = true, value_parser = refuse_absence)]
     rest_did_not_run: Option<String>,
     /// How many records the backend counts for this export. If the file has another number, nothing is changed
@@ -67,7 +75,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     // Both files are read whole first, so that a bad line changes nothing.
     let exported_at = written_at(&args.records);
     let Gathered { evidence, extent, stray } =
-        evidence::gather(&args.records, host.as_deref(), &doubts, args.list.is_some(), operator).await?;
+        evidence::gather(&args.records, host.as_deref(), &doubts, args.sign_of_run(), operator).await?;
     if let Some(count) = args.count {
         let name = args.records.display();
         ensure!(
@@ -127,6 +135,14 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
 }
 
 impl Args {
+    fn sign_of_run(&self) -> SignOfRun {
+        match self {
+            Self { list: Some(_), .. } => SignOfRun::Nothing,
+            Self { all_ran: true, .. } => SignOfRun::OperatorsWord,
+            Self { .. } => SignOfRun::Status,
+        }
+    }
+
     /// Why the export as a whole can free nothing.
     fn flaw(&self, exported_at: Option<SystemTime>, extent: &Extent, stray: Option<&[u8]>) -> Option<String> {
         let why = match (exported_at, self.list.as_deref().and_then(written_at)) {
@@ -180,14 +196,8 @@ impl Args {
             _ if !had_ended => {
                 "this attempt had not ended when the doubts were listed; list and export again"
             }
-            Finding::DidNotRun if !is_plain(&claim.spelling) => {
-                return Some(Err(format!(
-                    "its key was sent as {}, so a search for the listed key can miss its run; look it up by hand, and use \
-                     `resolve`",
-                    escaped(&claim.spelling)
-                )));
-            }
-            Finding::DidNotRun => match flaw {
+            Finding::NotFound => flaw.unwrap_or(NOT_FOUND),
+            Finding::Failed => match flaw {
                 Some(flaw) => flaw,
                 None => {
                     return Some(Ok(Resolution::DidNotRun {
@@ -200,12 +210,6 @@ impl Args {
     }
 }
 
-/// Whether a backend holds the key as it is listed, but for one pair of quotes, however it parses and decodes the header.
-fn is_plain(spelling: &[u8]) -> bool {
-    let ([b'"', text @ .., b'"'] | text) = spelling;
-    text.iter().all(|byte| matches!(byte, b' '..=b'~') && !b"\"\\;".contains(byte))
-}
-
 /// A file's time moves in steps of a few milliseconds, so a script's two files can have the same. On some file systems a step is seconds.
 fn is_after(exported: SystemTime, listed: SystemTime) -> bool {
     let is_fine = listed.duration_since(UNIX_EPOCH).is_ok_and(|time| time.subsec_nanos() > 0);
@@ -214,6 +218,6 @@ fn is_after(exported: SystemTime, listed: SystemTime) -> bool {
 
 fn refuse_absence(_: &str) -> Result<String, &'static str> {
     Err(
-        "a key that a file lacks may have run; export each listed key with `ran` true or false, and give --list",
+        "a key that a file lacks may have run; export the backend's records with `ran` and `failed_at`, and give --list",
     )
 }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use super::export::{self, Extent, Field, KEY_COLUMNS, Row, utf8};
 /// of an attempt before the one that is in doubt.
 const ASKS_AGAIN: [u16; 14] = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
 const READ_AHEAD: usize = 1024;
+/// How far a backend's clock may be ahead. A later time is in another unit, or stands for none.
+const MAX_LEAD: Duration = Duration::from_secs(3600);
 
 pub(super) struct Record {
     /// Without its quotes.
@@ -28,8 +31,18 @@ pub(super) struct Record {
 
 pub(super) enum Says {
     Ran(Resolution),
-    DidNotRun,
+    /// With the time of the backend's record of that. A search that found nothing has none.
+    DidNotRun(Option<SystemTime>),
     TurnedAway,
+}
+
+/// What shows that a record with no `ran` is of a payment that ran, in a file where none has that field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SignOfRun {
+    /// Nothing does, since the export answers a list of doubts.
+    Nothing,
+    Status,
+    OperatorsWord,
 }
 
 /// An export that is being read. That takes a thread, so that the ledger can be asked about its records meanwhile.
@@ -39,9 +52,19 @@ pub(super) struct Records {
 }
 
 impl Records {
-    pub(super) fn read(path: &Path) -> Self {
+    pub(super) fn read(path: &Path, sign: SignOfRun) -> Self {
         let (path, (sender, records)) = (path.to_owned(), mpsc::channel(READ_AHEAD));
-        let read = move || export::read(&path, |row| Ok(sender.blocking_send(Record::new(row)?)?));
+        let read = move || {
+            let mut first_has_ran = None;
+            export::read(&path, |row| {
+                let has_ran = row.field("ran")?.is_some();
+                ensure!(
+                    *first_has_ran.get_or_insert(has_ran) == has_ran,
+                    "only some of the records have `ran`; export it in each, also where it is false"
+                );
+                Ok(sender.blocking_send(Record::new(row, sign)?)?)
+            })
+        };
         Self { records, reader: std::thread::spawn(read) }
     }
 
@@ -56,14 +79,9 @@ impl Records {
 }
 
 impl Record {
-    fn new(row: &Row<'_>) -> Result<Self> {
+    fn new(row: &Row<'_>, sign: SignOfRun) -> Result<Self> {
         let key = key(row)?;
-        let ran = row.field("ran")?.and(Some(row.text("ran")?.unwrap_or_default().to_lowercase()));
-        let has_run = match ran.as_deref() {
-            None | Some("true" | "t" | "yes" | "1") => true,
-            Some("false" | "f" | "no" | "0") => false,
-            Some(other) => bail!("`ran` is {other:?}, and not true or false"),
-        };
+        let has_run = has_run(row, sign)?;
         let status = match row.text("status")? {
             None => 200,
             Some(status) => {
@@ -73,7 +91,7 @@ impl Record {
             }
         };
         let says = match has_run {
-            false => Says::DidNotRun,
+            false => Says::DidNotRun(row.text("failed_at")?.and_then(past_time)),
             true if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
             true => Says::Ran(outcome(row, status)?),
         };
@@ -85,6 +103,30 @@ impl Record {
         self.host.as_ref().is_none_or(|host| host == key.host())
             && self.user.as_ref().zip(key.user()).is_none_or(|(named, user)| is_spelling(named, user))
     }
+}
+
+fn has_run(row: &Row<'_>, sign: SignOfRun) -> Result<bool> {
+    if row.field("ran")?.is_none() {
+        return match sign {
+            SignOfRun::Nothing => {
+                bail!("it has no `ran`; with --list, export that in each record, as true or false")
+            }
+            SignOfRun::Status if row.text("status")?.is_none() => bail!(
+                "it has no `ran` and no `status`; export one, or give --all-ran if the file holds only payments that ran"
+            ),
+            SignOfRun::Status | SignOfRun::OperatorsWord => Ok(true),
+        };
+    }
+    match &*row.text("ran")?.unwrap_or_default().to_lowercase() {
+        "true" | "t" | "yes" | "1" => Ok(true),
+        "false" | "f" | "no" | "0" => Ok(false),
+        other => bail!("`ran` is {other:?}, and not true or false"),
+    }
+}
+
+fn past_time(seconds: &str) -> Option<SystemTime> {
+    let time = UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds.parse().ok()?).ok()?)?;
+    (time <= SystemTime::now() + MAX_LEAD).then_some(time)
 }
 
 fn key(row: &Row<'_>) -> Result<Vec<u8>> {

@@ -1,13 +1,14 @@
 //! Runs an operator's commands on a ledger with doubts.
 
 use std::ffi::OsStr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
+use bstr::ByteSlice;
 use larkwire_lab::stage::Stage;
 use larkwire_ledger::{
     Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::stage;
@@ -81,8 +82,9 @@ impl Desk {
         [self.status(first).await, self.status(second).await]
     }
 
+    /// `$NOW` stands for the time of writing.
     pub(crate) fn write(&self, name: &str, content: impl AsRef<[u8]>) {
-        std::fs::write(self.stage.file(name), content).unwrap();
+        std::fs::write(self.stage.file(name), content.as_ref().replace("$NOW", now().to_string())).unwrap();
     }
 
     pub(crate) async fn list(&self, flags: &str) -> String {
@@ -137,6 +139,15 @@ impl Desk {
     async fn at_desk(&self, command: &mut tokio::process::Command) -> std::process::Output {
         command.current_dir(self.stage.file("")).env("LARKWIRE_LEDGER", "ledger.db").output().await.unwrap()
     }
+}
+
+pub(crate) fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+/// The backend's record of a payment that has failed for good.
+pub(crate) fn failed(key: &str) -> Value {
+    json!({"key": key, "ran": false, "failed_at": "$NOW"})
 }
 
 pub(crate) fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {

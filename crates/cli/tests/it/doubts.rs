@@ -23,7 +23,7 @@ async fn the_manuals_commands_work_as_printed() {
     }
     let desk = Desk::with_doubts(&[A, B]).await;
     for command in many {
-        desk.write("records.csv", format!("key,status,ran\n{A},201,t\n{B},,f\n"));
+        desk.write("records.csv", format!("key,status,ran,failed_at\n{A},201,t,\n{B},,f,$NOW\n"));
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
         desk.shell(&command.replace("COUNT", "2").replace("HOST", HOST)).await;
     }
@@ -54,9 +54,16 @@ async fn the_plain_output_of_databases_is_read() {
         (format!("key,status,cents\r\n{C},201,5\r\nkey,status,cents\r\n{A},201,740"), "--count 2"),
     ] {
         let desk = Desk::with_doubts(&[A, B]).await;
-        desk.reconcile(&export, &format!("{LISTED} {count}")).await.unwrap();
+        desk.reconcile(&export, count).await.unwrap();
         assert_eq!(desk.statuses([A, B]).await, [RAN, Status::InDoubt], "{export}");
-        let export = export.replace("status", "ran").replace("201", "0").replace(A, B);
+        let export =
+            match ["\":", "\"\t\"", "|", ";", ","].into_iter().find(|it| export.contains(it)).unwrap() {
+                "\":" => export.replace("status\":201", "ran\":0,\"failed_at\":$NOW"),
+                gap => export
+                    .replace("status", &format!("ran{gap}failed_at"))
+                    .replace("201", &format!("0{gap}$NOW")),
+            };
+        let export = export.replace(A, B);
         desk.reconcile(&export, &format!("{LISTED} {count}")).await.unwrap();
         assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent], "{export}");
     }
@@ -77,7 +84,7 @@ async fn rows_that_cannot_be_split_change_nothing() {
         (format!("key\tbody\n{A}\tpaid\\nin full\n"), "escaped"),
         (format!("key|status\n{A}|201\n(2 rows)\n"), "counts 2 rows"),
     ] {
-        desk.refuses(&export, LISTED, cause).await;
+        desk.refuses(&export, "--all-ran", cause).await;
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{export}");
     }
 }
@@ -86,32 +93,32 @@ async fn rows_that_cannot_be_split_change_nothing() {
 async fn a_stray_quote_hides_no_row() {
     let desk = Desk::with_doubts(&[A]).await;
     let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
-    desk.refuses(&export, LISTED, "line 2: a field's quotes").await;
+    desk.refuses(&export, "", "line 2: a field's quotes").await;
     let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
-    desk.refuses(&closed_by_chance, &format!("{LISTED} --count 3"), "and not 3").await;
-    desk.reconcile(&export.replace(',', "\t"), LISTED).await.unwrap();
+    desk.refuses(&closed_by_chance, "--count 3", "and not 3").await;
+    desk.reconcile(&export.replace(',', "\t"), "").await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
 }
 
 #[tokio::test]
 async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
     let desk = Desk::with_doubts(&[A, B]).await;
-    for export in [
-        format!("key,status,body\n{A},201,\"paid,\n740\"\n{B},201,paid 740\n"),
-        format!("{A}\n{B}\n"),
-        format!("key,ran\n{B},false\n{B},true\n"),
-        format!("{{\"key\":\"{A}\"}}\n{{\"key\":\"{B}\"}}"),
+    for (export, flags) in [
+        (format!("key,status,body\n{A},201,\"paid,\n740\"\n{B},201,paid 740\n"), ""),
+        (format!("{A}\n{B}\n"), "--all-ran"),
+        (format!("key,failed_at,ran\n{B},{},false\n{B},,true\n", now()), LISTED),
+        (format!("{{\"key\":\"{A}\"}}\n{{\"key\":\"{B}\"}}"), "--all-ran"),
     ] {
         // Cuts inside a key are all alike, so only those near its ends are tried.
         let in_a_key =
             |end: usize| [A, B].iter().any(|key| (2..35).any(|at| export[..end].ends_with(&key[..at])));
         for end in (0..export.len()).filter(|&end| !in_a_key(end)) {
             let output = desk
-                .reconcile(&export[..end], &format!("{LISTED} --dry-run"))
+                .reconcile(&export[..end], &format!("{flags} --dry-run"))
                 .await
                 .unwrap_or_else(|output| output);
             assert!(!output.contains("  did not run") && !output.contains(&format!("{B}  ran")), "{output}");
-            desk.reconcile(&export[..end], &format!("{LISTED} --count 2")).await.unwrap_err();
+            desk.reconcile(&export[..end], &format!("{flags} --count 2")).await.unwrap_err();
         }
     }
     assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
@@ -122,7 +129,7 @@ async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
 #[tokio::test]
 async fn a_record_with_another_host_keeps_its_key_in_doubt() {
     let desk = Desk::with_doubts(&[A]).await;
-    let export = json!([{"key": A, "host": "pay-3.internal"}]).to_string();
+    let export = json!([{"key": A, "host": "pay-3.internal", "ran": true}]).to_string();
     desk.refuses(&export, LISTED, "another `host`").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
 }
@@ -133,7 +140,7 @@ async fn json_is_taken_as_it_is_written() {
     let desk = Desk::with_doubts(&[number]).await;
     desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, LISTED, "rounded").await;
     desk.refuses("key;status\n2,02701E+21;201\n", LISTED, "rounded").await;
-    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), LISTED).await.unwrap();
+    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), "").await.unwrap();
     assert_eq!(desk.status(number).await, receipt(body, true));
 }
 
@@ -148,7 +155,7 @@ async fn a_key_that_is_a_typed_value_is_refused() {
 
 #[tokio::test]
 async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
-    let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
+    let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran,failed_at\n{A},false,$NOW\n"));
     desk.reconcile(&export, &format!("{LISTED} --count 1")).await.unwrap();
     desk.doubt(&attempt(HOST, A)).await;
     desk.refuses(&export, LISTED, "list and export again").await;
@@ -193,11 +200,11 @@ async fn a_key_in_quotes_is_resolved_by_the_id_that_was_listed() {
 
 #[tokio::test]
 async fn an_earlier_attempts_row_frees_nothing_in_an_export_that_may_be_cut() {
-    let (desk, cut) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
+    let (desk, cut) = (Desk::with_doubts(&[A]).await, format!("key,ran,failed_at\n{A},false,$NOW\n"));
     desk.refuses(&cut, LISTED, "--count").await;
     desk.refuses(&cut, &format!("{LISTED} --count 2"), "export it again").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.refuses(&format!("{cut}{A},true\n"), &format!("{LISTED} --count 2"), "say both").await;
+    desk.refuses(&format!("{cut}{A},true,\n"), &format!("{LISTED} --count 2"), "say both").await;
     desk.reconcile(&format!("key,ran\n{A},true\n"), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Unstored { status: 200 });
 }
@@ -223,7 +230,7 @@ async fn an_edge_that_acted_after_the_listing_was_not_dead() {
     for state in ["running", "edge-silent"] {
         listed["state"] = state.into();
         desk.write("doubts.json", listed.to_string());
-        desk.refuses(&json!([{"key": A, "ran": false}]).to_string(), &flags, "had not ended").await;
+        desk.refuses(&json!([failed(A)]).to_string(), &flags, "had not ended").await;
         assert_eq!(desk.status(A).await, Status::InDoubt, "{state}");
     }
 }
@@ -234,10 +241,15 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
     let anns = Response { status: 201, headers: vec![], body: "ann paid".into() };
     desk.claim(&attempt("food.example", A)).await.complete(&anns).await.unwrap();
     desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "add `host`").await;
-    desk.refuses(&format!("key,ran\n{A},false\n"), &format!("{LISTED} --count 1"), "add `host`").await;
+    desk.refuses(
+        &format!("key,ran,failed_at\n{A},false,$NOW\n"),
+        &format!("{LISTED} --count 1"),
+        "add `host`",
+    )
+    .await;
     assert!(desk.run(&format!("resolve {A} --ran")).await.unwrap_err().contains("--host"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    let export = format!("key,host,ran\n{A},food.example,true\n{A},{HOST}:443,false\n");
+    let export = format!("key,host,ran,failed_at\n{A},food.example,true,\n{A},{HOST}:443,false,$NOW\n");
     desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
@@ -246,7 +258,7 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
 async fn an_earlier_attempts_record_is_not_stored() {
     let desk = Desk::with_doubts(&[A]).await;
     let (turned_away, paid) = (format!("key,status,body\n{A},401,log in\n"), format!("{A},201,paid\n"));
-    desk.refuses(&turned_away, LISTED, "asks for another attempt").await;
+    desk.refuses(&turned_away, "", "asks for another attempt").await;
     desk.refuses(&format!("key,status,body\n{A},400,try again\n{paid}"), "", "different responses").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
     desk.reconcile(&format!("{turned_away}{paid}{paid}"), "").await.unwrap();
@@ -313,12 +325,12 @@ async fn neither_a_null_nor_encoded_bytes_become_a_receipt() {
         (",\"0x7B7D\"", "encoded"),
         ("application/json,e30=", "encoded"),
     ] {
-        desk.refuses(&format!("key,content_type,body\n{A},{cells}\n"), "", cause).await;
+        desk.refuses(&format!("key,content_type,body\n{A},{cells}\n"), "--all-ran", cause).await;
     }
     for body in [json!(r"\x7b7d"), json!({"$binary": {"base64": "e30="}})] {
-        desk.refuses(&json!({"key": A, "body": body}).to_string(), "", "encoded").await;
+        desk.refuses(&json!({"key": A, "body": body}).to_string(), "--all-ran", "encoded").await;
     }
-    let export = format!("key,ran,status,body\n{A},t,201,\"NULL\"\n{B},f,,NULL\n");
+    let export = format!("key,ran,failed_at,status,body\n{A},t,,201,\"NULL\"\n{B},f,$NOW,,NULL\n");
     desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
     assert_eq!(desk.statuses([A, B]).await, [receipt("NULL", false), Status::Absent]);
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use bstr::ByteSlice;
-use larkwire_ledger::{Ledger, Options, Payment, Reclaim, Status};
+use larkwire_ledger::{Ledger, Options, Payment, Reclaim, Response, Status};
 use serde_json::{Value, json};
 
 use crate::desk::*;
@@ -14,7 +14,7 @@ async fn an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing() {
     let reversed: String = A.chars().rev().collect();
     for cell in [format!("...{}", &A[19..]), format!("{}…{}", &A[..8], &A[28..]), reversed] {
         desk.refuses(
-            &json!([{"key": C}, {"key": A, "ran": false}, {"key": cell}]).to_string(),
+            &json!([{"key": C, "ran": true}, failed(A), {"key": cell, "ran": true}]).to_string(),
             LISTED,
             "does not hold",
         )
@@ -24,7 +24,7 @@ async fn an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing() {
 
     // The ledger does not keep a key that was turned away.
     let export =
-        json!([{"key": C}, {"key": B, "status": 401}, {"key": B, "ran": false}, {"key": A, "ran": false}]);
+        json!([{"key": C, "ran": true}, {"key": B, "ran": true, "status": 401}, failed(B), failed(A)]);
     desk.reconcile(&export.to_string(), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
@@ -36,7 +36,7 @@ async fn every_record_of_a_long_export_is_looked_up() {
     for key in &paid {
         desk.pay(&attempt(HOST, key)).await;
     }
-    let export = |keys: &[String]| format!("key,ran\n{A},f\n{},t\n", keys.join(",t\n"));
+    let export = |keys: &[String]| format!("key,ran,failed_at\n{A},f,$NOW\n{},t,\n", keys.join(",t,\n"));
     for place in [0, 255, 256, 600] {
         let mut keys = paid.clone();
         keys[place] = A[1..].into();
@@ -55,7 +55,7 @@ async fn a_key_that_the_export_has_made_into_another_is_not_freed() {
         desk.pay(&of_user("alice", exported)).await;
         desk.doubt(&doubt).await;
         desk.list("").await;
-        let export = json!([{"key": exported, "user": "alice"}]).to_string();
+        let export = json!([{"key": exported, "user": "alice", "ran": true}]).to_string();
         desk.refuses(&export, "--rest-did-not-run doubts.json", "give --list").await;
         desk.reconcile(&export, LISTED).await.unwrap();
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
@@ -63,23 +63,73 @@ async fn a_key_that_the_export_has_made_into_another_is_not_freed() {
 }
 
 #[tokio::test]
-async fn a_key_that_a_search_for_its_listed_form_can_miss_is_freed_only_by_hand() {
-    let plain: [&[u8]; 2] = [b"%", br#""%""#];
-    let others: [&[u8]; 6] = [br#""%";v=1"#, b"%;v=1", br#""CORP\\%""#, br#""\"%\"""#, br#"%""#, b"%-\xe9"];
-    for form in plain.into_iter().chain(others) {
-        let sent = form.replace("%", A);
+async fn a_search_that_found_nothing_frees_no_key_of_any_form() {
+    let forms: [&[u8]; 8] =
+        [b"%", br#""%""#, br#""%";v=1"#, b"%;v=1", br#""CORP\\%""#, br#""\"%\"""#, br#"%""#, b"%-\xe9"];
+    for sent in forms.map(|form| form.replace("%", A)).into_iter().chain([A.to_uppercase().into()]) {
         let desk = Desk::with_doubts(&[]).await;
         desk.doubt(&attempt(HOST, &sent)).await;
         let listed: Value = desk.list("").await.parse().unwrap();
-        let export = json!([{"key": listed["key"], "ran": false}]).to_string();
-        if plain.contains(&form) {
-            desk.reconcile(&export, LISTED).await.unwrap();
-        } else {
-            desk.refuses(&export, LISTED, "was sent as").await;
-            assert_eq!(desk.status(&sent).await, Status::InDoubt);
-            desk.run_with(["resolve", listed["key"].as_str().unwrap(), "--did-not-run"]).await.unwrap();
-        }
+        desk.refuses(&json!([{"key": listed["key"], "ran": false}]).to_string(), LISTED, "`failed_at`").await;
+        assert_eq!(desk.status(&sent).await, Status::InDoubt);
+        desk.run_with(["resolve", listed["key"].as_str().unwrap(), "--did-not-run"]).await.unwrap();
         assert_eq!(desk.status(&sent).await, Status::Absent);
+    }
+}
+
+#[tokio::test]
+async fn only_a_failure_that_was_recorded_since_the_claim_frees_it() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let flags = format!("{LISTED} --count 1");
+    let [earlier, in_millis] = [now() - 600, now() * 1000].map(|time| time.to_string());
+    for cell in ["", "NULL", r"\N", "0", "-1", "NaN", "inf", "#N/A", "f", &earlier, &in_millis] {
+        desk.refuses(&format!("key,ran,failed_at\n{A},f,{cell}\n"), &flags, "`failed_at`").await;
+    }
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&format!("key,ran,failedAt\n{A},f,$NOW.250000\n"), &flags).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn no_missing_field_says_that_a_payment_ran() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    let list = desk.list("").await;
+    for flags in ["", LISTED] {
+        for export in [
+            json!([{"key": A, "ran": true}, {"key": B}]).to_string(),
+            json!([{"key": B, "status": 200}, {"key": A, "ran": true}]).to_string(),
+            format!("key,exists\n{A},t\n{B},f\n"),
+            format!("key,status,body\n{A},201,paid\n{B},,\n"),
+            format!("{A}\n{B}\n"),
+            list.clone(),
+        ] {
+            desk.refuses(&export, flags, "`ran`").await;
+        }
+    }
+    desk.refuses(&format!("key,exists,status\n{B},f,201\n"), LISTED, "`ran`").await;
+    desk.refuses(&json!([{"key": A, "ran": true}, {"key": B}]).to_string(), "--all-ran", "`ran`").await;
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+    desk.reconcile(&format!("{A}\n"), "--all-ran").await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::Unstored { status: 200 }, Status::InDoubt]);
+}
+
+#[tokio::test]
+async fn a_stored_error_that_is_confirmed_keeps_its_response_and_is_final() {
+    let desk = Desk::with_doubts(&[]).await;
+    let declined = Response { status: 402, headers: vec![], body: "declined".into() };
+    let attempts = [(A, attempt(HOST, A)), (B, of_user("ann", B))];
+    for (_, attempt) in &attempts {
+        desk.claim(attempt).await.complete(&declined).await.unwrap();
+    }
+    desk.run("identity --change").await.unwrap();
+    for (key, attempt) in &attempts {
+        assert_eq!(desk.ledger.status(attempt).await, Ok(Status::MayBeLost));
+        let shown: Value = desk.run(&format!("show {key} --json")).await.unwrap().parse().unwrap();
+        let resolve = format!("resolve {key} --claim {}", shown["claim"].as_str().unwrap());
+        assert!(desk.run(&format!("{resolve} --ran")).await.unwrap_err().contains("--status"));
+        desk.run(&format!("{resolve} --ran --status 402")).await.unwrap();
+        assert_eq!(desk.ledger.status(attempt).await, Ok(Status::Completed(declined.clone())));
+        assert!(desk.run(&format!("{resolve} --did-not-run")).await.unwrap_err().contains("already settled"));
     }
 }
 
@@ -96,7 +146,7 @@ async fn records_that_contradict_each_other_settle_nothing() {
 #[tokio::test]
 async fn only_a_file_that_is_newer_than_the_list_frees_a_key() {
     let desk = Desk::with_doubts(&[A]).await;
-    let export = json!([{"key": A, "ran": false}]).to_string();
+    let export = json!([failed(A)]).to_string();
     desk.write("records", &export);
     tokio::time::sleep(Duration::from_millis(50)).await;
     desk.list("").await;
@@ -131,7 +181,7 @@ async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
     let desk = Desk::with_doubts(&[A]).await;
     desk.pay(&attempt("food.example", A)).await;
     expire_all(&desk).await;
-    let export = json!([{"key": A, "status": 201}]).to_string();
+    let export = json!([{"key": A, "ran": true, "status": 201}]).to_string();
     desk.refuses(&export, "", "--host").await;
     desk.reconcile(&export, &format!("{LISTED} --host food.example")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::InDoubt);
@@ -165,7 +215,7 @@ async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_d
     }
     let listed: Value = desk.list("").await.lines().next().unwrap().parse().unwrap();
     let [machine, edge] = ["machine", "edge"].map(|name| listed[name].as_str().unwrap());
-    let export = json!([{"key": B, "ran": false}]).to_string();
+    let export = json!([failed(B)]).to_string();
     let by_machine = format!("--destroyed-machine {machine}");
     desk.refuses(&export, &format!("{LISTED} {by_machine}"), "--dead-edge").await;
     // The machine's earlier edge says nothing of this one.
@@ -192,7 +242,7 @@ async fn only_resolve_frees_or_replaces_a_stored_error_and_only_the_one_that_was
         shown["claim"].as_str().unwrap_or_default().to_owned()
     };
     fail().await;
-    desk.reconcile(&json!([{"key": A, "ran": false}]).to_string(), LISTED).await.unwrap();
+    desk.reconcile(&json!([failed(A)]).to_string(), LISTED).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Unstored { status: 503 });
     let (free, first) = (format!("resolve {A} --did-not-run"), id().await);
     for unnamed in [&format!("resolve {A} --ran"), &free] {

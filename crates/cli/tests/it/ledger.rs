@@ -3,6 +3,7 @@ use larkwire_ledger::{
 };
 use serde_json::Value;
 
+use crate::desk::now;
 use crate::postgres::Postgres;
 use crate::{databases, stage, text};
 
@@ -100,7 +101,7 @@ async fn settle_many_doubts(shards: &[String]) {
         (format!("{{\"key\":\"{}\"}}\n{{\"key\":", key(0)).into_bytes(), "EOF"),
         ("\u{feff}key\n".encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
     ] {
-        let (succeeded, output) = run(&["reconcile", &file("bad", &content)]).await;
+        let (succeeded, output) = run(&["reconcile", &file("bad", &content), "--all-ran"]).await;
         assert!(!succeeded && output.contains(cause), "{output}");
     }
     let csv = format!(
@@ -109,9 +110,9 @@ async fn settle_many_doubts(shards: &[String]) {
         key(1)
     );
     let csv = file("records.csv", csv.as_bytes());
-    assert!(run(&["reconcile", &csv, "--dry-run"]).await.1.contains("Would settle 2 of 301"));
+    assert!(run(&["reconcile", &csv, "--all-ran", "--dry-run"]).await.1.contains("Would settle 2 of 301"));
     assert_eq!(status(0).await, Status::InDoubt);
-    assert!(run(&["reconcile", &csv]).await.0);
+    assert!(run(&["reconcile", &csv, "--all-ran"]).await.0);
     let paid = Response { status: 201, headers: vec![], body: "paid; \"in full\"".into() };
     assert_eq!(
         [status(0).await, status(1).await],
@@ -119,9 +120,10 @@ async fn settle_many_doubts(shards: &[String]) {
     );
 
     let json = serde_json::json!([
-        {"key": key(2), "body": {"cents": 740}}, {"key": key(3), "ran": false},
+        {"key": key(2), "ran": true, "body": {"cents": 740}},
+        {"key": key(3), "ran": false, "failed_at": now()},
         {"key": key(4), "ran": true}, {"key": key(4), "ran": true},
-        {"key": key(5), "host": "food.example"}, {"key": key(9)},
+        {"key": key(5), "ran": true, "host": "food.example"}, {"key": key(9), "ran": true},
     ]);
     let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());
     let (succeeded, output) =
@@ -139,10 +141,18 @@ async fn settle_many_doubts(shards: &[String]) {
     assert!(run(&["resolve", &key(6), "--did-not-run"]).await.0);
     doubt("rides.example", 6).await;
     doubt("rides.example", 300).await;
-    let rows = String::from_iter(
-        (5..=300).map(|n| format!("{},rides.example,{}\n", key(n), (100..250).contains(&n))),
+    let rows = String::from_iter((5..=300).map(|n| {
+        format!(
+            "{},rides.example,{},{}\n",
+            key(n),
+            (100..250).contains(&n),
+            if (100..250).contains(&n) { 0 } else { now() }
+        )
+    }));
+    let records = file(
+        "all.csv",
+        format!("key,host,ran,failed_at\n{rows}{},food.example,false,{}\n", key(9), now()).as_bytes(),
     );
-    let records = file("all.csv", format!("key,host,ran\n{rows}{},food.example,false\n", key(9)).as_bytes());
     let (succeeded, output) = run(&["reconcile", &records, "--list", &list, "--count", "297"]).await;
     assert!(!succeeded && output.matches("list and export again").count() == 2, "{output}");
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];

@@ -109,6 +109,7 @@ impl OldResult {
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, Error> {
         let (lock, (status, response)) = read(bytes)?;
         let record = SettledRecord {
+            is_confirmed: false,
             lock: lock.lock.clone(),
             fingerprint: lock.fingerprint(),
             status,

@@ -12,7 +12,7 @@ use crate::store::sqlite::Sqlite;
 use crate::store::{self, IfMissing, Row, Table};
 
 impl Operator {
-    /// Frees the key of `error`, or gives it another result.
+    /// Frees the key of `error`, or gives it another result. Its own status, with no response, makes it final as it is.
     pub async fn correct(&mut self, error: &StoredError, resolution: Resolution) -> Result<(), ResolveError> {
         let StoredError { address, row } = error;
         let now = self.earliest_time().await?;
@@ -32,13 +32,19 @@ impl Operator {
             true => ("", blob(&address.0), ""),
             false => ("larkwire.", format!("'{}'", hex(&address.0)), "FOR SHARE"),
         };
-        let replace = |status, response| {
-            let record = record::write(&SettledRecord { status, response, ..record::read(&row.record)? });
-            Ok::<_, Error>(format!("UPDATE {schema}results SET record = {}", blob(&record)))
+        let stored: SettledRecord = record::read(&row.record)?;
+        let update = |record: &[u8]| format!("UPDATE {schema}results SET record = {}", blob(record));
+        let replace = |stored, status, response| {
+            update(&record::write(&SettledRecord {
+                status,
+                response: Stored::ByOperator(response),
+                ..stored
+            }))
         };
         let change = match resolution {
-            Resolution::Ran(response) => replace(response.status, Stored::ByOperator(Some(response)))?,
-            Resolution::RanUnstored(status) => replace(status, Stored::ByOperator(None))?,
+            Resolution::RanUnstored(status) if status == stored.status => update(&stored.confirmed()),
+            Resolution::RanUnstored(status) => replace(stored, status, None),
+            Resolution::Ran(response) => replace(stored, response.status, Some(response)),
             // The operator speaks of a doubt, and its edge has answered since.
             Resolution::DidNotRun { dead_edge: Some(_) } => return Err(Error::Superseded.into()),
             Resolution::DidNotRun { dead_edge: None } => {

@@ -2,8 +2,6 @@
 
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
-
 use crate::claimant::Claimant;
 use crate::clock::View;
 use crate::format1::{OldClaim, OldLock, OldResult};
@@ -40,8 +38,6 @@ pub enum Entry {
 pub struct Unsettled {
     /// The key, without quotes, and its scope. On a shared host it has no user.
     pub key: Key,
-    /// The key's text as the backend got it.
-    pub spelling: Bytes,
     /// The request's method and path.
     pub request: String,
     /// When it was claimed, by the claimant's clock.
@@ -145,12 +141,12 @@ impl Entry {
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
         let error = (result.can_be_corrected() && !row.is_old).then_some(StoredError { address: id, row });
-        let SettledRecord { status, response, .. } = result;
+        let SettledRecord { status, response, is_confirmed, .. } = result;
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
         Ok(Some(Self::Settled {
             status,
             replayable,
-            by_operator: matches!(response, Stored::ByOperator(_)),
+            by_operator: is_confirmed || matches!(response, Stored::ByOperator(_)),
             error,
         }))
     }
@@ -203,7 +199,6 @@ impl Unsettled {
         };
         Ok(Self {
             key: key.bare(),
-            spelling: Bytes::copy_from_slice(key.text()),
             request,
             claimed_at: SystemTime::UNIX_EPOCH + Duration::from_secs(claimed_at),
             claimant,

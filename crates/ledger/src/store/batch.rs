@@ -275,6 +275,7 @@ impl Settled {
     /// The row that ends a claim with these terms.
     pub(crate) fn new(terms: &Terms, status: u16, response: Stored) -> Self {
         let record = SettledRecord {
+            is_confirmed: false,
             lock: terms.lock.clone(),
             fingerprint: terms.fingerprint,
             status,

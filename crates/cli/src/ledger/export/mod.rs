@@ -105,6 +105,7 @@ fn column(name: &[u8]) -> String {
     match &*name {
         "idempotencykey" => "idempotency_key".into(),
         "contenttype" => "content_type".into(),
+        "failedat" => "failed_at".into(),
         _ => name,
     }
 }
