@@ -34,6 +34,10 @@ pub(crate) struct Charter {
     /// Every other host is shared.
     pub(crate) per_user: BTreeMap<String, PerUser>,
     pub(crate) migration: Option<OldRows>,
+    /// The identities of the stores whose announced losses were still open when it was written. 0.4.0 neither reads
+    /// nor writes this, and its commands date no term.
+    #[serde(deserialize_with = "crate::record::or_default")]
+    pub(crate) open_losses: Option<Vec<i64>>,
 }
 
 /// One shard's place.
@@ -103,6 +107,7 @@ impl Charter {
             horizon: 0,
             per_user: BTreeMap::new(),
             migration: None,
+            open_losses: Some(Vec::new()),
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);
@@ -183,9 +188,15 @@ impl Charter {
     /// Whether a command has announced the loss of a store with that identity. Edges that were running find the same loss
     /// afterwards, and change the identity again.
     pub(crate) fn has_announced(&self, shard: usize, identity: i64) -> bool {
-        self.shards
-            .get(shard)
-            .is_some_and(|seat| seat.term == identity || seat.announced_in() == self.version)
+        let Some(seat) = self.shards.get(shard) else { return false };
+        seat.term == identity
+            || seat.announced_in() == self.version
+            || self.open_losses.as_ref().is_some_and(|open| open.contains(&identity))
+    }
+
+    /// Whether a command of 0.4.0 wrote it after `time`, and has announced the loss of a store with that identity.
+    pub(crate) fn has_announced_undated(&self, shard: usize, identity: i64, time: i64) -> bool {
+        self.open_losses.is_none() && self.version > time && self.has_announced(shard, identity)
     }
 
     /// Whether a command has announced a loss at `shard` after `time`.

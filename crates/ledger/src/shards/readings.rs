@@ -12,11 +12,15 @@ use crate::store::Op;
 use crate::{Attempt, Error, Stamp};
 
 pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
-    let marks = (0..shards).map(|shard| layout.last_batch(shard).unwrap_or_default());
+    let marks = (0..shards).map(|shard| match layout.charter().shards.get(shard) {
+        Some(seat) if seat.has_slots => layout.last_batch(shard).unwrap_or_default(),
+        // The keys that it may get are elsewhere now.
+        _ => Mark::default(),
+    });
     marks.flat_map(|mark| [mark.run, mark.sequence]).map(i64::cast_unsigned).collect()
 }
 
-/// The attempt, with a stamp of no ledger if a shard that may hold its key lacks the batch that its reading names.
+/// The attempt, with a stamp of no ledger if a shard that may have held its key lacks the batch that its reading names.
 pub(crate) async fn judge<'a>(
     drivers: &[Driver],
     layout: &Layout,
@@ -25,22 +29,35 @@ pub(crate) async fn judge<'a>(
     if attempt.reading.is_empty() {
         return Ok(Cow::Borrowed(attempt));
     }
-    for shard in layout.route(attempt.key.bare().id().slot()).holders() {
-        let Some(&[run @ (1..), sequence]) = attempt.reading.as_chunks().0.get(shard) else { continue };
-        let mark = Mark { run: run.cast_signed(), sequence: sequence.cast_signed() };
-        // If the store loses a batch of this process, it changes its identity.
-        if layout
-            .last_batch(shard)
-            .is_some_and(|own| own.run == mark.run && mark.is_within(Some(own.sequence)))
-        {
-            continue;
+    let marks = attempt.reading.as_chunks().0;
+    let mark_of = |shard: usize| match marks.get(shard) {
+        Some(&[run @ (1..), sequence]) => {
+            Some(Mark { run: run.cast_signed(), sequence: sequence.cast_signed() })
         }
-        drivers[shard].check()?;
-        let (_, outcome) = drivers[shard].submit(Op::LastBatch(mark.run), IfLate::Drop).await?;
-        if !mark.is_within(outcome.into_numbers()?.pop()) {
+        _ => None,
+    };
+    let mut judges = Vec::from_iter(layout.route(attempt.key.bare().id().slot()).holders());
+    if judges.iter().any(|&shard| mark_of(shard).is_none()) {
+        // The slot may have been on any shard then.
+        judges = Vec::from_iter(0..marks.len());
+    }
+    for shard in judges {
+        let Some(mark) = mark_of(shard) else { continue };
+        if !has(drivers, layout, shard, mark).await? {
             let stamp = attempt.stamp.map(|stamp| Stamp { ledger: 0, ..stamp });
             return Ok(Cow::Owned(Attempt { stamp, ..attempt.clone() }));
         }
     }
     Ok(Cow::Borrowed(attempt))
+}
+
+async fn has(drivers: &[Driver], layout: &Layout, shard: usize, mark: Mark) -> Result<bool, Error> {
+    let Some(driver) = drivers.get(shard) else { return Ok(false) };
+    // If the store loses a batch of this process, it changes its identity.
+    if layout.last_batch(shard).is_some_and(|own| own.run == mark.run && mark.is_within(Some(own.sequence))) {
+        return Ok(true);
+    }
+    driver.check()?;
+    let (_, outcome) = driver.submit(Op::LastBatch(mark.run), IfLate::Drop).await?;
+    Ok(mark.is_within(outcome.into_numbers()?.pop()))
 }

@@ -157,6 +157,13 @@ impl Stores {
         for (seat, seen) in charter.shards.iter_mut().zip(&self.seen) {
             seat.identity = seen.view.identity;
         }
+        let mut open_losses = Vec::new();
+        for (shard, Seen { view, .. }) in self.seen.iter().enumerate() {
+            if view.is_lost && charter.has_announced(shard, view.identity) {
+                open_losses.push(view.identity);
+            }
+        }
+        charter.open_losses = Some(open_losses);
         charter.version = version;
         self.charter = Some(charter);
         self.publish().await

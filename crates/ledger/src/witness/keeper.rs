@@ -94,8 +94,8 @@ impl Keeper {
         let view = seen.view;
         let hearing =
             Hearing { place: &self.place, view: &view, member: &member, held: &held, missing: &missing };
-        let forebears = match hearing.verdict() {
-            Verdict::Sound => &held,
+        match hearing.verdict() {
+            Verdict::Sound => {}
             // An heir's elder may well be paying at the real store.
             Verdict::RolledBack(witness) if self.inherited.is_none() => {
                 (seen, _) = session.commit(&[Op::DeclareLoss { identity: random::identity() }]).await?;
@@ -103,15 +103,13 @@ impl Keeper {
                     "the ledger has lost commits that an edge saw at {}, so retries from before now are refused",
                     witness.place
                 );
-                &witnesses
             }
             Verdict::RolledBack(witness) | Verdict::Forked(witness) => return Err(self.behind(witness)),
             Verdict::AnotherLedger(witness) => {
                 return Err(self.not_the_ledger(witness, "holds another ledger"));
             }
-        };
-        let lapsed = missing.iter().filter(|witness| witness.place == self.place);
-        let past = lapsed.chain(forebears).flat_map(|witness| witness.history.iter().copied());
+        }
+        let past = missing.iter().chain(&held).flat_map(|witness| witness.history.iter().copied());
         *self.testimony.witnesses.lock() = Vec::from_iter(Witness::new(&self.place, &seen, past));
         self.note(&seen);
         self.supersede(found);

@@ -53,18 +53,33 @@ impl<'a> Hearing<'a> {
 
     fn has_lapsed(&self, witness: &Witness) -> bool {
         let charter = &self.member.charter;
-        // A later charter alone shows nothing, since any command that is run on a backup writes one.
-        let is_seated_anew = charter.has_announced_since(witness.shard, witness.version)
+        let is_seated_anew = self.is_announced(witness)
             && !witness.history.iter().any(|&identity| charter.seats(witness.shard, identity));
         // A run's row can be dated a little before the clock that its batch saw.
         let may_be_expired = witness.heard - MAX_LEAD < self.view.clock.horizon - RUN_LIFE;
         is_seated_anew || may_be_expired
     }
 
+    /// Whether an operator has announced a loss that takes in the witness's last commit. A later charter alone shows
+    /// nothing, since any command that is run on a backup writes one.
+    fn is_announced(&self, witness: &Witness) -> bool {
+        let charter = &self.member.charter;
+        let last_commit = witness.wall.max(witness.version);
+        if !self.view.is_lost {
+            return charter.has_announced_since(witness.shard, last_commit);
+        }
+        // Until it is accepted, a loss also takes in what edges go on to commit at the former store.
+        charter.has_announced_since(witness.shard, witness.version)
+            || charter.has_announced_undated(witness.shard, self.view.identity, last_commit)
+    }
+
     /// Whether a witness that holds shows that the store has given up that one's identity already.
     fn is_answered(&self, witness: &Witness) -> bool {
-        self.held
-            .iter()
-            .any(|held| held.identity != witness.identity && held.history.contains(&witness.identity))
+        self.held.iter().any(|held| {
+            let has_gone_on_elsewhere = witness.place != held.place && witness.wall > held.wall;
+            held.identity != witness.identity
+                && held.history.contains(&witness.identity)
+                && !has_gone_on_elsewhere
+        })
     }
 }

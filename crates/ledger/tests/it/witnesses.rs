@@ -15,6 +15,7 @@ use crate::support::*;
 on_new_stores!(
     a_restore_while_the_edge_is_stopped_runs_nothing_again,
     a_command_on_a_backup_does_not_hide_its_loss,
+    a_backup_that_was_tried_out_excuses_no_later_commit,
     a_loss_is_declared_once_and_ends_when_it_is_accepted,
     an_announced_restore_raises_no_alarm_on_a_machine_that_was_off,
     an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
@@ -28,7 +29,12 @@ on_new_stores!(
 mod sharded {
     use super::*;
 
-    on_shards!(each_restored_shard_is_noticed, growing_and_replacing_raise_no_alarm);
+    on_shards!(
+        each_restored_shard_is_noticed,
+        growing_and_replacing_raise_no_alarm,
+        a_replaced_store_that_an_edge_went_on_reaching_raises_no_alarm,
+        a_copy_that_is_spread_honours_no_later_reading
+    );
 }
 
 /// The edges of one user on one machine.
@@ -111,6 +117,69 @@ async fn a_command_on_a_backup_does_not_hide_its_loss(store: fn() -> Store) {
     tokio::time::sleep(Duration::from_millis(10)).await;
     Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
     assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
+}
+
+async fn a_backup_that_was_tried_out_excuses_no_later_commit(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    machine.pay(&location, "early").await;
+    store.back_up();
+    let live = fs::read(store.backup_file()).unwrap();
+    Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
+    store.back_up();
+    let tried = fs::read(store.backup_file()).unwrap();
+
+    fs::write(store.backup_file(), live).unwrap();
+    store.restore();
+    machine.pay(&location, "lost").await;
+    fs::write(store.backup_file(), tried).unwrap();
+    store.restore();
+    assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
+}
+
+async fn a_replaced_store_that_an_edge_went_on_reaching_raises_no_alarm(store: fn() -> Store) {
+    let [first, second, third] = [store(), store(), store()];
+    let machine = Machine::new();
+    init(&listed([&first, &second])).await;
+    let edge = machine.start(&listed([&first, &second])).await;
+    let location = listed([&first, &third]);
+    Growth::open(&location).await.unwrap().join(Some(1)).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    edge.close().await.unwrap();
+
+    let edge = machine.start(&location).await;
+    assert!(edge.is_available());
+    edge.close().await.unwrap();
+    accept_loss(&location).await;
+    machine.pay(&location, "new").await;
+}
+
+async fn a_copy_that_is_spread_honours_no_later_reading(store: fn() -> Store) {
+    for (is_copy, has_joined) in [(true, false), (true, true), (false, false), (false, true)] {
+        let stores = [store(), store()];
+        let location = listed(&stores);
+        init(&stores[0].location()).await;
+        if has_joined {
+            join_shards(&location).await;
+        }
+        stores[0].back_up();
+        let giver = open(&if has_joined { location.clone() } else { stores[0].location() }).await;
+        let handle = |attempt| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..attempt };
+        let handles = Vec::from_iter(many("later").into_iter().map(handle));
+        giver.close().await.unwrap();
+        if is_copy {
+            stores[0].restore();
+        }
+        join_shards(&location).await;
+        spread_shards(&location).await;
+        let edge = open(&location).await;
+        for handle in &handles {
+            assert_eq!(
+                edge.status(handle).await,
+                Ok(if is_copy { Status::WrongLedger } else { Status::Absent })
+            );
+        }
+    }
 }
 
 async fn a_loss_is_declared_once_and_ends_when_it_is_accepted(store: fn() -> Store) {
@@ -383,6 +452,12 @@ async fn an_announced_loss_that_an_edge_finds_again_stays_on_its_shard() {
     let mut on_the_other = many("any").into_iter().filter(|it| Slots::of(it.key.text()) < 512);
     pay(&edge, &on_the_other.next().unwrap()).await;
     pay(&edge, &Attempt { stamp: edge.stamp(), ..on_the_other.next().unwrap() }).await;
+
+    for host in ["users.example", "more.example"] {
+        Operator::open(&stores.location()).await.unwrap().make_per_user(host, "sub").await.unwrap();
+        edge.flush().await.unwrap();
+        pay(&edge, &on_the_other.next().unwrap()).await;
+    }
 }
 
 #[tokio::test]

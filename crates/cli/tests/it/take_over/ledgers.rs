@@ -3,6 +3,7 @@
 use std::fs;
 
 use larkwire_lab::stage::Process;
+use larkwire_ledger::operator::Operator;
 use tokio::process::Command;
 
 use super::copies::{back_up, client, drawn};
@@ -185,4 +186,25 @@ async fn edges_and_gatherers_of_0_4_0_and_of_today_pay_together() {
             assert_eq!(phone.send(request).await.unwrap().status(), status);
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs the program of 0.4.0"]
+async fn a_loss_that_0_4_0_has_announced_is_not_declared_again() {
+    let (site, mut edge) = Site::new("").await;
+    back_up(&site);
+    assert_eq!(pay(&site, "/lost").await, 200);
+    edge.terminate().await.unwrap();
+    let file = site.stage.file("ledger.db").display().to_string();
+    fs::rename(site.stage.file("backup.db"), &file).unwrap();
+    let mut old = Command::new(std::env::var("LARKWIRE_0_4_0").expect("LARKWIRE_0_4_0"));
+    assert!(
+        old.args(["ledger", "--ledger", &file, "identity", "--change"]).status().await.unwrap().success()
+    );
+
+    let identity = async || Operator::open(&file).await.unwrap().stamp().await.unwrap().ledger;
+    let announced = identity().await;
+    let _edge = site.take_over("restarted", "").await.unwrap();
+    assert_eq!(pay(&site, "/lost").await, 412);
+    assert_eq!(identity().await, announced);
 }

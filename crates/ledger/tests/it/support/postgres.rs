@@ -14,7 +14,7 @@ use tokio_postgres::{Client, NoTls};
 pub(crate) const PORT: u16 = 15_432;
 
 pub(crate) struct Postgres {
-    folder: TempDir,
+    pub(crate) folder: TempDir,
     /// An address of its own within 127/8, so that no one takes its port while it restarts.
     pub(crate) host: String,
     /// PostgreSQL refuses to run as root.

@@ -39,6 +39,13 @@ impl Store {
         }
     }
 
+    pub(crate) fn backup_file(&self) -> std::path::PathBuf {
+        match self {
+            Self::Postgres(server) => server.folder.path().join("backup"),
+            Self::Sqlite(folder, _) | Self::Simulated(folder, _) => folder.path().join("backup"),
+        }
+    }
+
     pub(crate) fn back_up(&self) {
         match self {
             Self::Postgres(server) => {
