@@ -194,7 +194,7 @@ impl Edge {
             &config,
             count,
             &backends,
-            [payments.settings(), directory.settings(), key_rules.clone()].concat(),
+            payments.settings([&directory.settings(), &key_rules]),
         );
 
         let (listener, admin, ties, claim) = match inheritance {

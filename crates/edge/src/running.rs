@@ -48,8 +48,6 @@ impl Running {
     /// Gives new connections today's stamp and rules in their SETTINGS.
     pub(crate) fn announce(&self) {
         let key_rules = self.key_rules.lock();
-        self.server.set_extra_settings(
-            [&self.payments.settings()[..], &self.directory.settings(), &key_rules].concat(),
-        );
+        self.server.set_extra_settings(self.payments.settings([&self.directory.settings(), &key_rules]));
     }
 }

@@ -98,13 +98,16 @@ impl Payments {
         Reading::new(self.ledger.reading())
     }
 
-    /// The HTTP/3 settings that announce the ledger.
-    pub(crate) fn settings(&self) -> Vec<(u64, u64)> {
+    /// The HTTP/3 settings that announce the ledger, with the edge's `others`.
+    pub(crate) fn settings(&self, others: [&[(u64, u64)]; 2]) -> Vec<(u64, u64)> {
         let mut settings = Stamp::to_settings(self.stamp());
-        settings.extend(self.reading().iter().flat_map(Reading::to_settings));
         let shards = self.ledger.shards_available().len() as u64;
         settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
         settings.extend(self.slots().into_iter().flat_map(Slots::to_settings));
+        settings.extend(others.concat());
+        if let Some(reading) = self.reading() {
+            settings.extend(reading.to_settings(&settings));
+        }
         settings
     }
 

@@ -1,8 +1,9 @@
 //! The real client and an edge, on a ledger of which one shard is stuck.
 
 use larkwire::client::Keyed;
-use larkwire::payment::{Handle, Slots};
+use larkwire::payment::{Handle, Reading, Slots};
 use larkwire_edge::{Config, Edge};
+use larkwire_h3::quic::put_varint;
 use larkwire_ledger::simulation::Simulated;
 
 use crate::support::{
@@ -110,4 +111,32 @@ async fn a_phone_pays_abroad_while_its_region_is_cut_off_and_then_at_home_again(
     })
     .await;
     assert_eq!(backend.requests(), payments);
+}
+
+#[tokio::test]
+async fn settings_fit_what_quiche_takes_and_each_handle_has_a_reading() {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    for (shards, rules) in [(2, 0), (3, 12), (6, 12), (9, 1), (9, 6), (12, 0), (16, 12), (17, 13)] {
+        let route = |n| format!("[[route]]\npath = '/pay{n}'\nrequire_key = true\nrefused_statuses = []\n");
+        let ledger = Simulated::new(shards);
+        let site = on(&ledger, &backend, &String::from_iter((0..rules).map(route))).await;
+        let client = site.client();
+        let mut request = request("POST", "/pay", &[], "10 EUR");
+        request.extensions_mut().insert(Keyed);
+        let handle = client.send(request).await.unwrap().extensions_mut().remove::<Handle>().unwrap();
+        let mut headers = http::HeaderMap::new();
+        handle.apply(&mut headers);
+        assert_eq!(Reading::from_headers(&headers).unwrap().numbers().len(), 2 * shards);
+
+        let connection = client.connection().unwrap();
+        let mut frame = Vec::new();
+        for id in (0..0x40).chain(0x1a4c_1000..0x1a4c_4000).chain(0x4c57_0000..0x4c57_0100) {
+            if let Some(value) = connection.peer_setting(id) {
+                put_varint(id, &mut frame);
+                put_varint(value, &mut frame);
+            }
+        }
+        assert!((64..=256).contains(&frame.len()), "{shards} shards, {rules} rules: {} bytes", frame.len());
+    }
 }

@@ -34,7 +34,7 @@ impl Announcement {
     pub(super) fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
         let stamp = Stamp::from_settings(&setting);
         let shards = setting(payment::SETTING_LEDGER_SHARDS).unwrap_or(1);
-        if shards > Reading::MAX_SHARDS_IN_SETTINGS as u64 {
+        if Reading::is_left_out(&setting) {
             return None;
         }
         let slots = Slots::from_settings(&setting);
