@@ -35,6 +35,8 @@ async def reconcile(system: System) -> list[Json]:
 
 
 def as_psql(rows: list[Json]) -> str:
-    table = "".join(f" {row['key']:36} | {row['host']} | {'t' if row['ran'] else 'f'} | {row['failed_at']}\n" for row in rows)
+    table = "".join(
+        f" {row['key']:36} | {row['host']} | {'t' if row['ran'] else 'f'} | {row['failed_at']}\n" for row in rows
+    )
     heading = f" {'key':^36} | host | ran | failed_at \n{'-' * 38}+------+-----+-----------\n"
     return f"{heading}{table}({len(rows)} row{'s' * (len(rows) != 1)})\n\n"
