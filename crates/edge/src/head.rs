@@ -46,6 +46,8 @@ pub(crate) struct Head {
     pub(crate) reservation: Option<Reservation>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
     fields: Vec<Field>,
+    /// Fields that no backend may get, but that still tell callers apart. Stored responses are locked by them too.
+    withheld: Box<[Field]>,
     /// The memory that `fields` keep. They share it with those that were removed.
     held_bytes: usize,
 }
@@ -89,6 +91,7 @@ impl Head {
             None => message::fields(&[], &request.headers, None, None),
         };
         let mut held_bytes = bytes_of(&fields) + ADDED_BYTES + host.len();
+        let withheld = fields.extract_if(.., |field| headers::is_cgi_variable(&field.name)).collect();
         clean(&mut fields, &removed);
         held_bytes += join_cookies(&mut fields);
         let takes_trailers = headers::takes_trailers(&request.headers);
@@ -121,6 +124,7 @@ impl Head {
             interim: request.extensions.get().cloned(),
             allowance: request.extensions.get().cloned(),
             fields,
+            withheld,
             held_bytes,
             ..Self::bare(request.method.clone(), request.uri.clone())
         }
@@ -133,6 +137,7 @@ impl Head {
             method,
             uri,
             raw_target: None,
+            withheld: Box::default(),
             upgrade: None,
             length: None,
             takes_trailers: false,
@@ -259,23 +264,23 @@ impl Head {
 
     /// The same fields, for a library that takes a map. The values are copies, since a header table keeps some for long.
     pub(crate) fn header_map(&self) -> HeaderMap {
-        self.map_with(|value| Bytes::copy_from_slice(value))
+        map_of(&self.fields, |value| Bytes::copy_from_slice(value))
     }
 
-    /// The same with no copies, for a use that ends with the request.
-    pub(crate) fn shared_header_map(&self) -> HeaderMap {
-        self.map_with(Bytes::clone)
+    /// All that shows who sent it, with no copies, for a use that ends with the request.
+    pub(crate) fn callers_headers(&self) -> HeaderMap {
+        map_of(self.fields.iter().chain(&self.withheld), |value| value.slice_ref(value.trim_ascii()))
     }
+}
 
-    fn map_with(&self, take: impl Fn(&Bytes) -> Bytes) -> HeaderMap {
-        let entry = |field: &Field| {
-            let name = message::header_name(&field.name).expect("names were checked");
-            let mut value = HeaderValue::from_maybe_shared(take(&field.value)).expect("values were checked");
-            value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
-            (name, value)
-        };
-        self.fields.iter().map(entry).collect()
-    }
+fn map_of<'a>(fields: impl IntoIterator<Item = &'a Field>, take: impl Fn(&Bytes) -> Bytes) -> HeaderMap {
+    let entry = |field: &Field| {
+        let name = message::header_name(&field.name).expect("names were checked");
+        let mut value = HeaderValue::from_maybe_shared(take(&field.value)).expect("values were checked");
+        value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
+        (name, value)
+    };
+    fields.into_iter().map(entry).collect()
 }
 
 fn bytes_of(fields: &[Field]) -> usize {

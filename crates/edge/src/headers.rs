@@ -184,7 +184,7 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
 
 /// RFC 3875 section 4.1, and the usual additions. A server may let such a field set the variable: gunicorn cuts the value
 /// of `script_name` off the path.
-fn is_cgi_variable(name: &[u8]) -> bool {
+pub(crate) fn is_cgi_variable(name: &[u8]) -> bool {
     matches!(
         name,
         b"auth_type"

@@ -79,7 +79,7 @@ impl Proof {
         route: &Arc<Route>,
         peer: SocketAddr,
     ) -> Result<Box<Keyed>, Refusal> {
-        let headers = head.shared_header_map();
+        let headers = head.callers_headers();
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
         let key = match &route.users {

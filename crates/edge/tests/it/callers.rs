@@ -23,6 +23,7 @@ async fn callers_who_differ_in_any_header_or_cookie_of_the_app_are_two() {
             ("x-requester-id", "17", "18"),
             ("x-msisdn", "17", "18"),
             ("kunde", "ann", "bob"),
+            ("remote_user", "ann", "bob"),
             ("cookie", "u=17", "u=18"),
             ("cookie", "requester=17", "requester=18"),
             ("cookie", "balance_session=17", "balance_session=18"),

@@ -25,13 +25,19 @@ enum Trail {
 impl Lookup<'_> {
     /// For an attempt that has written its claim. It may run only if this gives [`Status::Absent`].
     pub(super) async fn tie_to_login(&self) -> Result<Status, Halt> {
+        self.note_login().await?;
+        self.judge_other_logins().await
+    }
+
+    /// Leads later attempts of the handle to this address.
+    pub(super) async fn note_login(&self) -> Result<(), Halt> {
         if let Some(Trail::Notes(notes)) = self.trail() {
             // It expires only once the handle's stamp is too old to run.
             let at = rules::earliest_date(self.stamp, self.layout.now());
             let note = Settled { record: record::write(&()), at, is_kept: false, is_old: false };
             self.ask(self.route.home, Op::Key(self.id.moved_to(&notes), KeyOp::Put(note))).await?;
         }
-        self.judge_other_logins().await
+        Ok(())
     }
 
     /// [`Status::Absent`], unless the handle may have run for another user.

@@ -82,7 +82,7 @@ impl<'a> Lookup<'a> {
         Ok(match look {
             Look::Empty(Status::Absent) => self.judge_other_logins().await?,
             Look::Empty(status) => status,
-            Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None)? {
+            Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None).await? {
                 Finding::Status(status) => status,
                 Finding::InDoubt(_) => Status::InDoubt,
             },
@@ -146,7 +146,7 @@ impl<'a> Lookup<'a> {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Halt> {
-        match (self.judge_row(shard, &view, row, Some(payment))?, reclaim) {
+        match (self.judge_row(shard, &view, row, Some(payment)).await?, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
             // 0.4.0 did not note its terms, but took a claim over on no others.
             (Finding::InDoubt(doubt), Reclaim::InDoubt)
@@ -306,15 +306,20 @@ impl<'a> Lookup<'a> {
         route.holders()
     }
 
-    fn judge_row(
+    /// A handle that is told of a payment is tied to it, as if it had made the claim.
+    async fn judge_row(
         &self,
         shard: usize,
         view: &View,
         row: Row,
         payment: Option<&Payment>,
-    ) -> Result<Finding, Error> {
+    ) -> Result<Finding, Halt> {
         let loss = rules::judge_loss(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view));
-        rules::judge_row(view, self.id, row, self.attempt, payment, loss)
+        let finding = rules::judge_row(view, self.id, row, self.attempt, payment, loss)?;
+        if !matches!(finding, Finding::Status(Status::Taken | Status::Mismatch)) {
+            self.note_login().await?;
+        }
+        Ok(finding)
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {

@@ -111,6 +111,13 @@ async fn a_handle_runs_for_one_user_only(location: &str) {
         assert_eq!(refusal(&other, &member).await, Status::Taken);
         assert_eq!(refusal(&other, &guest).await, paid());
         if key_may_be_older {
+            // A handle that has been given another's receipt is bound as if it had paid.
+            let [replayed, asked] = ["the-secret-of-a-second-handle", "the-secret-of-a-third-handle"];
+            assert_eq!(refusal(&ledger, &handle("guest", 0, replayed)).await, paid());
+            assert_eq!(ledger.status(&handle("guest", 0, asked)).await, Ok(paid()));
+            for secret in [replayed, asked] {
+                assert_eq!(refusal(&other, &handle("member", 0, secret)).await, Status::Taken);
+            }
             pay(&other, &handle("member", 0, "the-secret-of-a-new-handle")).await;
         }
 
