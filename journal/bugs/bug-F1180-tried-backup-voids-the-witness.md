@@ -4,8 +4,8 @@ The outside test of upgrades and operators' commands found it. The backup had go
 
 **Cause.** An announcement ended each witness with an older charter, even of commits from after it.
 
-**Fix.** An accepted loss ends only the witnesses whose last commit came before its announcement. An open one also ends later ones, since edges go on reaching a replaced store until they restart.
+**Fix.** An accepted loss ends only the witnesses whose last commit came before its announcement or acceptance. An open one also ends later ones, since edges go on reaching a replaced store until they restart.
 
 **Test.** `witnesses::a_backup_that_was_tried_out_excuses_no_later_commit`. `a_replaced_store_that_an_edge_went_on_reaching_raises_no_alarm` guards the other side.
 
-**Cost.** A machine that reached the former store after the announcement, and starts no edge until the loss is accepted, raises an alarm. So can a restored server whose clock is behind.
+**Cost.** A machine that reached the former store after the loss was accepted raises an alarm. So can a restored server whose clock is behind.

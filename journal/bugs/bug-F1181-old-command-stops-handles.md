@@ -8,4 +8,4 @@ The outside test of upgrades and operators' commands found it. After `identity -
 
 **Test.** `take_over::ledgers::a_loss_that_0_4_0_has_announced_is_not_declared_again`.
 
-**Cost.** None. An edge that ran through the restore, or first starts after `--accept-loss`, still raises the alarm: nothing dates that program's announcement, so it looks like one in an old backup.
+**Cost.** None. An edge that ran through the restore, or first starts after that program's `--accept-loss`, still raises the alarm: nothing dates that program's announcement, so it looks like one in an old backup.

@@ -155,10 +155,7 @@ impl Operator {
     /// Lets undated keys run again after commits were lost. It is the operator's word that no lost payment will be retried,
     /// and that no edge can pay at a store whose place another has taken.
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
-        // This fails any move that is under way, whose copies may be among the lost commits.
-        let charter = self.stores.charter()?.clone();
-        self.stores.change(charter).await?;
-        self.stores.on_all(&[Op::AcceptLoss]).await?;
+        self.stores.accept_loss().await?;
         self.stamp().await
     }
 

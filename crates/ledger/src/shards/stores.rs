@@ -213,6 +213,19 @@ impl Stores {
         self.change_to(version, charter).await
     }
 
+    /// Ends every shard's loss. The charter dates that, for the witnesses that have yet to be heard.
+    pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
+        let mut charter = self.charter()?.clone();
+        let views = self.on_all(&[]).await?;
+        let version = self.next_version(&charter);
+        charter
+            .accepted_in
+            .extend(self.shards().filter(|&shard| views[shard].is_lost).map(|shard| (shard, version)));
+        // This fails any move that is under way, whose copies may be among the lost commits.
+        self.change_to(version, charter).await?;
+        self.on_all(&[Op::AcceptLoss]).await.map(drop)
+    }
+
     /// First the host stops taking keys, on every shard. Only then can the lack of a note show that it never had one.
     /// `was_so` is as in [`PerUser`].
     pub(crate) async fn make_per_user(&mut self, host: &str, claim: &str, was_so: bool) -> Result<(), Error> {

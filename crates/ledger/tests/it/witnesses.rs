@@ -20,6 +20,7 @@ on_new_stores!(
     an_announced_restore_raises_no_alarm_on_a_machine_that_was_off,
     an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
     an_heir_refuses_another_ledger,
+    a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off,
     restarts_siblings_and_heirs_raise_no_alarm,
     a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm,
     a_stop_that_outlasts_its_run_raises_no_alarm,
@@ -207,6 +208,21 @@ async fn an_announced_restore_raises_no_alarm_on_a_machine_that_was_off(store: f
     store.restore();
     Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
     machine.pay(&location, "new").await;
+}
+
+async fn a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off(store: fn() -> Store) {
+    let store = store();
+    let (first, location) = ledger_on(&store).await;
+    let late = Machine::new();
+    store.back_up();
+    first.pay(&location, "lost").await;
+    late.pay(&location, "also lost").await;
+    store.restore();
+    // There is no loss to accept yet.
+    accept_loss(&location).await;
+    assert!(first.start(&location).await.has_lost_commits());
+    accept_loss(&location).await;
+    late.pay(&location, "new").await;
 }
 
 async fn an_heir_refuses_a_store_that_is_behind_and_declares_nothing(store: fn() -> Store) {
