@@ -199,7 +199,7 @@ async fn only_the_flag_lets_a_401_free_a_key_and_an_edge_without_it_says_so_once
 async fn the_flag_takes_no_redirect() {
     let site = Site::new().await;
     for (statuses, cause) in
-        [("401,307", "307 is a redirect"), ("200", "not an error"), ("4xx", "such as 401,429")]
+        [("401,303", "303 is a redirect"), ("200", "not an error"), ("4xx", "such as 401,429")]
     {
         let mut command =
             site.stage.command(["edge", "--listen", "127.0.0.1:0", "--backend", "http://127.0.0.1:1"]);

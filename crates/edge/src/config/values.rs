@@ -181,6 +181,7 @@ checked! {
     RefusedStatus(StatusCode) from "u16", |code: u16| {
         match StatusCode::from_u16(code) {
             Ok(status) if status.is_client_error() || status.is_server_error() => Ok(status),
+            Ok(status @ (StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT)) => Ok(status),
             Ok(status) if status.is_redirection() => Err(format!(
                 "{code} is a redirect, which is stored as the payment's result: take it out, and pay at the final URL"
             )),

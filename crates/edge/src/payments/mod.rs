@@ -220,7 +220,7 @@ impl Payments {
         let lane = self.turns.lane(keyed.peer);
         // This claim may have been the first to reach the ledger, and to learn its terms.
         let trip = match self.terms.admit(keyed.attempt.key.host(), &route.rules) {
-            Ok(()) => trip::forward(&claim, (&head, body), route, reply, lane).await,
+            Ok(()) => trip::forward(&claim, (&mut head, body), route, reply, lane).await,
             Err(refusal) => Trip::NotRun(Err(refusal)),
         };
         drop(step);

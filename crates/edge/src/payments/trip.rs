@@ -1,6 +1,7 @@
 //! Forwards a payment once, and says what is then known. Nothing else decides how a claim ends.
 
-use http::{Response, StatusCode};
+use http::header::LOCATION;
+use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::Claim;
 
@@ -24,20 +25,21 @@ pub(super) enum Trip {
 
 pub(super) async fn forward(
     claim: &Claim,
-    (head, body): (&Head, Whole),
+    (head, body): (&mut Head, Whole),
     route: &Route,
     reply: &mut Reply,
     lane: impl Future<Output = Lane>,
 ) -> Trip {
-    let upload = Upload::claimed(body, claim.tenure());
-    let Relayed { response, ending } = match route.send(head, upload, Delivery::Keyed).await {
+    let Relayed { response, ending } = match send(claim, head, body, route).await {
         Ok(relayed) => relayed,
         Err(refusal) if matches!(refusal.verdict, Verdict::Unavailable | Verdict::Invalid) => {
             return Trip::NotRun(Err(refusal));
         }
         Err(refusal) => return Trip::Unknown(refusal),
     };
-    if route.rules.refuses_with(response.status()) || claim.is_reclaimed() && !may_end_a_doubt(&response) {
+    // A redirect frees no key, or the payment could run both here and where it was sent.
+    let is_refused = route.rules.refuses_with(response.status()) && !response.status().is_redirection();
+    if is_refused || claim.is_reclaimed() && !may_end_a_doubt(&response) {
         return Trip::NotRun(Ok(response.map(Buffer::new)));
     }
     match reply.collect(response, ending, &route.rules, lane).await {
@@ -46,6 +48,43 @@ pub(super) async fn forward(
         Ok(ended) if reply.is_waiting() => Trip::NotRun(Ok(ended.response)),
         Ok(_) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
     }
+}
+
+/// Follows one redirect for a final slash, if the backend is stated to give that status only before it acts.
+async fn send(claim: &Claim, head: &mut Head, body: Whole, route: &Route) -> Result<Relayed, Refusal> {
+    let upload = |body| Upload::claimed(body, claim.tenure());
+    // The cache would not learn of a write to the other path.
+    if route.rules.cache
+        || !route.rules.refused_statuses.iter().flatten().any(|status| status.is_redirection())
+    {
+        return route.send(head, upload(body), Delivery::Keyed).await;
+    }
+    let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;
+    match other_slash(head, &first.response) {
+        Some(uri) if route.rules.refuses_with(first.response.status()) => head.uri = uri,
+        _ => return Ok(first),
+    }
+    drop(first);
+    route.send(head, upload(body), Delivery::Keyed).await
+}
+
+/// Where a redirect leads, if that is the request's own URL but for a final slash, and so on the same route.
+/// A backend may not know the scheme and port that the client used.
+fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<Uri> {
+    let to = Uri::try_from(redirect.headers().get(LOCATION)?.as_bytes()).ok()?;
+    let from = Uri::try_from(head.target()).ok()?;
+    let adds_one = |short: &Uri, long: &Uri| long.path().strip_suffix('/') == Some(short.path());
+    if !redirect.status().is_redirection()
+        || from.path_and_query() != head.uri.path_and_query()
+        || !to.host().or(head.uri.host())?.eq_ignore_ascii_case(head.uri.host()?)
+        || to.query() != from.query()
+        || !(adds_one(&from, &to) || adds_one(&to, &from))
+    {
+        return None;
+    }
+    let mut parts = head.uri.clone().into_parts();
+    parts.path_and_query = to.into_parts().path_and_query;
+    Uri::from_parts(parts).ok()
 }
 
 /// Ends the claim of an attempt that did not run. After a takeover an earlier one may have, and the answer says so.

@@ -93,3 +93,37 @@ async fn a_redirect_of_a_takeover_leaves_the_doubt() {
     backend.always("paid again");
     assert_eq!((site.ask(at("/v2")).await.verdict, backend.requests()), (Some(Mismatch), 2));
 }
+
+#[tokio::test]
+async fn a_listed_redirect_for_a_final_slash_is_followed_once_under_the_same_claim() {
+    for (from, to) in [("/pay", "/pay/"), ("/pay/?a=1", "/pay?a=1"), ("/pay", "http://API.test:8080/pay/")] {
+        let (site, mut backend) = Site::with_mock("refused_statuses = [308]").await;
+        let answer = site.send(at(from));
+        backend.next().await.respond(redirect(308, to)).await;
+        let second = backend.next().await;
+        assert!(
+            second.lines()[0]
+                .starts_with(&format!("POST {} ", to.trim_start_matches("http://API.test:8080")))
+        );
+        assert_eq!(second.respond("HTTP/1.1 201 \r\ncontent-length: 0\r\n\r\n").await, b"10 EUR");
+        assert_eq!(answer.await.unwrap().gist(), (201, None));
+        backend.always("paid again");
+        assert_eq!(site.ask(at(from)).await.gist(), (201, Some(Replayed)));
+        assert_eq!(backend.requests(), 2);
+    }
+}
+
+#[tokio::test]
+async fn any_other_redirect_is_stored_even_if_it_is_listed() {
+    for hops in [&["/v2"][..], &["/pay"], &["/pay/?a"], &["https://other.test/pay/"], &["/pay/", "/pay"]] {
+        let (site, mut backend) = Site::with_mock("refused_statuses = [308]").await;
+        let answer = site.send(payment());
+        for to in hops {
+            backend.next().await.respond(redirect(308, to)).await;
+        }
+        backend.always("paid");
+        assert_eq!(answer.await.unwrap().gist(), (308, None));
+        assert_eq!(site.ask(payment()).await.gist(), (308, Some(Replayed)));
+        assert_eq!(backend.requests(), hops.len());
+    }
+}
