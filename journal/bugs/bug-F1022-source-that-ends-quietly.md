@@ -6,6 +6,11 @@ The outside test of the bindings found it. The backend took 300,000 of 1,048,576
 
 **Fix.** An `http.client.HTTPResponse` knows what it lacks, so `write_all` now fails for it. For any other source there is no fix: one that swallows a failure after some pieces gives the same answers to the same calls as a whole one of those pieces. Refusing every source with no length would end uploads of recordings and streams. A stated length does show it.
 
+**Could a source have to state its end?** That was weighed by reading, and not built. It helps only where the code that catches the failure also skips the statement.
+Files, `InputStream`s and other libraries' generators, flows and `RequestBody`s cannot make it, so the app would wrap each in "all of its pieces, then the end".
+That wrapper sees a source that swallowed a failure after n bytes just as it sees a whole one of n bytes, and states the end of both. `write` and `finish` are already such an interface.
+Closing OkHttp's sink is no statement either, since `use` closes it on a failure too. Only a fact from outside the source, such as a length, tells the two apart.
+
 **Test.** test_sources.py, `test_a_download_that_is_cut_is_not_uploaded_as_whole`. `test_known_bug_f1022_a_swallowed_failure_shows_with_no_length` is expected to fail.
 
 **Cost.** None.

@@ -8,6 +8,15 @@ The outside test of the JVM bindings showed it. It passed on the `NotProcessed` 
 
 **Left.** The payment ran through another client or release, the inner call runs on another thread, and no call of the outer dispatcher has reached Larkwire. No code of Larkwire's then runs for the outer call, and the inner one looks like any other.
 
+**Why the rest stays.** Take two apps that each parse a stored handle and make one failing call on a worker thread. In the first, the worker serves an
+interceptor of the payment's call, which throws the failure on. In the second, it serves a screen that has nothing to do with the payment. Larkwire gets the same calls,
+arguments and stacks from both, so it cannot keep `NotProcessed` from the first and give it to the second. These ways round that were weighed by reading, and not built:
+
+- Refusing the order sooner. OkHttp's `build` and `newCall` run no method of an interceptor, and an app can put one before Larkwire's after `install`.
+- Making every failure unknown while any stored handle is parsed and unsettled. That is safe, but an app with one pending payment could no longer retry any other write.
+- Making the app ask for the outcome with its `Call`, so that another call's failure reads as unknown. That would work, but only once `LarkwireException.outcome` is gone,
+  and Retrofit's suspending methods give the app no `Call`. This is the one to try at a change of the interface.
+
 **Cost.** A call from inside any interceptor of a client without Larkwire fails as unknown too.
 
 **Test.** `OkHttpEndingsTest.kt`: "a payment is refused unless Larkwire's interceptor is first", "no call that such an interceptor makes denies a payment", and "known bug F999" for what is left.

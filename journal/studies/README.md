@@ -130,5 +130,3 @@ those, one key ran at most once in 13 million states. The prototype has no takeo
 
 **PostgreSQL stays.** That design would remove failover and about 11,000 lines. But it is a database of our own, untested past 2 million keys. No known bug is in a plain
 three-node shard, and drawn keys already steer round a failover in 0.2 s. Look again if a plain shard ever loses a payment.
-
-[fallback-redirects.patch](fallback-redirects.patch) is a draft, on 327422ab, of fixes for F1148 to F1152 and F1155. No JVM test has run on it.

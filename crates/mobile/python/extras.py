@@ -126,7 +126,7 @@ class _CallExtras:
     async def progress(self: Any) -> AsyncIterator[int]:
         """`uploaded()`, each time that it has grown. Leaving this one early cancels nothing."""
         seen = 0
-        while (uploaded := await self.until_uploaded(seen + 1)) > seen:
+        while (uploaded := await self.watch_uploaded(seen + 1)) > seen:
             seen = uploaded
             yield uploaded
 

@@ -21,7 +21,8 @@ use crate::{
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
 
-/// A request in progress. Releasing it cancels the request, and so does cancelling any wait before the head has come.
+/// A request in progress. Releasing it cancels the request, and so does cancelling any wait but `watch_uploaded`
+/// before the head has come.
 #[derive(uniffi::Object)]
 pub struct Call {
     progress: watch::Sender<Progress>,
@@ -162,19 +163,21 @@ impl Call {
     ///
     /// It gives less if the response comes first, or in a stream once the response or the upload has ended.
     pub async fn until_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
+        self.or_cancel(self.watch_uploaded(bytes)).await
+    }
+
+    /// `until_uploaded` for an onlooker, such as a progress bar: giving it up never cancels the request.
+    pub async fn watch_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
         let is_over = self.wait_for(|progress| match &progress.end {
             _ if progress.head.is_some() && self.stream.is_none() => Some(Ok(())),
             end => end.clone().map(|end| end.map(drop)),
         });
-        self.or_cancel(async {
-            tokio::select! {
-                biased;
-                end = is_over => end?,
-                end = self.wait_for_streams_upload() => end,
-                _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => Ok(()),
-            }
-        })
-        .await?;
+        tokio::select! {
+            biased;
+            end = is_over => end??,
+            end = self.wait_for_streams_upload() => end?,
+            _ = runtime::for_app(self.upload.until(bytes.try_into().unwrap_or(0))) => {}
+        }
         Ok(self.uploaded())
     }
 

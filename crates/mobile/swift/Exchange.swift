@@ -40,6 +40,8 @@ final class Exchange {
                 try Task.checkCancellation()
                 let own = ownCookies
                 let source = source()
+                // Once the call has started, a failure can no longer say that nothing left.
+                if let source, source.isKept { try await timed(source, source.open) }
                 let call = try start()
                 onCall(call)
                 let next = try await whileUploading(source, to: call) { try await answer(call, source, own, &failures) }
@@ -139,7 +141,8 @@ final class Exchange {
         if var next = request.following(response), next.httpBodyStream == nil || source?.isKept == true {
             if let source, next.httpBodyStream != nil {
                 next.httpBodyStream = nil
-                next.httpBody = try await whole(source)
+                // A redirect can come before its request's body has been read.
+                next.httpBody = try await timed(source, source.whole)
             }
             if !next.hasOrigin(of: request) { own = [] }
             let stored = storedCookies(for: next.url).filter { !own.map(cookieName).contains(cookieName($0)) }
@@ -157,15 +160,15 @@ final class Exchange {
         return nil
     }
 
-    /// A redirect can come before its request's body has been read. No call is then open to time the rest.
-    private func whole(_ source: StreamPieces) async throws -> Data {
+    /// Waits for a source while no call is open to time it.
+    private func timed<Value>(_ source: StreamPieces, _ step: () async throws -> Value) async throws -> Value {
         let limit = DispatchWorkItem { [weak source] in source?.stop() }
         if timeoutMs > 0 { DispatchQueue.global().asyncAfter(deadline: .now() + Double(timeoutMs) / 1000, execute: limit) }
         defer { limit.cancel() }
         do {
-            return try await source.whole()
+            return try await step()
         } catch is CancellationError {
-            throw RequestError.OutcomeUnknown(kind: .timeout, reason: "the request's body stalled after a redirect", handle: nil)
+            throw RequestError.OutcomeUnknown(kind: .timeout, reason: "the request's body stalled", handle: request.payment)
         } catch {
             throw refusal("the request's body could not be read: \(error)")
         }

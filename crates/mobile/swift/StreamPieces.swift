@@ -44,6 +44,14 @@ final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Senda
         }
     }
 
+    /// Opens it ahead of the first read.
+    func open() async throws {
+        _ = try await onQueue { [self] in
+            try openStream()
+            return nil
+        }
+    }
+
     /// All of a stream that is kept, from its start.
     func whole() async throws -> Data {
         try await onQueue { [self] in
@@ -101,18 +109,23 @@ final class StreamPieces: AsyncSequence, AsyncIteratorProtocol, @unchecked Senda
         return try piece.get()
     }
 
-    private func readStream() throws -> Data? {
-        if !hasOpened {
-            // Another reader may have had some of it, and the rest must not pass for the whole.
-            guard stream.streamStatus == .notOpen else {
-                throw BadStream(description: "the stream has been opened before: make a new one for each request")
-            }
-            stream.open()
-            hasOpened = true
+    /// On Linux, `streamError` crashes if there is none.
+    private var failure: Error { (isAppleFoundation ? stream.streamError : nil) ?? CocoaError(.fileReadUnknown) }
+
+    private func openStream() throws {
+        // Another reader may have had some of it, and the rest must not pass for the whole.
+        guard stream.streamStatus == .notOpen else {
+            throw BadStream(description: "the stream has been opened before: make a new one for each request")
         }
+        stream.open()
+        hasOpened = true
+        if stream.streamStatus == .error { throw failure }
+    }
+
+    private func readStream() throws -> Data? {
+        if !hasOpened { try openStream() }
         let count = stream.read(&buffer, maxLength: buffer.count)
-        // On Linux, `streamError` crashes if there is none.
-        if count < 0 { throw (isAppleFoundation ? stream.streamError : nil) ?? CocoaError(.fileReadUnknown) }
+        if count < 0 { throw failure }
         let piece = Data(bytes: buffer, count: count)
         if let length {
             guard kept.count + count <= length else { throw BadStream(description: "the stream is longer than its Content-Length") }

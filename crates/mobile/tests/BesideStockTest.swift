@@ -171,6 +171,16 @@ func testBesideStock() async throws {
         ]
         return same(endings, ["200 ", "200 ", "200 "])
     }
+    try await test("known bug F1154, expected to show: a redirect sends a cookie that was replaced before `resume`") { client, _ in
+        let scoped = session(client) { $0.httpCookieStorage!.setCookie(cookie("session", "old")) }
+        let (ends, end) = AsyncStream<String>.makeStream()
+        let task = scoped.dataTask(with: direct(get("/go/on?_header_cookie"))) { body, _, _ in
+            end.yield(String(decoding: body ?? Data(), as: UTF8.self))
+        }
+        scoped.configuration.httpCookieStorage!.setCookie(cookie("session", "new"))
+        task.resume()
+        return await same(ends.first { _ in true }, "session=old")
+    }
     try await both("a delegate is asked on its queue, and given its session", give: ["200 ", "true", "true"]) { configuration, _, name in
         let delegate = Gatherer()
         let session = session(configuration(), delegate: delegate)

@@ -74,6 +74,26 @@ suspend fun installationInOkHttp() {
             if (returnsToEdge) assertEquals("api.test", http.hostInUse())
         }
     }
+    if (returnsToEdge) for (isCutFirst in listOf(true, false)) {
+        test("a cached redirect leads to the host that is in use, with the token (cached at the fallback: $isCutFirst)") { name ->
+            val cache = Cache(java.nio.file.Files.createTempDirectory("cache").toFile(), 1 shl 20)
+            cutOff { phone, _ ->
+                for (each in if (isCutFirst) listOf(phone, client) else listOf(client, phone)) {
+                    val http = installed(each) { cache(cache).callTimeout(20, TimeUnit.SECONDS) }
+                    assertEquals("200 fresh", http.fetch(request("/renamed/$name").header("Authorization", "fresh")))
+                }
+            }
+        }
+    }
+    test("a cookie with the fallback host's domain is kept, and one with a foreign domain is not") {
+        cutOff { phone, _ ->
+            for ((domain, expected) in listOf("127.0.0.1" to "200 session=7", "other.test" to "200 ")) {
+                val http = installed(phone) { cookieJar(Jar()) }
+                http.fetch(request("/domain-cookie/$domain"))
+                assertEquals(expected, http.fetch(request("/header/cookie")))
+            }
+        }
+    }
     test("nothing with a key or a handle goes there") { name ->
         val handle = client.prepare(larkwire.Request("$URL/pay/$name", "POST"))
         cutOff { phone, _ ->

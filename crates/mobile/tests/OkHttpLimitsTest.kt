@@ -1,5 +1,6 @@
 // Timeouts and cancellation: each must end a call when it would in plain OkHttp, and no sooner.
 import java.io.IOException
+import java.util.concurrent.FutureTask
 import java.util.concurrent.TimeUnit
 import java.util.concurrent.atomic.AtomicBoolean
 import kotlin.test.assertEquals
@@ -68,6 +69,18 @@ suspend fun limitsThroughOkHttp() {
         cutOff { phone, _ ->
             val http = through(phone) { connectTimeout(1, TimeUnit.SECONDS).readTimeout(0, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
             assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(post("/open/pay/$name")) })
+        }
+    }
+    test("an app that has been connected waits through a tunnel, whatever its connect timeout") { name ->
+        cutOff { phone, isCut ->
+            isCut.set(false)
+            val patient = through(phone) { readTimeout(40, TimeUnit.SECONDS) }
+            assertEquals("200 0", patient.fetch(get("/count/$name")))
+            val http = patient.newBuilder().connectTimeout(1, TimeUnit.SECONDS).build()
+            isCut.set(true)
+            val calls = List(7) { FutureTask { http.fetch(get("/count/$name")) }.also { Thread(it).start(); Thread.sleep(1000) } }
+            isCut.set(false)
+            assertEquals(List(7) { "200 0" }, calls.map { it.get() })
         }
     }
     test("a live source hears that its upload has failed, and its rest is never sent as the whole") { name ->

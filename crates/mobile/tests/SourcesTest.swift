@@ -48,6 +48,11 @@ func testSources() async throws {
         }
         return true
     }
+    try await test("a payment whose file cannot be opened is not processed") { client, name in
+        let headers = ["Content-Length": "5", "Idempotency-Key": name]
+        let payment = post("/pay/\(name)", headers, stream: InputStream(fileAtPath: "/no/such/file"))
+        return await same(session(client).ending(payment), "not processed: invalidRequest")
+    }
     try await test("a body follows a redirect that came before its end") { client, name in
         let (path, writer) = pipe(name)
         writer.write(Data("12".utf8))

@@ -125,6 +125,10 @@ def obey(message, context):
         context.abort(grpc.StatusCode.FAILED_PRECONDITION, "no café + 100%")
     elif order == "count":
         record(name, "ran")
+    elif order == "abort":
+        record(name, "ran")
+        context.send_initial_metadata([])
+        context.abort(grpc.StatusCode.ABORTED, "try again")
     elif order == "deadline":
         return b"%d" % context.time_remaining()
     elif order == "hang":

@@ -291,6 +291,11 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "cached":
             self.counts[name] += 1
             self.answer(str(self.counts[name]).encode(), **{"cache-control": "max-age=600"})
+        elif action == "renamed":
+            location = f"https://{self.headers['host']}/header/authorization"
+            self.answer(b"", 301, location=location, **{"cache-control": "max-age=600"})
+        elif action == "domain-cookie":
+            self.answer(b"", 200, **{"set-cookie": f"session=7; Domain={name}; Path=/"})
         elif action == "tagged":
             is_current = self.headers["if-none-match"] == '"1"'
             self.answer(b"" if is_current else b"first", 304 if is_current else 200, etag='"1"')

@@ -121,6 +121,13 @@ class Sources(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(RequestError):
             await self.upload(swallowing_its_failure())
 
+    async def test_stopping_a_progress_bar_cancels_nothing(self):
+        call = self.client.upload(self.post("upload"))
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(anext(call.progress()), 0.05)
+        await call.write_all([bytes(1000)])
+        self.assertEqual((await call.response()).body, b"1000")
+
     async def test_a_streams_progress_ends_with_its_upload(self):
         whole = self.client.start(self.post("events", streaming=True, body=bytes(1000)))
         length = Header(name="content-length", value="1000")

@@ -55,7 +55,7 @@ final class EdgeConnection implements Connection {
             throws IOException, Objection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
-                null, connectLimitMs(chain), null, null, false, owner.eligibility().lists(url), false, null,
+                null, connectLimitMs(owner, chain), null, null, false, owner.eligibility().lists(url), false, null,
                 owner.placeOf(chain, client));
         Client larkwire = owner.client();
         // Network interceptors could check only the remembered certificates, and the server may have renewed them.
@@ -65,6 +65,7 @@ final class EdgeConnection implements Connection {
             peer = ExtrasKt.awaitEarlyPeer(larkwire, origin, cancellation::isDue);
         }
         peer = peer != null ? peer : peer(owner, url, origin, false, cancellation);
+        owner.hasConnected = true;
         Approval approval = Approval.find(chain, client, peer);
         boolean isRenewed = false;
         while (true) {
@@ -86,10 +87,14 @@ final class EdgeConnection implements Connection {
         return new EdgeConnection(larkwire, client, chain, cancellation, peer, approval.await(peer, cancellation));
     }
 
-    /** OkHttp's default is there to give up a dead address, which Larkwire does by itself. It would not outlast a tunnel. */
-    private static long connectLimitMs(Chain chain) {
+    /**
+     * OkHttp's default is there to give up a dead address, which Larkwire does by itself. An app's own bounds only the first
+     * connection: after that, plain OkHttp would wait through a tunnel on the one that it has.
+     */
+    private static long connectLimitMs(LarkwireInterceptor owner, Chain chain) {
         int chosen = chain.connectTimeoutMillis();
-        return chosen == 0 || chosen == LarkwireInterceptor.OKHTTP_TIMEOUT_MS ? chain.readTimeoutMillis() : chosen;
+        boolean isOwn = chosen != 0 && chosen != LarkwireInterceptor.OKHTTP_TIMEOUT_MS;
+        return isOwn && !owner.hasConnected ? chosen : chain.readTimeoutMillis();
     }
 
     private static Peer peer(LarkwireInterceptor owner, HttpUrl url, Request origin, boolean isLive, Cancellation cancellation)

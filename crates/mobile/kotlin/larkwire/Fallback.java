@@ -1,6 +1,7 @@
 package larkwire;
 
 import java.io.IOException;
+import okhttp3.Cookie;
 import okhttp3.HttpUrl;
 
 /** The host that OkHttp itself takes a request to while no edge can be reached. */
@@ -56,11 +57,40 @@ final class Fallback {
         return at(own, request);
     }
 
+    /** This host's {@code response} as the jar and the cache may keep it, under the app's own URL. */
+    okhttp3.Response toKeep(okhttp3.Response response) {
+        okhttp3.Headers.Builder kept = response.headers().newBuilder().removeAll("Set-Cookie");
+        for (String cookie : response.headers("Set-Cookie")) {
+            boolean isOnlyForThisHost = Cookie.parse(origin, cookie) != null && Cookie.parse(own, cookie) == null;
+            kept.addUnsafeNonAscii("Set-Cookie", isOnlyForThisHost ? cookie.replaceAll("(?i);\\s*domain\\s*=[^;]*", "") : cookie);
+        }
+        // Its Location may depend on the host that was asked, and would outlive the outage.
+        if (response.isRedirect()) {
+            kept.add("Cache-Control", "no-store");
+        }
+        return response.newBuilder().headers(kept.build()).build();
+    }
+
+    /** A redirect from the cache may name the app's own host, where its follow-up would wait for an edge. */
+    okhttp3.Response toFollow(okhttp3.Response response) {
+        String location = response.isRedirect() && response.cacheResponse() != null ? response.header("Location") : null;
+        boolean isReplaced = response.networkResponse() != null && response.networkResponse().code() != 304;
+        HttpUrl target = location == null || isReplaced ? null : response.request().url().resolve(location);
+        if (target == null || !standsInFor(target)) {
+            return response;
+        }
+        return response.newBuilder().header("Location", at(origin, target).toString()).build();
+    }
+
+    private static HttpUrl at(HttpUrl origin, HttpUrl url) {
+        return url.newBuilder().host(origin.host()).port(origin.port()).build();
+    }
+
     private static okhttp3.Request at(HttpUrl origin, okhttp3.Request request) {
         okhttp3.Request.Builder moved = request.newBuilder();
         if (request.header("Host") != null) {
             moved.header("Host", Exchange.authority(origin));
         }
-        return moved.url(request.url().newBuilder().host(origin.host()).port(origin.port()).build()).build();
+        return moved.url(at(origin, request.url())).build();
     }
 }

@@ -40,6 +40,9 @@ public final class LarkwireInterceptor implements Interceptor {
     /** Larkwire's own default. It outlasts a tunnel, and an edge's wait for its backend. */
     private static final int TIMEOUT_MS = 75_000;
 
+    /** Some call has reached an edge. */
+    volatile boolean hasConnected;
+
     private final Client client;
     private final Fallback fallback;
     private final Eligibility eligibility;

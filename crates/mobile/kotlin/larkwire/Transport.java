@@ -281,7 +281,7 @@ final class Transport implements Interceptor {
         followUp = FollowUp.ANY;
         status = 0;
         okhttp3.Response response = isAtFallback ? proceedAs(chain, fallback.movedBack(request)) : chain.proceed(request);
-        okhttp3.Response shown = followUp.disguise(response);
+        okhttp3.Response shown = followUp.disguise(isAtFallback ? fallback.toFollow(response) : response);
         heldHeaders = shown == response ? null : response.headers();
         status = response.code();
         wasAnswered = true;
@@ -289,7 +289,7 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Response afterCache(Chain chain) throws IOException {
-        return isAtFallback ? proceedAs(chain, fallback.moved(chain.request())) : chain.proceed(chain.request());
+        return isAtFallback ? fallback.toKeep(proceedAs(chain, fallback.moved(chain.request()))) : chain.proceed(chain.request());
     }
 
     /** The stages before this one see nothing of {@code other}. */

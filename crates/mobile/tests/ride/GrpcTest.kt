@@ -20,13 +20,16 @@ import java.util.concurrent.TimeUnit
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
+import kotlin.test.assertIs
 import kotlin.test.assertTrue
 import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.channels.toList
 import larkwire.Client
 import larkwire.Handle
+import larkwire.LarkwireException
 import larkwire.LarkwireInterceptor
 import larkwire.Request
+import larkwire.RequestException
 import larkwire.grpc.GrpcChannel
 import okhttp3.Call
 import okhttp3.Dispatcher
@@ -158,11 +161,25 @@ suspend fun grpcCalls() {
             assertContains("${open.sendAll("a", "b", "c").end.await().first}", "isDuplex")
         }
     }
-    step("an interceptor's second try of a unary call is refused with its reason") { name ->
-        val retrying = Interceptor { it.proceed(it.request()).body!!.bytes().run { it.proceed(it.request()) } }
-        val status = GrpcChannel(http.newBuilder().addInterceptor(retrying).build(), "https://$edge").open(one).sendAll("count $name").end.await().first
-        assertEquals(Code.UNAVAILABLE to listOf("ran"), status.code to records(name))
-        assertContains(status.description!!, "REPEATABLE")
+    for (tag in listOf(null, LarkwireInterceptor.Kind.PAYMENT, LarkwireInterceptor.Kind.REPEATABLE)) {
+        step("an interceptor's second try of a unary call has its trailers, or with no tag is refused as unknown (tag: $tag)") { name ->
+            for ((order, code) in listOf("count" to Code.OK, "abort" to Code.ABORTED)) {
+                var first: String? = null
+                val retrying = Interceptor { chain ->
+                    first = chain.proceed(chain.request()).use { it.body!!.source().readByteString(); it.trailers()["grpc-status"] }
+                    chain.proceed(chain.request())
+                }
+                val options = tag?.let { CallOptions.DEFAULT.withOption(GrpcChannel.TAG, it) } ?: CallOptions.DEFAULT
+                val retried = GrpcChannel(http.newBuilder().addInterceptor(retrying).build(), "https://$edge")
+                val status = retried.open(one, options).sendAll("$order $order-$name").end.await().first
+                assertEquals("${code.value()}", first)
+                assertEquals(List(if (tag == LarkwireInterceptor.Kind.REPEATABLE) 2 else 1) { "ran" }, records("$order-$name"))
+                assertEquals(if (tag == null) Code.UNAVAILABLE else code, status.code)
+                if (tag != null) continue
+                assertIs<RequestException.OutcomeUnknown>(assertIs<LarkwireException>(status.cause).outcome)
+                assertContains(status.description!!, "REPEATABLE")
+            }
+        }
     }
     step("open streams take none of the dispatcher's places, with or without their heads") { name ->
         val narrow = GrpcChannel(http.newBuilder().dispatcher(Dispatcher().apply { maxRequests = 1 }).build(), "https://$edge")
