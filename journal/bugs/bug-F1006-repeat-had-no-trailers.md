@@ -8,4 +8,4 @@ The outside test of the JVM bindings showed it. Under a retry interceptor, gRPC'
 
 **Cost.** The app does not get the first gRPC status from such an interceptor.
 
-**Test.** `ride/GrpcTest.kt`: "an interceptor's second try of a unary call is refused with its reason".
+**Test.** `ride/GrpcTest.kt`: "an interceptor's second try of a unary call has its trailers, or with no tag is refused as unknown".

@@ -135,6 +135,15 @@ suspend fun endingsThroughOkHttp() {
         assertOutOfOrder { behind(outbox, rebuilding).fetch(post("/open/pay/$name")) }
         assertEquals(0, count(name))
     }
+    test("a write that the app itself has tagged REPEATABLE may get a header before it") { name ->
+        val tracing = rewriting { it.newBuilder().header("traceparent", "7").build() }
+        val tagging = rewriting { it.newBuilder().marked(Kind.REPEATABLE).build() }
+        val moving = rewriting { it.newBuilder().url("$edge/open/pay/$name").build() }
+        assertOutOfOrder { behind(tagging).fetch(post("/open/pay/$name")) }
+        assertOutOfOrder { behind(moving).fetch(post("/open/token/valid").marked(Kind.REPEATABLE)) }
+        assertEquals("200 paid 12.50", behind(tracing).fetch(post("/open/pay/$name").marked(Kind.REPEATABLE)))
+        assertEquals(1, count(name))
+    }
     val untrusted = ours(LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))))
     test("no call that such an interceptor makes denies a payment that has yet to reach Larkwire") { name ->
         val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))

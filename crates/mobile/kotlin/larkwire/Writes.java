@@ -276,7 +276,8 @@ final class Writes {
         if (!marks.isWrite) {
             return new Attempt(null, false, null, null);
         }
-        if (wasReplacedUnseen && isOurs) {
+        boolean isAppsRepeatable = declared.isRepeatable() && marks.isRepeatable() && write.hasTargetOf(own);
+        if (wasReplacedUnseen && isOurs && !isAppsRepeatable) {
             throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + Unguarded.ADVICE);
         }
         if (payment == null && marks.isRepeatable()) {
