@@ -47,3 +47,6 @@ second the backend can finish just after that time.
 
 A wait until the older value's deadline would narrow the window without closing it, and stop a rider's position for 75 s at each crash. Refusing the name for
 good is safe, and ends the feature at the first crash. Only the backend can order the two, by the value's time, as the manual says.
+
+Reporting each newer value as unknown instead would be true, but nothing could ever end that state: a later answer says nothing of the older value, and a backend
+has no deadline. It would also have to outlive the app's process. The older value would still be the one that stays.

@@ -12,6 +12,8 @@ pub mod directory;
 #[doc(hidden)]
 pub mod driver;
 #[doc(hidden)]
+pub mod end_mark;
+#[doc(hidden)]
 pub mod host;
 #[doc(hidden)]
 pub mod http2;

@@ -11,7 +11,7 @@ use larkwire::payment::{SLOTS, Slots, Verdict};
 use larkwire::relays::{Hearsay, ONCE};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
-use larkwire::{Body, Timeouts};
+use larkwire::{Body, Timeouts, end_mark};
 
 use super::access::Line;
 use crate::head::{Flow, Head};
@@ -33,6 +33,7 @@ pub(super) struct Visit {
     pub(super) relay: Relay,
     /// Its phone may be behind a proxy, and has not said that it is [wary](larkwire::relays::WARY) of one.
     pub(super) is_credulous: bool,
+    pub(super) wants_end_mark: bool,
 }
 
 /// What an HTTP proxy before the edge means for the answer.
@@ -68,6 +69,7 @@ impl Visit {
             shelf,
             relay: Relay::Irrelevant,
             is_credulous: false,
+            wants_end_mark: false,
         }
     }
 
@@ -122,10 +124,11 @@ impl Visit {
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
             response.extensions_mut().get_or_insert(timeouts);
         }
-        match self.line {
+        let response = match self.line {
             Some(line) => line.follow(response, reason),
             None => response,
-        }
+        };
+        if self.wants_end_mark { end_mark::add(response) } else { response }
     }
 }
 

@@ -27,9 +27,9 @@ use std::task::{Context, Poll};
 
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
-use larkwire::Body;
 use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
+use larkwire::{Body, end_mark};
 use parking_lot::Mutex;
 
 use self::finish::{Relay, Turn, Visit};
@@ -113,6 +113,7 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
+        visit.wants_end_mark = route::values(&parts, &end_mark::WANTED).next().is_some();
         visit.is_credulous =
             parts.extensions.get::<Hearsay>().is_some() && route::values(&parts, &WARY).next().is_none();
         let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {

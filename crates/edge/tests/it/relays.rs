@@ -380,3 +380,87 @@ async fn only_a_phone_that_doubts_proxies_hears_of_slots_to_avoid_through_one() 
     let _cut = ledger.stall(1).await;
     assert_eq!(Slots::from_headers(&abroad().await.headers), every_slot);
 }
+
+/// A body with no length, whose pieces come a moment apart.
+fn trickle(pieces: Vec<Bytes>) -> Body {
+    use futures_util::StreamExt;
+    Body::new(http_body_util::StreamBody::new(futures_util::stream::iter(pieces).then(async |piece| {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        Ok::<_, Infallible>(http_body::Frame::data(piece))
+    })))
+}
+
+/// Ends a body cleanly however it ended, as HAProxy 2.6 does.
+async fn hide_a_cut(write: Write) -> Response<Body> {
+    use http_body_util::BodyExt;
+    let (head, mut body) = write.forward().await.into_parts();
+    let mut pieces = Vec::new();
+    while let Some(Ok(frame)) = body.frame().await {
+        pieces.extend(frame.into_data());
+    }
+    Response::from_parts(head, trickle(pieces))
+}
+
+#[tokio::test]
+async fn a_proxys_clean_end_does_not_make_a_cut_response_whole() {
+    let text = "x".repeat(100_000);
+    for end in ["0\r\n\r\n", ""] {
+        for call in [request("GET", "/file", &[], ()), post(), keyed()] {
+            let (site, mut backend) = Site::with_mock("").await;
+            let client = phone(&site).edge(proxy(&site, hide_a_cut).await).build().unwrap();
+            let answer =
+                format!("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n186a0\r\n{text}\r\n{end}");
+            let mut exchanges = backend.take_exchanges();
+            tokio::spawn(async move {
+                while let Some(mut exchange) = exchanges.recv().await {
+                    exchange.body().await;
+                    exchange.write(&answer).await;
+                    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                    exchange.reset();
+                }
+            });
+            let read = async {
+                let response = client.send(call).await?;
+                assert!(!["content-encoding", "vary"].iter().any(|it| response.headers().contains_key(*it)));
+                response.into_body().bytes(usize::MAX).await
+            };
+            let expected = if end.is_empty() { Err(Outcome::OutcomeUnknown) } else { Ok(true) };
+            assert_eq!(read.await.map(|body| body == text).map_err(|error| error.outcome()), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_proxy_gets_no_payment_without_its_length() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let client = behind(&site, async |write| match write.request.headers().get("content-length") {
+        Some(length) if length == "10" => write.forward().await,
+        _ => status(411),
+    });
+    let client = client.await;
+    let payment = keyed().map(|_| trickle(vec!["cents=12".into(), "50".into()]));
+    let response = client.send(payment).await.unwrap();
+    assert_eq!(response.status(), 200);
+
+    let mut again = post().map(|_| "cents=1250".into());
+    response.extensions().get::<Handle>().unwrap().apply(again.headers_mut());
+    assert_eq!(Verdict::from_headers(&site.ask(again).await.headers), Some(Verdict::Replayed));
+
+    let too_long = keyed().map(|_| trickle(vec![vec![0; 1 << 20].into(); 17]));
+    let error = client.send(too_long).await.unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::NotProcessed, larkwire::ErrorKind::TooLarge));
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1200")]
+async fn a_proxys_clean_end_does_not_make_a_cut_upload_whole() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("stored");
+    let client = behind(&site, async |Write { request, edge }| {
+        edge.send(request.map(|body| trickle(vec![body.slice(..8)]))).await.unwrap_or(status(502))
+    });
+    _ = client.await.send(post().map(|_| trickle(vec!["cents=12".into(), "50".into()]))).await;
+    assert_eq!(backend.requests(), 0, "known bug F1200");
+}

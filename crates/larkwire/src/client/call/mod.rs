@@ -1,6 +1,7 @@
 //! One request, through as many attempts as are safe.
 
 mod early;
+mod ends;
 mod head;
 mod ledger;
 mod sickness;
@@ -41,7 +42,9 @@ use crate::payment::{self, Drawn, Handle};
 use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::whole_writes::{FLAG, STREAM, declares_stream};
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgress, semantics, untimed};
+use crate::{
+    Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgress, end_mark, semantics, untimed,
+};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -423,6 +426,7 @@ impl Call {
         checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
+            Box::pin(self.give_a_payment_its_length(link)).await?;
         }
         let body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
@@ -437,6 +441,10 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
+        let wants_end_mark = self.wants_end_mark(link);
+        if wants_end_mark {
+            Arc::make_mut(&mut head).headers.insert(end_mark::WANTED, FLAG);
+        }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
@@ -470,7 +478,7 @@ impl Call {
                 None => own_link.send(&head, profile, body, timeouts).await?,
             };
             untimed::lift_limit(&mut response);
-            Ok(response)
+            if wants_end_mark { end_mark::require(response) } else { Ok(response) }
         });
         // `may_duplicate` is asked late, since a streamed body may outgrow what is kept of it.
         let leave = async move {

@@ -1,0 +1,253 @@
+//! A content coding by which a response with no length shows its own end.
+//!
+//! Some HTTP proxies turn a broken body into one that ends cleanly, and many drop trailers, so the mark is in the content.
+//! Each piece follows its length, in four bytes, and a length of 0 is the mark. As it is a coding, proxies do not compress
+//! it, and `vary` keeps their caches from giving it to other clients. The reasons are in journal/end-marks.md.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, RANGE, VARY};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response};
+use http_body::{Body as _, Frame};
+
+use crate::{Body, Error, ErrorKind, Outcome, semantics};
+
+const NAME: &str = "larkwire-end";
+
+/// Request header: this client may be behind a proxy, and reads the coding of the same name.
+pub const WANTED: HeaderName = HeaderName::from_static(NAME);
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+type Next = Option<Result<Frame<Bytes>, Error>>;
+
+/// Whether `request` can ask for the mark. A cache would cut a range out of the coded bytes.
+pub fn suits(request: &Parts) -> bool {
+    !matches!(request.method, Method::HEAD | Method::CONNECT) && !request.headers.contains_key(RANGE)
+}
+
+/// Applies the coding, unless `response` shows its end by a length or by gRPC's status.
+pub fn add(mut response: Response<Body>) -> Response<Body> {
+    let status = response.status();
+    if status.is_informational()
+        || semantics::is_bodiless(false, status)
+        || response.body().size_hint().exact().is_some()
+        || response.headers().contains_key(CONTENT_LENGTH)
+        || semantics::is_grpc(response.headers())
+    {
+        return response;
+    }
+    let headers = response.headers_mut();
+    add_name(headers, CONTENT_ENCODING);
+    // Some caches know a `*` only where it stands alone.
+    if !headers.get_all(VARY).iter().any(|line| line == "*") {
+        add_name(headers, VARY);
+    }
+    response.map(|source| Body::new(Marked { source, data: Bytes::new(), due: None, is_marked: false }))
+}
+
+/// Undoes [`add`], if it was done. The body then fails if it ends before its mark.
+pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
+    let mut codings = response.headers().get_all(CONTENT_ENCODING).iter().flat_map(items);
+    if !codings.any(is_ours) {
+        return Ok(response);
+    }
+    if codings.next().is_some() {
+        return Err(broken(
+            "a proxy has encoded a response that had a `content-encoding`: have it leave those be",
+        ));
+    }
+    *response.headers_mut() = without_the_coding(response.headers());
+    if semantics::is_bodiless(false, response.status()) {
+        return Ok(response);
+    }
+    Ok(response.map(|source| Body::new(Checked { source, data: Bytes::new(), place: Place::START })))
+}
+
+/// It leaves one line, since some proxies read no more.
+fn add_name(headers: &mut HeaderMap, list: HeaderName) {
+    let line = joined(headers.get_all(&list).iter().flat_map(items).chain([NAME.as_bytes()]));
+    headers.insert(list, line);
+}
+
+fn without_the_coding(headers: &HeaderMap) -> HeaderMap {
+    let mut plain = HeaderMap::new();
+    for (name, value) in headers {
+        if (name == CONTENT_ENCODING || name == VARY) && items(value).any(is_ours) {
+            let others = joined(items(value).filter(|item| !is_ours(item)));
+            if !others.is_empty() {
+                plain.append(name, others);
+            }
+        } else if name != CONTENT_LENGTH {
+            plain.append(name, value.clone());
+        }
+    }
+    plain
+}
+
+fn items(line: &HeaderValue) -> std::vec::IntoIter<&[u8]> {
+    let items = line.as_bytes().split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+    items.filter(|item| !item.is_empty()).collect::<Vec<_>>().into_iter()
+}
+
+fn joined<'a>(items: impl Iterator<Item = &'a [u8]>) -> HeaderValue {
+    HeaderValue::from_bytes(&items.collect::<Vec<_>>().join(&b", "[..])).expect("parts of values make one")
+}
+
+fn is_ours(item: &[u8]) -> bool {
+    item.eq_ignore_ascii_case(NAME.as_bytes())
+}
+
+fn broken(cause: &'static str) -> Error {
+    Error::new(Outcome::OutcomeUnknown, ErrorKind::Reset, cause)
+}
+
+struct Marked {
+    source: Body,
+    /// What `source` has given, and no length has announced.
+    data: Bytes,
+    /// What follows the last length.
+    due: Option<Frame<Bytes>>,
+    is_marked: bool,
+}
+
+impl http_body::Body for Marked {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Next> {
+        if self.due.is_some() || self.is_marked {
+            return Poll::Ready(self.due.take().map(Ok));
+        }
+        while self.data.is_empty() && !self.is_marked {
+            match ready!(Pin::new(&mut self.source).poll_frame(cx)?).map(Frame::into_data) {
+                Some(Ok(data)) => self.data = data,
+                Some(Err(trailers)) => {
+                    self.due = Some(trailers);
+                    self.is_marked = true;
+                }
+                None => self.is_marked = true,
+            }
+        }
+        let length = u32::try_from(self.data.len()).unwrap_or(u32::MAX);
+        if length > 0 {
+            self.due = Some(Frame::data(self.data.split_to(length as usize)));
+        }
+        Poll::Ready(Some(Ok(Frame::data(Bytes::copy_from_slice(&length.to_be_bytes())))))
+    }
+}
+
+struct Checked {
+    source: Body,
+    /// What `source` has given, and has yet to be decoded.
+    data: Bytes,
+    place: Place,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    InLength { bytes_read: usize, value: usize },
+    InPiece { left: usize },
+    PastMark,
+}
+
+impl Place {
+    const START: Self = Self::InLength { bytes_read: 0, value: 0 };
+}
+
+impl http_body::Body for Checked {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Next> {
+        let Self { source, data, place } = &mut *self;
+        loop {
+            while data.is_empty() {
+                match ready!(Pin::new(&mut *source).poll_frame(cx)?).map(Frame::into_data) {
+                    Some(Ok(more)) => *data = more,
+                    _ if *place != Place::PastMark => {
+                        return Poll::Ready(Some(Err(broken("the response was cut short behind a proxy"))));
+                    }
+                    Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                    None => return Poll::Ready(None),
+                }
+            }
+            match *place {
+                Place::InLength { bytes_read, value } => {
+                    let value = value << 8 | usize::from(data.split_to(1)[0]);
+                    *place = match (bytes_read + 1, value) {
+                        (LENGTH_BYTES, 0) => Place::PastMark,
+                        (LENGTH_BYTES, left) => Place::InPiece { left },
+                        (bytes_read, value) => Place::InLength { bytes_read, value },
+                    };
+                }
+                Place::InPiece { left } => {
+                    let piece = data.split_to(left.min(data.len()));
+                    let left = left - piece.len();
+                    *place = if left == 0 { Place::START } else { Place::InPiece { left } };
+                    return Poll::Ready(Some(Ok(Frame::data(piece))));
+                }
+                Place::PastMark => {
+                    return Poll::Ready(Some(Err(broken("a proxy has added to the response's body"))));
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use http_body_util::BodyExt;
+
+    use super::*;
+
+    struct Frames(VecDeque<Frame<Bytes>>);
+
+    impl http_body::Body for Frames {
+        type Data = Bytes;
+        type Error = Error;
+
+        fn poll_frame(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Next> {
+            Poll::Ready(self.0.pop_front().map(Ok))
+        }
+    }
+
+    fn in_pieces(data: &[u8], size: usize) -> Frames {
+        Frames(data.chunks(size).map(|piece| Frame::data(Bytes::copy_from_slice(piece))).collect())
+    }
+
+    #[tokio::test]
+    async fn only_the_whole_passes_however_a_proxy_splits_it() {
+        let text = [0; 300];
+        let plain = Response::builder().header(CONTENT_ENCODING, "gzip").header(VARY, "accept, origin");
+        let plain = plain.body(Body::new(in_pieces(&text, 256))).unwrap();
+        let headers = plain.headers().clone();
+        let (head, coded) = add(plain).into_parts();
+        let coded = coded.bytes(999).await.unwrap();
+        let longer = [&coded[..], &[0]].concat();
+        for (length, size) in (0..=longer.len()).flat_map(|length| [1, 3, 999].map(|size| (length, size))) {
+            let mut relayed =
+                Response::from_parts(head.clone(), Body::new(in_pieces(&longer[..length], size)));
+            relayed.headers_mut().insert(CONTENT_LENGTH, length.into());
+            let response = require(relayed).unwrap();
+            assert_eq!(response.headers(), &headers);
+            let read = response.into_body().bytes(999).await.ok();
+            assert_eq!(read.as_deref(), (length == coded.len()).then_some(&text[..]), "{length} by {size}");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_empty_piece_is_no_end_and_trailers_stay() {
+        let trailers = HeaderMap::from_iter([(VARY, HeaderValue::from_static("x"))]);
+        let frames = [Frame::data(Bytes::new()), Frame::data("a".into()), Frame::trailers(trailers.clone())];
+        let response = require(add(Response::new(Body::new(Frames(frames.into()))))).unwrap();
+        let read = response.into_body().collect().await.unwrap();
+        assert_eq!(read.trailers(), Some(&trailers));
+        assert_eq!(read.to_bytes(), "a");
+    }
+}

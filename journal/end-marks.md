@@ -1,0 +1,36 @@
+# End marks
+
+## The problem
+
+A body with no length is whole if its framing ends cleanly. Behind an HTTP proxy that framing is the proxy's. nginx with HTTP/1.0 upstream and HAProxy 2.6
+end a broken response cleanly (F1122, F1123), and HAProxy 2.6 passes a cancelled upload on as an ended one (F1124).
+
+## Options
+
+Only the chosen ones were built. The others were weighed by reading.
+
+| For responses | Outcome |
+| --- | --- |
+| A trailer | HTTP/1.0 has none, so every whole body would fail there |
+| A status query after a payment | It leaves out downloads, and a settled payment can still be cut |
+| Hold each response until it has a length | Ends streams |
+| A fixed suffix | The reader must hold back what may be its start, which stalls a stream |
+| **A content coding of pieces with lengths** | Chosen. The response says that it has the coding, so earlier edges and plain servers need nothing. `vary` keeps it from other clients of a cache |
+
+| For payments | Outcome |
+| --- | --- |
+| The same coding | One proxy may lead to edges of two releases, and the earlier would give its backend the coded bytes |
+| A trailer | A proxy that drops it would fail every such payment |
+| **The client holds the body, and sends its length** | Chosen. Every edge checks a length, waits for a payment's whole body anyway, and leaves the length out of the fingerprint |
+
+## What it costs
+
+- Each request to a peer that is not Larkwire has one more header, and each piece of a coded response four more bytes.
+- A proxy does not compress a coded response. The backend can.
+- Behind a proxy, a payment with no length leaves only once it has ended, and is refused past 16 MiB or a higher `ReplayLimit`.
+
+## What is left
+
+- An upload with no length that is no payment can still be ended by a proxy. The client cannot hold it, since its route may be a stream whose writer waits for answers.
+  The coding would serve once a client can know that no earlier edge is behind the proxy.
+- Phones up to 0.4.0 and other clients get no mark. Nor does a read with a `range`, or one sent as early data.
