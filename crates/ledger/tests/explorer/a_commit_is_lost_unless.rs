@@ -69,6 +69,8 @@ rules! {
         "if self.record.upgrade and replayed_upgrade == self.record.upgrade:" => "if self.record.upgrade:";
     only_native_data_streams: UPGRADE,
         "origin == Origin.NATIVE and " => "";
+    only_a_primary_is_streamed_from: UPGRADE,
+        "SOURCES = \"primary\"" => "SOURCES = \"any\"";
     inherited_data_stays_until_its_copy_is_whole: UPGRADE,
         "Origin.NATIVE:\n            return Replacement.BESIDE" => "Origin.NATIVE:\n            return Replacement.IN_PLACE";
 }

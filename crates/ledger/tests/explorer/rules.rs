@@ -72,6 +72,7 @@ enum Question {
     HasCaughtUp(Position, Position),
     MayReport(Name, Name, bool),
     MayFollow(bool),
+    AcceptsSource { is_primary: bool },
     Elect(Standing, Position, [Option<Report>; 3]),
 }
 
@@ -144,6 +145,11 @@ impl Rules {
         self.holds(Question::MayFollow(awaits_promotion))
     }
 
+    /// Whether libpq lets a server with an open gate stream from such a one.
+    pub(crate) fn accepts_source(&mut self, is_primary: bool) -> bool {
+        self.holds(Question::AcceptsSource { is_primary })
+    }
+
     /// The established and the reserved timeline that the holder of the key writes, if those reports prove it.
     pub(crate) fn elect(
         &mut self,
@@ -212,6 +218,10 @@ impl Display for Question {
                 write!(f, "[may_report('{name}', '{candidate}', {})]", u8::from(follows_it))
             }
             Self::MayFollow(awaits_promotion) => write!(f, "[may_follow({})]", u8::from(awaits_promotion)),
+            Self::AcceptsSource { is_primary } => {
+                let role = if is_primary { "primary" } else { "standby" };
+                write!(f, "[SOURCES in ('any', '{role}')]")
+            }
             Self::Elect(standing, watermark, reports) => {
                 write!(f, "[(t := Tally(s := replace({standing}, watermark={watermark}), {{")?;
                 for (name, report) in reports.iter().enumerate() {

@@ -33,6 +33,7 @@ pub(crate) struct Scenario {
 pub(crate) enum Step {
     GetsTheKey,
     Streams,
+    StreamsOverItsOwnWal,
     FetchesWal,
     IsProved,
     Reserves,
@@ -134,6 +135,7 @@ impl Turn<'_> {
         } else {
             self.stream();
             if self.node.gate != Gate::Missing {
+                self.stream_from_a_twin();
                 self.fetch();
                 self.hold_election();
                 self.reserve();
@@ -298,7 +300,7 @@ impl Turn<'_> {
         }
     }
 
-    /// A standby passes WAL on too. Only a primary that serves confirms what has been replayed.
+    /// A standby passes WAL on too, to an earlier release or to `launch.py`. Only a primary that serves confirms what has been replayed.
     fn stream(&mut self) {
         let wal = self.shard.wal;
         for source in NAMES {
@@ -316,6 +318,20 @@ impl Turn<'_> {
                         shard.confirmed = commit;
                     }
                 });
+            }
+        }
+    }
+
+    /// PostgreSQL tells histories apart only by their timelines' numbers, and a stream writes its first file anew.
+    fn stream_from_a_twin(&mut self) {
+        let wal = self.shard.wal;
+        let own = self.node.log;
+        for source in self.shard.nodes {
+            let is_twin = wal.timeline(source.log) == wal.timeline(own)
+                && !wal.holds(source.log, own)
+                && !wal.holds(own, source.log);
+            if is_twin && self.node.gate != Gate::Closed && self.rules.accepts_source(source.is_primary()) {
+                self.step(Step::StreamsOverItsOwnWal, |shard, name| shard.node_mut(name).log = source.log);
             }
         }
     }

@@ -26,6 +26,25 @@ async fn a_node_that_dies_while_it_is_rewound_takes_a_copy() {
     die_halfway_and_rejoin(run, &primary).await;
 }
 
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_node_that_has_heard_of_the_new_timeline_is_rewound_although_the_first_try_was_put_off() {
+    const HISTORY: &str = "disk/data/pg_wal/00000002.history";
+    let run = Run::start(&[]).await;
+    let old = run.ask("primary").await;
+    run.lose_the_primary_with_wal_of_its_own().await;
+    // A stream leaves that file. The rewind then ends as one does that has no room for a second copy.
+    let history = run.file(&run.ask("primary").await, HISTORY);
+    let put_off = format!(
+        r#"[ "$1" != --help ] && mkdir "$HOME/tried" && cp {} "$HOME/{HISTORY}" && exit 1"#,
+        history.display()
+    );
+    run.start_with_prefixed_hook(&old, "larkwire-rewind", &put_off).await;
+    run.until_healthy().await;
+    assert!(run.log_of(&old).contains("Failed to rewind from healthy primary"));
+    run.check().await;
+}
+
 async fn die_halfway_and_rejoin(run: Run, node: &str) {
     fs::write(run.file(node, "stall"), "").unwrap();
     run.cluster(&["start", node]).await;
@@ -85,6 +104,21 @@ async fn a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and
         run.cluster(&["start", &standby]).await;
         run.until_healthy().await;
     }
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn such_a_standby_gets_it_from_a_candidate_that_needs_its_word() {
+    let run = Run::start(&[]).await;
+    let [primary, standby, _] = run.roles().await;
+    kill_when_it_needs_more_wal(&run, &primary, &standby).await;
+    run.until_resumed(Instant::now(), "the checkpoint").await;
+    run.cluster(&["kill", &primary]).await;
+    // As if its lease had run out.
+    run.cluster(&["forget", "leader"]).await;
+    run.cluster(&["start", &standby]).await;
+    run.survive(&["start", &primary]).await;
     run.check().await;
 }
 

@@ -109,15 +109,7 @@ async fn a_node_is_rewound_and_copied_although_another_shard_has_rewritten_its_p
     for hook in ["larkwire-rewind", "larkwire-basebackup"] {
         // Patroni names no file when it only asks for --help.
         let overwrite = r#"[ -z "$PGPASSFILE" ] || echo 'other:1:*:other:other' >"$PGPASSFILE""#;
-        let start = "
-import pathlib, sys, nodes
-index, hook, line = sys.argv[2].split(' ', 2)
-node = nodes.Cluster.load(pathlib.Path(sys.argv[1])).nodes()[int(index)]
-path = node.folder / 'bin' / hook
-path.write_text(path.read_text().replace('\\n', f'\\n{line}\\n', 1))
-node.members()[0].start()
-";
-        run.run_in_rig(start, &format!("{node} {hook} {overwrite}")).await;
+        run.start_with_prefixed_hook(&node, hook, overwrite).await;
         run.until_healthy().await;
         assert!(!run.log_of(&node).contains("afresh"), "the rewind failed");
         run.cluster(&["kill", &node]).await;

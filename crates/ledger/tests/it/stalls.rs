@@ -103,3 +103,35 @@ async fn two_nodes_go_on_after_a_long_outage_of_etcd() {
     run.until_resumed(Instant::now(), "etcd's return").await;
     run.check().await;
 }
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_shard_goes_on_once_a_lost_etcd_is_founded_anew_as_the_manual_says() {
+    const START: &str = "
+import pathlib, sys, nodes
+cluster = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
+cluster.settings.etcd_flags['initial-cluster-token'] = 'second'
+for node in cluster.nodes():
+    node.etcd.kill()
+    nodes.remove(node.folder / 'etcd')
+    node.start_etcd()
+for node in cluster.nodes():
+    nodes.retry(node.check_etcd, 60)
+";
+    // Behind the relay, Patroni would keep to the API that etcd names in its first seconds.
+    let run = Run::start(&["--direct"]).await;
+    let [_, second, _] = run.roles().await;
+    run.cluster(&["switchover", &second]).await;
+    run.until_logged(&second, "established timeline 2").await;
+    run.until_healthy().await;
+    let is_demoted = run.first_to_log("entering standby mode");
+    for node in ["0", "1", "2"] {
+        kill(run.process("etcd", node), Signal::SIGKILL).unwrap();
+    }
+    is_demoted.await;
+    run.run_in_rig(START, "").await;
+    run.until_resumed(Instant::now(), "etcd's return").await;
+    run.until_healthy().await;
+    run.survive(&["kill", &run.ask("primary").await]).await;
+    run.check().await;
+}

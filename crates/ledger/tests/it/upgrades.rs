@@ -185,9 +185,8 @@ async fn stop_with_a_twin_timeline() -> (Run, [String; 3]) {
     (run, [primary, unheard, third])
 }
 
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 #[tokio::test]
-#[should_panic(expected = "known bug F1163")]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_running_standby_keeps_its_wal_when_a_candidate_has_an_abandoned_timeline() {
     const WAL_FILE: usize = 16 << 20;
     let (run, [primary, unheard, third]) = upgrade_with_a_twin_timeline().await;
@@ -210,16 +209,15 @@ async fn a_running_standby_keeps_its_wal_when_a_candidate_has_an_abandoned_timel
     let replayed = || fs::read(&file).unwrap()[..=offset].to_vec();
     let before = replayed();
 
+    let refusals = || run.log_of(&third).matches("server is in hot standby mode").count();
+    let earlier = refusals();
     drop(patroni);
-    let resumed = Instant::now();
-    while resumed.elapsed() < PATIENT {
-        if replayed() != before {
-            // A panic would leave its disks behind.
-            drop(run);
-            panic!("known bug F1163: WAL that the standby had replayed has been overwritten");
-        }
+    until("it has thrice declined to stream", async || {
+        assert!(replayed() == before, "WAL that the standby had replayed has been overwritten");
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-    }
+        refusals() >= earlier + 3
+    })
+    .await;
     run.survive(&["start", &primary]).await;
     run.check().await;
 }

@@ -20,7 +20,7 @@ from .trust import Trust, end_stream
 FORCE = "larkwire.force"
 # How long the candidate's own server may refuse to answer before the election is given up.
 DOWN_SECONDS = 3
-# How long a proved candidate whose disk is full waits for another node to catch up with it.
+# How long a proved candidate whose disk is full waits for the word of a node with room.
 FULL_SECONDS = 5
 
 
@@ -76,24 +76,40 @@ class Election:
                 return self.lead(view, tally, "leading")
         self.check_own_server(me)
         if is_best:
-            self.first_proved = self.first_proved or time.monotonic()
-            return self.lead(view, tally, "leading") if time.monotonic() - self.first_proved > FULL_SECONDS else 0.1
+            return self.give_way_or_lead(view, tally)
         if node.name not in tally.reports:
             return 0.1
         if force.exists():
             return self.lead(view, tally, "leading without proof, as an operator asked")
         own = tally.reports[node.name]
         for name in winners(view, tally):
-            if not view.member(name).nofailover:
-                log.warning("not leading, since %s holds more, has room or was upgraded from: %s", name, tally.reports)
-                node.register.give_key(view, view.member(name))
-                return 0
-            if own.origin != Origin.FOREIGN and own.is_part_of(tally.reports[name].ends):
-                log.warning("fetching WAL from %s, which holds more but may not lead", name)
-                wal.fetch(node, view.member(name), tally.reports[name].ends, own.end)
+            winner, report = view.member(name), tally.reports[name]
+            is_unfit = winner.nofailover or (report.is_full and not own.is_full and not me.nofailover)
+            if is_unfit and self.can_fetch(own, winner, report):
+                log.warning("fetching WAL from %s, which holds more but is full or may not lead", name)
+                wal.fetch(node, winner, report.ends, own.end)
                 return 1
+            if not winner.nofailover:
+                log.warning("not leading, since %s holds more, has room or was upgraded from: %s", name, tally.reports)
+                node.register.give_key(view, winner)
+                return 0
         self.complain(view, tally)
         return 0.1
+
+    def give_way_or_lead(self, view: View, tally: Tally) -> float | None:
+        """This node is proved and full. One with room is proved too, once it has fetched the rest of this one's WAL."""
+        me, own = view.member(self.node.name), tally.reports[self.node.name]
+        for name in sorted(tally.reports, key=tally.position, reverse=True):
+            heir, report = view.member(name), tally.reports[name]
+            if not report.is_full and not heir.nofailover and self.can_fetch(report, me, own):
+                log.warning("not leading, since %s has room and can fetch what it lacks: %s", name, tally.reports)
+                self.node.register.give_key(view, heir)
+                return 0
+        self.first_proved = self.first_proved or time.monotonic()
+        return self.lead(view, tally, "leading") if time.monotonic() - self.first_proved > FULL_SECONDS else 0.1
+
+    def can_fetch(self, taker: Report, giver: Any, givers: Report) -> bool:
+        return taker.can_be_extended_to(givers) and self.node.ask(giver, wal.OLDEST)[0] <= taker.end
 
     def check_own_server(self, me: Any) -> None:
         """Patroni starts no server, and keeps the key, for as long as this program runs."""

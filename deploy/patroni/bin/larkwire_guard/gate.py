@@ -17,7 +17,7 @@ from .trust import Trust
 
 # How much of the primary's timeline is fetched. The first record would do.
 PAST_THE_FORK = 1 << 16
-# A stream writes its first WAL file anew. Foreign data may have other WAL under the same timeline's number.
+# A primary has foreign data only if it was started without this guard, and has yet to be stopped.
 IS_NATIVE = f"SELECT (pg_stat_file('{MARK}', true)).size IS NOT NULL"
 
 

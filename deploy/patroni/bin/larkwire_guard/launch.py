@@ -2,6 +2,7 @@
 
 import os
 import signal
+from collections.abc import Mapping
 from typing import Any
 
 from patroni import psycopg
@@ -13,6 +14,10 @@ from .folder import is_given_up, origin
 from .node import Node, refuse
 from .rules import Origin
 from .trust import Trust, identity
+
+# Fields of the control file.
+REDO = "Latest checkpoint's REDO location"
+FILE_BYTES = "Bytes per WAL segment"
 
 
 class Launch:
@@ -47,29 +52,37 @@ class Launch:
             self.trust.open_gate()
         if proved := proved_leader(node):
             self.catch_up(*proved)
+        elif self.trust.is_gate_open() and view.holder != node.name and (candidate := view.member(view.holder)):
+            # The election may need this node's word, and nobody streams from a candidate.
+            standby = wal.of_standby(node, view, candidate)
+            if standby and standby[0].origin == Origin.NATIVE:
+                self.feed(candidate, standby[0].ends, timelines(node.data)[1])
         return 1
 
     def catch_up(self, leader: Any, timeline: int) -> None:
         node, control = self.node, control_file(self.node.data)
         # The primary's oldest WAL comes first, since this node's may be growing.
-        oldest, size = node.ask(leader, wal.OLDEST)[0], int(control["Bytes per WAL segment"])
-        start = parse_lsn(control["Latest checkpoint's REDO location"])
-        last_file = max(start - start % size, wal.newest_file(node.data))
+        oldest = node.ask(leader, wal.OLDEST)[0]
         # If the two meet, only the end of its last file may be missing. The primary's next file to go settles that.
-        if last_file + size < oldest:
+        if self.last_file(control) + int(control[FILE_BYTES]) < oldest:
             give_up_disk(node, leader, timeline)
-        elif last_file >= oldest and not self.trust.is_gate_open():
-            self.feed(leader, timeline, control, max(start, oldest))
+        elif not self.trust.is_gate_open():
+            self.feed(leader, wal.of_primary(node, leader), timeline)
 
-    def feed(self, leader: Any, timeline: int, control: dict[str, str], start: int) -> None:
+    def feed(self, leader: Any, ends: Mapping[int, int], timeline: int) -> None:
         """Once it takes connections, `gate.py` does the rest."""
-        node = self.node
-        # Until then, a former primary's control file does not show whether it has diverged.
-        if control["Database cluster state"] != "in archive recovery":
+        node, control = self.node, control_file(self.node.data)
+        oldest = node.ask(leader, wal.OLDEST)[0]
+        # In any other state, a former primary's control file does not show whether it has diverged.
+        if control["Database cluster state"] != "in archive recovery" or self.last_file(control) < oldest:
             return
-        ends = wal.of_primary(node, leader)
         reached = parse_lsn(control["Minimum recovery ending location"])
         if max(ends) == timeline and reached <= ends.get(timelines(node.data)[1], -1):
             resumed = self.fetched[1] if self.fetched[0] == timeline else 0
-            wal.fetch(node, leader, ends, max(start, resumed))
+            wal.fetch(node, leader, ends, max(parse_lsn(control[REDO]), oldest, resumed))
             self.fetched = (timeline, ends[timeline])
+
+    def last_file(self, control: dict[str, str]) -> int:
+        """Where this node's last WAL file begins."""
+        start = parse_lsn(control[REDO])
+        return max(start - start % int(control[FILE_BYTES]), wal.newest_file(self.node.data))

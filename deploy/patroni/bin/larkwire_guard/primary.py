@@ -22,8 +22,7 @@ STATE = f"""
         (SELECT json_object_agg(application_name, replay_lsn - '0/0') FROM pg_stat_replication WHERE replay_lsn > '0/0')
     WHERE NOT pg_is_in_recovery()
 """
-# It has a row if that node's word counts in an election.
-VOTER = f"SELECT NOT {IS_FULL} WHERE pg_is_in_recovery() AND {IS_TRUSTED}"
+VOTES_AND_HAS_ROOM = f"SELECT pg_is_in_recovery() AND {IS_TRUSTED} AND NOT {IS_FULL}"
 
 
 class Primary:
@@ -102,19 +101,18 @@ class Primary:
             self.node.register.note(view, Position(timeline, lsn))
 
     def give_way_if_full(self, view: View) -> bool:
-        """Only if the other two can elect a successor by themselves, and that one can write."""
+        """Only if the other two can elect a successor by themselves, and both can write: a commit takes two disks."""
         node = self.node
         others = [view.member(name) for name in sorted(view.members - {node.name})]
         if not is_full(node.data) or view.is_paused or not all(others):
             return False
         try:
-            voters = [node.ask(member, VOTER) for member in others]
+            if not all(node.ask(member, VOTES_AND_HAS_ROOM)[0] for member in others):
+                return False
         except Error:
             return False
-        if not all(voters):
-            return False
-        for member, (has_room,) in zip(others, voters, strict=True):
-            if has_room and not member.nofailover:
+        for member in others:
+            if not member.nofailover:
                 log.warning("giving the key to %s, since this node's disk is full", member.name)
                 spend_reserve(node.data)
                 return node.register.give_key(view, member)

@@ -10,6 +10,9 @@ from enum import Enum, auto
 
 # A commit is on two members, and any one disk may come back old or empty.
 MEMBERS = 3
+# Whom a member streams from, as libpq's `target_session_attrs`. A stream writes its first WAL file anew, and a standby's
+# data may be foreign, with other WAL under the same timeline's number. Only native data becomes a primary.
+SOURCES = "primary"
 
 
 @dataclass(frozen=True)
@@ -90,6 +93,9 @@ class Report:
 
     def is_part_of(self, ends: Mapping[int, int]) -> bool:
         return not self.ends or self.end <= ends.get(self.timeline, -1)
+
+    def can_be_extended_to(self, other: "Report") -> bool:
+        return bool(self.ends) and self.origin != Origin.FOREIGN and self.is_part_of(other.ends)
 
 
 @dataclass(frozen=True)

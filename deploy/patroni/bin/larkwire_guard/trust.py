@@ -19,7 +19,8 @@ HAND_ON_SECONDS = 60
 # How long a stream gets to end.
 END_SECONDS = 3
 # `larkwire-postgres` removes it, and has libpq connect to nothing while this service is not defined there.
-GATE, SERVICE = "pg_service.conf", "approved-by-larkwire-guard"
+GATE = "pg_service.conf"
+SERVICE = f"[approved-by-larkwire-guard]\ntarget_session_attrs={rules.SOURCES}\n"
 # It is there from an election's end until the promotion, or else until `larkwire-postgres` removes it.
 APPROVED = ".larkwire-approved"
 
@@ -42,16 +43,16 @@ class Trust:
             self.earned_by = run
 
     def open_gate(self) -> None:
-        """Lets the server stream, for as long as it runs."""
+        """Lets the server stream from a primary, for as long as it runs."""
         if self.may_follow() and not self.is_gate_open():
-            (self.node.data / GATE).write_text(f"[{SERVICE}]\n")
+            (self.node.data / GATE).write_text(SERVICE)
 
     def close_gate(self) -> None:
         (self.node.data / GATE).unlink(missing_ok=True)
 
     def is_gate_open(self) -> bool:
         gate = self.node.data / GATE
-        return gate.exists() and gate.stat().st_size > 0
+        return gate.exists() and gate.read_text() == SERVICE
 
     def await_promotion(self) -> None:
         (self.node.data / APPROVED).touch()

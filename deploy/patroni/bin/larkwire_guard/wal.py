@@ -12,7 +12,7 @@ from patroni.postgresql.misc import parse_history
 from .folder import MARK, REPLAYED_UPGRADE, opened, sync
 from .node import IS_STARTED_BY_GUARD, TIMELINE, Node
 from .room import IS_FULL
-from .rules import Report, Standing
+from .rules import Origin, Report, Standing
 from .trust import IS_TRUSTED
 
 # Each takes a session, and has to arrive within that session's limit.
@@ -20,14 +20,15 @@ CHUNK_BYTES = 1 << 20
 # Where the header of a WAL page has that page's position.
 PAGE_ADDRESS = 8
 
+# The arguments of `Standing.origin`.
+ORIGIN = f"(pg_stat_file('{MARK}', true)).size IS NOT NULL, pg_read_file('{REPLAYED_UPGRADE}', 0, 64, true)"
 STANDBY = f"""
     SELECT pg_last_wal_replay_lsn() - '0/0',
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
                 AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
         {IS_TRUSTED},
         {IS_FULL},
-        (pg_stat_file('{MARK}', true)).size IS NOT NULL,
-        pg_read_file('{REPLAYED_UPGRADE}', 0, 64, true),
+        {ORIGIN},
         ARRAY(SELECT current_setting('primary_conninfo')
               UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
     WHERE pg_is_in_recovery() AND {IS_STARTED_BY_GUARD}
@@ -98,8 +99,7 @@ def fetch(node: Node, member: Any, ends: Mapping[int, int], start: int) -> None:
         with opened(folder / name, os.O_WRONLY) as file:
             for offset in range(0, length, CHUNK_BYTES):
                 wanted = min(CHUNK_BYTES, length - offset)
-                chunk = node.ask(member, f"SELECT pg_read_binary_file('pg_wal/{name}', {offset}, {wanted})")[0]
-                if os.pwrite(file, chunk, offset) != wanted:
+                if os.pwrite(file, read(node, member, name, offset, wanted), offset) != wanted:
                     raise OSError(f"only a part of {name} was copied")
             os.fsync(file)
     # PostgreSQL turns to the last of an unbroken row of these, so that one comes first.
@@ -108,6 +108,16 @@ def fetch(node: Node, member: Any, ends: Mapping[int, int], start: int) -> None:
             with node.session(member) as run:
                 create(path, history(run, timeline).encode())
     sync(folder)
+
+
+def read(node: Node, member: Any, name: str, offset: int, length: int) -> bytes:
+    """The member may have come back with another disk since the last call."""
+    chunk, has_mark, replayed_upgrade = node.ask(
+        member, f"SELECT pg_read_binary_file('pg_wal/{name}', {offset}, {length}), {ORIGIN}"
+    )
+    if not has_mark and node.register.read().origin(has_mark, replayed_upgrade) == Origin.FOREIGN:
+        raise OSError(f"the data of {member.name} is from before `larkwire-guard upgrade`")
+    return bytes(chunk)
 
 
 def create(path: Path, content: bytes) -> None:

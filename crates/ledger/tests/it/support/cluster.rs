@@ -188,6 +188,19 @@ old.nodes()[0].change_etcd('deleterange', key='/service/larkwire/members/node3')
         Original(path, program)
     }
 
+    /// Starts a killed node, one of whose hooks begins with `line` from the first.
+    pub(crate) async fn start_with_prefixed_hook(&self, node: &str, hook: &str, line: &str) {
+        const START: &str = "
+import pathlib, sys, nodes
+index, hook, line = sys.argv[2].split(' ', 2)
+node = nodes.Cluster.load(pathlib.Path(sys.argv[1])).nodes()[int(index)]
+path = node.folder / 'bin' / hook
+path.write_text(path.read_text().replace('\\n', f'\\n{line}\\n', 1))
+node.members()[0].start()
+";
+        self.run_in_rig(START, &format!("{node} {hook} {line}")).await;
+    }
+
     /// Kills the node's `larkwire-guard follow`. Any other dies as it starts, until the result is dropped.
     pub(crate) fn end_guards(&self, node: &str) -> impl Sized + use<> {
         let hook =

@@ -1,0 +1,100 @@
+//! Elections under Patroni while disks are full, or nearly so.
+
+use std::fs;
+use std::time::Instant;
+
+use crate::support::*;
+
+const IS_FULL: &str = "this node's disk is full";
+
+/// Leaves 15 MB, which is too little for a WAL file.
+async fn nearly_fill(run: &Run, node: &str) {
+    const FILL: &str = "
+import os, shutil, sys
+disk = f'{sys.argv[1]}/node{sys.argv[2]}/disk'
+os.posix_fallocate(os.open(f'{disk}/filler', os.O_CREAT | os.O_WRONLY), 0, shutil.disk_usage(disk).free - (15 << 20))
+";
+    run.run_in_rig(FILL, node).await;
+    run.until_logged(node, IS_FULL).await;
+}
+
+/// Waits until the node's guard has begun and ended a look at a disk with room.
+async fn until_its_disk_is_checked(run: &Run, node: &str) {
+    let reserve = run.file(node, "disk/data/.larkwire-reserve");
+    for _ in 0..2 {
+        fs::remove_file(&reserve).unwrap();
+        until("the reserve is back", async || fs::metadata(&reserve).is_ok_and(|it| it.len() == 2 << 20))
+            .await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_low_primary_keeps_the_lead_until_its_successor_would_have_a_follower() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let [primary, standby, _] = run.roles().await;
+    // The payments that follow need no further file.
+    run.admin(&primary).await.batch_execute("SELECT pg_switch_wal()").await.unwrap();
+    run.until_resumed(Instant::now(), "a new WAL file").await;
+    nearly_fill(&run, &standby).await;
+    nearly_fill(&run, &primary).await;
+    // Its guard looks twice as often as its Patroni logs this.
+    let rounds = || run.log_of(&primary).matches("the leader with the lock").count();
+    let earlier = rounds();
+    until("it has led for five rounds", async || {
+        assert!(!run.log_of(&primary).contains("giving the key"), "no node could follow its successor");
+        rounds() >= earlier + 5
+    })
+    .await;
+    run.until_resumed(Instant::now(), "the disks filled").await;
+
+    let is_replaced = run.first_to_log("established timeline");
+    run.cluster(&["free", &standby]).await;
+    assert_ne!(is_replaced.await, primary);
+    run.until_resumed(Instant::now(), "the election").await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_candidate_whose_disk_fills_spends_its_reserve_and_hands_its_wal_to_a_node_with_room() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let [primary, full, behind] = run.roles().await;
+    run.survive(&["cut", &behind]).await;
+    let is_held_back = run.first_to_log("no proof yet");
+    run.cluster(&["kill", &primary]).await;
+    // As if its lease had run out.
+    run.cluster(&["forget", "leader"]).await;
+    assert_eq!(is_held_back.await, full);
+
+    // The key does not change between the guard's last sight of room and the full disk.
+    until_its_disk_is_checked(&run, &full).await;
+    nearly_fill(&run, &full).await;
+    let reserve = run.file(&full, "disk/data/.larkwire-full");
+    until("the reserve is spent", async || fs::metadata(&reserve).is_ok_and(|it| it.len() == 0)).await;
+
+    let leads = run.first_to_log("larkwire-guard: leading");
+    run.cluster(&["reset"]).await;
+    assert_eq!(leads.await, behind);
+    run.survive(&["free", &full]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_its_full_disk_has_crashed_votes_in_the_next_election() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let [primary, full, _] = run.roles().await;
+    // PostgreSQL gives a few pages back now and then.
+    until("its server stays down", async || {
+        run.cluster(&["fill", &full]).await;
+        run.log_of(&full).contains(IS_FULL) && !run.file(&full, "disk/data/postmaster.pid").exists()
+    })
+    .await;
+    run.cluster(&["fill", &full]).await;
+    run.cluster(&["kill", &primary]).await;
+    run.cluster(&["forget", "leader"]).await;
+    // It is not trusted, so the election needs all three.
+    run.survive(&["start", &primary]).await;
+    run.check().await;
+}
