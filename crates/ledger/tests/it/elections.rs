@@ -78,6 +78,49 @@ async fn a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commit
     run.check().await;
 }
 
+/// It is not cut off, so either its Patroni or its guard may be the first to notice.
+async fn wake_to_a_vacant_key_from_a_pause_alone(beside_an_old_disk: bool) {
+    let run = Run::start(&[]).await;
+    let [old, standbys @ ..] = run.roles().await;
+    for standby in &standbys {
+        run.survive(&["save", standby]).await;
+    }
+    run.survive(&["pause", &old]).await;
+    let new = run.ask("primary").await;
+    let third = standbys.iter().find(|node| **node != new).unwrap();
+    let faults: &[&str] = if beside_an_old_disk { &["kill", "restore"] } else { &["pause"] };
+    for fault in faults {
+        run.cluster(&[fault, third]).await;
+    }
+    for fault in [["kill", &new], ["forget", "history"], ["forget", "leader"]] {
+        run.cluster(&fault).await;
+    }
+    let woken = Instant::now();
+    run.cluster(&["resume", &old]).await;
+    if beside_an_old_disk {
+        run.cluster(&["start", third]).await;
+    }
+    run.until_logged(&old, "entering standby mode").await;
+    assert!(!run.has_confirmed_one_begun_after(woken), "a replaced primary has confirmed a payment");
+
+    run.cluster(&["resume", third]).await;
+    run.survive(&["start", &new]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_was_only_paused_gives_way_too() {
+    wake_to_a_vacant_key_from_a_pause_alone(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_was_only_paused_gives_way_beside_an_old_disk_too() {
+    wake_to_a_vacant_key_from_a_pause_alone(true).await;
+}
+
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_former_primary_that_streams_before_its_rewind_releases_no_commit() {
