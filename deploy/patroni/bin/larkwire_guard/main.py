@@ -35,7 +35,9 @@ def main(usage: str) -> None:
             except KeyboardInterrupt:
                 sys.exit("larkwire-guard: interrupted; it is safe to run this again")
         case ["bootstrap", _]:
-            folder.prepare(Settings().data)
+            first = Settings()
+            refuse([*shape.faults_of_settings(first.config), *shape.faults_of_a_new_shard(first.config)])
+            folder.prepare(first.data)
         case ["promote"]:
             # Threads may be waiting for a silent node, and must not hold the promotion up.
             os._exit(0 if win(Node()) else 1)
