@@ -8,4 +8,4 @@ The second outside test of the cluster found it. With 15 MB free on the primary 
 
 **Test.** `full_disks::a_low_primary_keeps_the_lead_until_its_successor_would_have_a_follower`.
 
-**Cost.** With two low disks, payments stop when the primary's is used up, even if the standby's would have lasted a few MB longer.
+**Cost.** With two low disks, payments stop when the primary's is used up, even if the standby's would have lasted a little longer.

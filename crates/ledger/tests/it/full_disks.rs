@@ -7,14 +7,14 @@ use crate::support::*;
 
 const IS_FULL: &str = "this node's disk is full";
 
-/// Leaves 15 MB, which is too little for a WAL file.
-async fn nearly_fill(run: &Run, node: &str) {
+async fn fill_but_for(run: &Run, node: &str, megabytes: u32) {
     const FILL: &str = "
 import os, shutil, sys
-disk = f'{sys.argv[1]}/node{sys.argv[2]}/disk'
-os.posix_fallocate(os.open(f'{disk}/filler', os.O_CREAT | os.O_WRONLY), 0, shutil.disk_usage(disk).free - (15 << 20))
+node, left = map(int, sys.argv[2].split())
+disk = f'{sys.argv[1]}/node{node}/disk'
+os.posix_fallocate(os.open(f'{disk}/filler', os.O_CREAT | os.O_WRONLY), 0, shutil.disk_usage(disk).free - (left << 20))
 ";
-    run.run_in_rig(FILL, node).await;
+    run.run_in_rig(FILL, &format!("{node} {megabytes}")).await;
     run.until_logged(node, IS_FULL).await;
 }
 
@@ -36,8 +36,9 @@ async fn a_low_primary_keeps_the_lead_until_its_successor_would_have_a_follower(
     // The payments that follow need no further file.
     run.admin(&primary).await.batch_execute("SELECT pg_switch_wal()").await.unwrap();
     run.until_resumed(Instant::now(), "a new WAL file").await;
-    nearly_fill(&run, &standby).await;
-    nearly_fill(&run, &primary).await;
+    // That is room for one WAL file, and a follower needs two.
+    fill_but_for(&run, &standby, 24).await;
+    fill_but_for(&run, &primary, 15).await;
     // Its guard looks twice as often as its Patroni logs this.
     let rounds = || run.log_of(&primary).matches("the leader with the lock").count();
     let earlier = rounds();
@@ -69,7 +70,8 @@ async fn a_candidate_whose_disk_fills_spends_its_reserve_and_hands_its_wal_to_a_
 
     // The key does not change between the guard's last sight of room and the full disk.
     until_its_disk_is_checked(&run, &full).await;
-    nearly_fill(&run, &full).await;
+    // It is short of room by less than its reserve.
+    fill_but_for(&run, &full, 39).await;
     let reserve = run.file(&full, "disk/data/.larkwire-full");
     until("the reserve is spent", async || fs::metadata(&reserve).is_ok_and(|it| it.len() == 0)).await;
 

@@ -13,8 +13,8 @@ from .node import Node, log
 RESERVE, FULL = ".larkwire-reserve", ".larkwire-full"
 # Patroni cannot turn a standby to a candidate without writing its settings.
 RESERVE_BYTES = 2 << 20
-# One WAL file. It is more than the reserve, so a disk is still full once that is spent.
-ROOM_BYTES = 16 << 20
+# A failover takes two new WAL files on the successor and on its follower: that of the fork, and that of the trial.
+ROOM_BYTES = 40 << 20
 
 IS_FULL = f"(pg_stat_file('{FULL}', true)).size IS NOT NULL"
 
@@ -67,7 +67,9 @@ def keep_reserve(data: Path) -> None:
 
 
 def can_write(data: Path) -> bool:
-    if any(shutil.disk_usage(folder).free < ROOM_BYTES for folder in (data, data / "pg_wal")):
+    # To spend the reserve gives a disk no room.
+    spent = RESERVE_BYTES - sum((data / name).stat().st_size for name in (RESERVE, FULL) if (data / name).exists())
+    if min(shutil.disk_usage(data).free - spent, shutil.disk_usage(data / "pg_wal").free) < ROOM_BYTES:
         return False
     # A user's quota, or the last inode, shows only to one who tries.
     try:
