@@ -18,3 +18,8 @@ CPU seconds to import the guard, the mean of five:
 | Our own parsers for positions and history files | no gain: Patroni's settings import the same modules |
 | libyaml for Patroni's list of PostgreSQL's parameters | 0.54 |
 | That, and no garbage collection during the imports | 0.45 |
+
+## One cluster a core again
+
+Later, 77 tests on clusters ran three at a time on three cores, beside other builds, and all passed. Payments took longest to resume after a crash and a lost disk together: 36 s.
+After one fault they took at most 26 s, for a hung disk. That was a single run.

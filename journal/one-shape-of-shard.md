@@ -46,7 +46,7 @@ The plan was: prove the primary, stop the shard, copy both standbys, and keep th
 A folder with no mark counts as empty for good, so a disk from before the upgrade cannot bring a twin back.
 
 **Cost.** The shard stops for as long as the first copy takes. We upgraded three nearly empty shards of 0.3.0 in turn, under that release's edges and 30 phones, on a busy machine.
-They stopped for 35, 26 and 25 s. All 122 payments were answered and could be replayed, and the slowest took 0.8 s, since their keys went to the other shards. We did not time a large shard.
+They stopped for 35, 26 and 25 s. All 122 payments were answered and could be replayed, and the slowest took 0.8 s, since their keys went to the other shards. In one later run with 2 GB, on one busy disk, the copies took 13 s, and the new timeline was established 9 s after that.
 A shard of 0.1.0 under Patroni 3.0.4 was upgraded once by hand, with no load. The tests run every release's settings under Patroni 4.
 
 The guard grew from 1,583 lines of Python to about 2,000. The deletions were smaller than the new command and the checks of the shape.
