@@ -464,3 +464,23 @@ async fn a_proxys_clean_end_does_not_make_a_cut_upload_whole() {
     _ = client.await.send(post().map(|_| trickle(vec!["cents=12".into(), "50".into()]))).await;
     assert_eq!(backend.requests(), 0, "known bug F1200");
 }
+
+/// Its app must know that it can still run after a newer one.
+#[tokio::test]
+async fn a_gateways_error_leaves_a_latest_value_unknown() {
+    for is_the_backends in [false, true] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let client = behind(&site, move |write| async move {
+            let response = write.forward().await;
+            if is_the_backends { response } else { status(504) }
+        });
+        let (client, mut value) = (client.await, request("PUT", "/position", &[], "1"));
+        value.extensions_mut().insert(client.latest("position"));
+        let late =
+            async { backend.next().await.respond("HTTP/1.1 504 No\r\ncontent-length: 0\r\n\r\n").await };
+        let (result, _) = tokio::join!(client.send(value), late);
+        let expected = if is_the_backends { Ok(504) } else { Err(Outcome::OutcomeUnknown) };
+        assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected);
+        assert_eq!(backend.requests(), 1);
+    }
+}

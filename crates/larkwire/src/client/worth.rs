@@ -38,6 +38,8 @@ pub(super) struct Terms {
     pub(super) safeguard: Safeguard,
     pub(super) keeper: Keeper,
     pub(super) another_may_have_run: bool,
+    /// It writes a latest value, so a result also says that it cannot run after the next.
+    pub(super) is_in_line: bool,
     /// Another server can pass on the verdict of a call of its own, which says nothing of this request.
     pub(super) heeds_verdicts: bool,
 }
@@ -50,10 +52,11 @@ impl Terms {
         {
             return Worth::Verdict(verdict, hop);
         }
-        // An edge marks each of its backends' answers to a payment.
+        // An edge marks each of its backends' answers to a write.
         let may_be_a_proxys = hop == Hop::Relayed && !response.headers().contains_key(UPLOAD);
         match (self.keeper, response.status().as_u16()) {
             (Keeper::Edge, _) | (Keeper::AnyServer, 502..=504) if may_be_a_proxys => Worth::Nothing,
+            (_, 502..=504) if may_be_a_proxys && self.is_in_line => Worth::Nothing,
             _ if self.another_may_have_run && self.safeguard.may_hide_a_run(response.status()) => {
                 Worth::MayHideARun
             }

@@ -80,6 +80,7 @@ impl Call {
             safeguard: self.safeguard(),
             keeper: self.keeper(),
             another_may_have_run: self.may_have_run(),
+            is_in_line: self.latest.is_some() && !self.head.method.is_safe(),
             heeds_verdicts,
         }
     }
