@@ -75,6 +75,11 @@ impl Reservation {
     }
 }
 
+fn is_event_stream(media_range: &[u8]) -> bool {
+    let media_type = media_range.split(|&byte| byte == b';').next().unwrap_or_default();
+    media_type.trim_ascii().eq_ignore_ascii_case(b"text/event-stream")
+}
+
 impl Head {
     /// Whether the edge looks a request's field up by name. Over HTTP/3 no others are put in a map.
     pub(crate) fn is_looked_up(name: &[u8]) -> bool {
@@ -128,6 +133,15 @@ impl Head {
             held_bytes,
             ..Self::bare(request.method.clone(), request.uri.clone())
         }
+    }
+
+    /// Whether it is a declared stream, or asks for an event stream or a WebSocket.
+    pub(crate) fn is_open_ended(&self) -> bool {
+        let mut accepted = self
+            .fields()
+            .filter(|(name, _)| *name == b"accept")
+            .flat_map(|(_, line)| line.split(|&byte| byte == b','));
+        self.flow == Flow::Stream || self.upgrade.is_some() || accepted.any(is_event_stream)
     }
 
     /// A request of the edge's own, with no fields.

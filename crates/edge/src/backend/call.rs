@@ -95,14 +95,14 @@ impl Call<'_> {
         let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
         let mut room = None;
+        let is_stream = self.head.is_open_ended() && self.delivery != Delivery::Keyed;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
             let is_streamed = upload.content() == Content::Stream;
-            let pick = || self.pool.pick(self.head, self.delivery, is_streamed, &tried, self.usage);
+            let pick = || self.pool.pick(self.head, self.delivery, is_stream, &tried, self.usage);
             let picked = match pick() {
-                // A stream may be over its own connection's share, and would hold up the others.
                 Err(refusal) if queue::may_pass(refusal) && !is_streamed => {
-                    Box::pin(self.usage.queue_for(self.head).wait(pick)).await
+                    Box::pin(self.usage.queue_for(self.head, is_stream).wait(pick)).await
                 }
                 picked => picked,
             };
@@ -111,6 +111,7 @@ impl Call<'_> {
                 Err(Refusal::NO_BACKENDS) if Box::pin(self.pool.is_filled()).await => continue,
                 Err(refusal) => return give_up(refusal),
             };
+            attempt.slot.set_waiting(!is_streamed);
             if let Some(refusal) = self.misfit(attempt.slot.backend(), &upload) {
                 return give_up(refusal);
             }

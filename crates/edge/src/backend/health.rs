@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
+use futures_util::future::join_all;
 use http::Method;
 use http::uri::Authority;
 use larkwire::Body;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::closing::Closing;
 use super::connection::{Connection, Dialer};
@@ -28,6 +30,8 @@ use crate::metrics::BackendMeter;
 use crate::progress::unless_stalled;
 
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Leaves a probe a second to connect.
+pub(super) const SURVEY_LIMIT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Backend {
     pub(crate) name: String,
@@ -50,8 +54,6 @@ pub(crate) struct Backend {
     ignores_probes: AtomicBool,
     /// It has said nothing to requests either.
     is_mute: AtomicBool,
-    /// It has joined a pool that works without it, and has yet to pass a probe.
-    is_unproven: AtomicBool,
 }
 
 const NO_TRIAL: u8 = 0;
@@ -63,6 +65,8 @@ const ANY_TRIAL: u8 = 2;
 pub(crate) enum Health {
     #[default]
     Up,
+    /// It is new, and its first probe has not ended.
+    Unproven,
     /// It is alive, but much worse than its peers.
     Ejected,
     /// It takes connections, but failed its probe.
@@ -84,7 +88,6 @@ impl Backend {
             name: dialer.endpoint.url(),
             dialer: Arc::new(dialer),
             config: config.into(),
-            is_unproven: false.into(),
             health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
             has_served: false.into(),
@@ -115,12 +118,9 @@ impl Backend {
         self.dialer.endpoint.scheme.http2
     }
 
-    pub(super) fn is_unproven(&self) -> bool {
-        self.is_unproven.load(Relaxed)
-    }
-
-    pub(super) fn set_unproven(&self, is_unproven: bool) {
-        self.is_unproven.store(is_unproven, Relaxed);
+    /// Forgets any probe that it has passed, and none that it has failed.
+    pub(super) fn set_unproven(&self) {
+        self.health.fetch_max(Health::Unproven as u8, Relaxed);
     }
 
     pub(super) fn ignores_probes(&self) -> bool {
@@ -228,11 +228,7 @@ impl Backend {
     /// Whether to probe it now, when it has just been `heard` from, or been `silent` while requests waited.
     pub(super) fn wants_probe(&self, heard: bool, silent: bool) -> bool {
         let is_suspect = self.suspect.load(Relaxed) && !heard;
-        self.config().settings.has_health_check()
-            || self.is_unproven()
-            || silent
-            || is_suspect
-            || self.liveness() != Health::Up
+        self.config().settings.has_health_check() || silent || is_suspect || self.liveness() != Health::Up
     }
 
     /// Lets the next failure be logged.
@@ -255,14 +251,36 @@ impl Backend {
         }
     }
 
+    /// Probes a whole `pool` that has had no requests.
+    ///
+    /// Some servers drop `OPTIONS`. So with no health check only silence counts, and only beside a peer that answers.
+    pub(super) async fn survey(pool: &[Arc<Self>]) {
+        let answers = join_all(pool.iter().map(|backend| timeout(SURVEY_LIMIT, backend.sound()))).await;
+        if answers.contains(&Ok(true)) {
+            for silent in pool.iter().filter(|backend| backend.ignores_probes()) {
+                silent.set_health(Health::Failing, &"its probe got no answer");
+            }
+        }
+    }
+
+    /// Returns whether it has passed a probe. Only a health check changes its health.
+    async fn sound(self: &Arc<Self>) -> bool {
+        if self.config().settings.has_health_check() {
+            self.clone().probe().await;
+            return self.liveness() == Health::Up;
+        }
+        let Ok(connection) = self.dialer.dial(None).await else { return false };
+        self.ask(connection).await.is_ok()
+    }
+
     /// A frozen backend stops taking connections once its queue is full, and is frozen still.
     fn after_failed_dial(&self, error: &io::Error) -> Health {
         let is_frozen = error.kind() == io::ErrorKind::TimedOut && self.liveness() == Health::Failing;
         if is_frozen { Health::Failing } else { Health::Unreachable }
     }
 
-    fn liveness(&self) -> Health {
-        [Health::Up, Health::Ejected, Health::Failing, Health::Unreachable]
+    pub(super) fn liveness(&self) -> Health {
+        [Health::Up, Health::Unproven, Health::Ejected, Health::Failing, Health::Unreachable]
             [usize::from(self.health.load(Relaxed))]
     }
 
@@ -305,17 +323,14 @@ impl Backend {
     }
 
     fn set_health(&self, health: Health, cause: &dyn Display) {
-        if health == Health::Up && self.is_unproven() {
-            self.set_unproven(false);
-        }
         if health != Health::Failing {
             self.ignores_probes.store(false, Relaxed);
             self.set_mute(false);
         }
-        if self.health.swap(health as u8, Relaxed) == health as u8 {
-            return;
-        }
+        let before = self.health.swap(health as u8, Relaxed);
         match health {
+            _ if before == health as u8 => {}
+            Health::Up if before == Health::Unproven as u8 => {}
             Health::Up => tracing::info!(backend = self.name, %cause, "a backend is back in its pool"),
             _ => tracing::warn!(backend = self.name, %cause, "a backend left its pool"),
         }

@@ -37,6 +37,7 @@ mod strain;
 mod transport;
 mod tunnel;
 mod unattended;
+mod unread;
 mod upload;
 mod upstream;
 mod usage;

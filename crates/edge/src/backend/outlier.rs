@@ -198,9 +198,13 @@ impl Outliers {
             |peer: &Member| peer.recent.waits >= LEAST_REQUESTS && Some(peer.seniority) == seniority;
         let quick = self.good_peer(index, has_waits, Sample::mean_log).cloned();
         // Slow backends still carry load, which the rest may not be able to take over.
-        let can_spare = self.0.iter().filter(|member| member.is_in()).count() * 2 > self.0.len();
+        let serving = self.0.iter().filter(|member| member.is_in()).count();
+        let can_spare = serving * 2 > self.0.len();
         let member = &mut self.0[index];
-        if member.ejection.is_some() {
+        if serving == 0 && member.is_alive {
+            // It was only worse than its peers, and none of those is left.
+            member.readmit(now);
+        } else if member.ejection.is_some() {
             let failed = sample.errors > 0.0 || quick.is_some_and(|peer| peer.is_seldom_as_slow_as(sample));
             member.on_trial(now, (!sample.is_empty()).then_some(!failed));
         } else if reliable.is_some_and(|peer| member.recent.fails_more_than(&peer)) {
@@ -209,7 +213,7 @@ impl Outliers {
             member.eject(now, Cause::Latency);
         }
         member.ejection.map_or(Standing::In, |Ejection { cause, next_trial, .. }| {
-            if now < next_trial { Standing::Out(cause) } else { Standing::Trial(cause) }
+            if now < next_trial || !member.is_alive { Standing::Out(cause) } else { Standing::Trial(cause) }
         })
     }
 
@@ -266,6 +270,10 @@ impl Member {
         self.ejection = Some(Ejection { cause, pause, next_trial: now + pause, passed: 0 });
     }
 
+    fn readmit(&mut self, now: Instant) {
+        self.returned = self.ejection.take().map(|ejection| (now, ejection.pause));
+    }
+
     /// What ends during a pause was sent before the ejection, and counts for nothing.
     fn on_trial(&mut self, now: Instant, passed: Option<bool>) {
         let Some(ejection) = self.ejection.as_mut().filter(|ejection| now > ejection.next_trial) else {
@@ -278,7 +286,7 @@ impl Member {
                 (ejection.next_trial, ejection.passed) = (now + ejection.pause, 0);
             }
             Some(true) if ejection.passed + 1 < TRIALS_TO_PASS => ejection.passed += 1,
-            Some(true) => (self.returned, self.ejection) = (Some((now, ejection.pause)), None),
+            Some(true) => self.readmit(now),
         }
     }
 }

@@ -138,13 +138,13 @@ impl Pool {
         &self,
         head: &Head,
         delivery: Delivery,
-        is_streamed: bool,
+        is_stream: bool,
         tried: &Tried,
         usage: &Arc<Usage>,
     ) -> Result<Slot, Refusal> {
         let lineup = self.lineup.load();
         let is_harmless = delivery.harmless().is_some();
-        let uploader = if is_streamed { head.peer.map(|peer| peer.addr) } else { None };
+        let streamer = if is_stream { head.peer.map(|peer| peer.addr) } else { None };
         let admit = |upstream: &Arc<Upstream>| {
             // A backend with plenty of room costs no bookkeeping.
             let is_crowded = upstream.is_filled_to(lineup.limits, 1);
@@ -154,7 +154,7 @@ impl Pool {
                 return Err(Refusal::ROUTE_BUSY);
             }
             let can_wait = is_harmless && head.profile.is_background();
-            let slot = upstream.admit(limits, usage, can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)?;
+            let slot = upstream.admit(limits, usage, can_wait, streamer).ok_or(Refusal::BACKEND_BUSY)?;
             Ok(if is_crowded { slot.with_tally(usage.tally(head)) } else { slot })
         };
         let is_usable = |upstream: &Upstream| {
@@ -167,6 +167,7 @@ impl Pool {
         if self.has_trials.load(Relaxed)
             && let Some(due) = lineup
                 .upstreams()
+                .filter(|it| it.backend.health() <= Health::Ejected)
                 .find(|it| is_usable(it) && !has_failed(it) && it.backend.take_trial(is_harmless))
             && let Ok(slot) = admit(due)
         {

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use futures_util::future::join_all;
 use larkwire::server::Ailments;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -52,6 +53,11 @@ impl Backends {
         let mut rosters = self.rosters.lock();
         rosters.retain(|roster| roster.strong_count() > 0);
         rosters.iter().filter_map(Weak::upgrade).filter(|roster| roster.is_in_use()).collect()
+    }
+
+    /// Probes every backend, so that an heir sends nothing to one that its elder has taken out.
+    pub(crate) async fn survey(&self) {
+        join_all(self.rosters().iter().map(|roster| roster.survey())).await;
     }
 
     /// Ends a drain. It waits until every backend has read the bodies that it has answered, or until `deadline`.

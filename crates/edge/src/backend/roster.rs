@@ -11,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use super::closing::Closing;
 use super::connection::Dialer;
 use super::descriptors::{self, Idle};
 use super::discovery::Sources;
 use super::endpoint::{Endpoint, Identity, Listing};
-use super::health::Backend;
+use super::health::{Backend, Health, SURVEY_LIMIT};
 use super::lineup::{Lineup, Seat};
 use super::pool::Pool;
 use super::upstream::Upstream;
@@ -110,17 +111,32 @@ impl Roster {
 
     /// Applies what its sources have found.
     pub(super) fn refresh(&self) {
-        self.call_roll(&mut self.roll.lock(), &[]);
+        if self.takes_requests() {
+            self.call_roll(&mut self.roll.lock(), &[]);
+        }
+    }
+
+    /// Waits for its first lookups, and probes what they give.
+    pub(super) async fn survey(&self) {
+        if let Some(pool) = self.pools.first().and_then(Weak::upgrade) {
+            let _ = timeout(SURVEY_LIMIT, pool.is_filled()).await;
+        }
+        let backends: Vec<_> = self.members().iter().map(|member| member.backend.clone()).collect();
+        Backend::survey(&backends).await;
     }
 
     /// Moves newcomers and leavers on.
     pub(super) fn tick(&self) {
         let mut roll = self.roll.lock();
+        if !self.takes_requests() {
+            let removed = std::mem::take(&mut roll.present);
+            roll.left.extend(removed.into_iter().map(|it| (it.member, Instant::now())));
+        }
         roll.left.retain(|(member, since)| {
             if since.elapsed() >= IDLE_AFTER_LEAVING {
                 member.upstreams.iter().for_each(|upstream| upstream.close_idle());
             }
-            since.elapsed() < COUNTED_AFTER_LEAVING || member.upstreams.iter().any(|it| it.open() > 0)
+            since.elapsed() < COUNTED_AFTER_LEAVING || member.has_requests()
         });
         roll.sources.set_urgent(roll.present.iter().any(|it| it.member.backend.is_gone()));
         if roll.present.iter().all(|it| it.warmth == Warmth::Full) {
@@ -132,7 +148,7 @@ impl Roster {
         let slow_start = *roll.config.settings.slow_start;
         for present in &mut roll.present {
             present.warmth = match present.warmth {
-                Warmth::Unproven if !present.member.backend.is_unproven() => {
+                Warmth::Unproven if present.member.backend.liveness() == Health::Up => {
                     Warmth::RisingSince(Instant::now())
                 }
                 Warmth::RisingSince(since) if since.elapsed() >= slow_start => Warmth::Full,
@@ -147,14 +163,19 @@ impl Roster {
         self.pools.iter().map(Weak::upgrade).collect()
     }
 
-    /// Whether a route or a request has it.
+    /// A response's body and a tunnel outlast their pool.
     pub(super) fn is_in_use(&self) -> bool {
+        self.takes_requests() || [self.members(), self.leavers()].concat().iter().any(|it| it.has_requests())
+    }
+
+    /// Whether a route or a request has it.
+    fn takes_requests(&self) -> bool {
         self.pools.iter().any(|pool| pool.strong_count() > 0)
     }
 
     /// Whether some route has no other pool to turn to.
     pub(super) fn is_essential(&self) -> bool {
-        self.roll.lock().config.is_essential
+        self.takes_requests() && self.roll.lock().config.is_essential
     }
 
     pub(crate) fn members(&self) -> Vec<Arc<Member>> {
@@ -199,7 +220,10 @@ impl Roster {
                         Some(index) => roll.left.swap_remove(index).0,
                         None => self.recruit(endpoint, &config, others),
                     };
-                    member.backend.set_unproven(first_warmth == Warmth::Unproven);
+                    // A whole pool must not depend on `OPTIONS`, which some servers drop.
+                    if first_warmth == Warmth::Unproven || config.settings.has_health_check() {
+                        member.backend.set_unproven();
+                    }
                     if !earlier.is_empty() || first_warmth == Warmth::Unproven {
                         tracing::info!(
                             pool = self.name,
@@ -256,6 +280,12 @@ impl Roster {
             };
             pool.set_lineup(Lineup::new(roll.present.iter().map(seat).collect(), settings, roll.is_pending));
         }
+    }
+}
+
+impl Member {
+    fn has_requests(&self) -> bool {
+        self.upstreams.iter().any(|upstream| upstream.open() > 0)
     }
 }
 

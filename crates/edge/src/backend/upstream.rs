@@ -41,8 +41,8 @@ pub(crate) struct Upstream {
     waiting: AtomicUsize,
     /// All of them, and responses that are still being relayed.
     open: AtomicUsize,
-    /// How many of those have a streamed body, for each client's connection.
-    uploads: Mutex<HashMap<SocketAddr, usize>>,
+    /// How many of those are streams, for each client's connection.
+    streams: Mutex<HashMap<SocketAddr, usize>>,
     books: Mutex<Books>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
@@ -95,7 +95,7 @@ pub(super) struct Slot {
     usage: Arc<Usage>,
     is_unanswered: bool,
     is_waiting: AtomicBool,
-    uploader: Option<SocketAddr>,
+    streamer: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
     tally: Option<Tally>,
@@ -107,7 +107,7 @@ impl Upstream {
             backend,
             unanswered: AtomicUsize::new(0),
             waiting: AtomicUsize::new(0),
-            uploads: Mutex::default(),
+            streams: Mutex::default(),
             open: AtomicUsize::new(0),
             books: Mutex::default(),
             idle: Mutex::default(),
@@ -132,24 +132,24 @@ impl Upstream {
 
     /// The last quarter of an upstream is kept for requests that cannot wait.
     ///
-    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client's
-    /// connection no more places than it leaves to the others.
+    /// A stream may never end. So it gets no place in that quarter, and its client's connection, the `streamer`, no
+    /// more places than it leaves to the others.
     pub(super) fn admit(
         self: &Arc<Self>,
         limits: Limits,
         usage: &Arc<Usage>,
         can_wait: bool,
-        uploader: Option<SocketAddr>,
+        streamer: Option<SocketAddr>,
     ) -> Option<Slot> {
         if self.is_filled_to(limits, if can_wait { 3 } else { 4 }) {
             return None;
         }
-        if let Some(uploader) = uploader {
-            let mut uploads = self.uploads.lock();
-            if uploads.get(&uploader).unwrap_or(&0) + self.open() >= limits.open - limits.open / 4 {
+        if let Some(streamer) = streamer {
+            let mut streams = self.streams.lock();
+            if streams.get(&streamer).unwrap_or(&0) + self.open() >= limits.open - limits.open / 4 {
                 return None;
             }
-            *uploads.entry(uploader).or_default() += 1;
+            *streams.entry(streamer).or_default() += 1;
         }
         self.unanswered.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
@@ -159,12 +159,12 @@ impl Upstream {
             usage: usage.clone(),
             is_unanswered: true,
             is_waiting: false.into(),
-            uploader,
+            streamer,
             started: Instant::now(),
             is_trial: false,
             tally: None,
         };
-        slot.set_waiting(uploader.is_none());
+        slot.set_waiting(true);
         strain::observe(slot.started);
         Some(slot)
     }
@@ -324,6 +324,11 @@ impl Slot {
         self.is_trial
     }
 
+    /// Whether a quarter of its backend's `max_open` is taken.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.upstream.open() > self.backend().config().settings.max_open.get() / 4
+    }
+
     pub(super) fn started(&self) -> Instant {
         self.started
     }
@@ -427,8 +432,8 @@ impl Drop for Slot {
         self.set_waiting(false);
         self.upstream.unanswered.fetch_sub(self.is_unanswered.into(), Relaxed);
         self.upstream.open.fetch_sub(1, Relaxed);
-        if let Some(uploader) = self.uploader
-            && let Entry::Occupied(mut held) = self.upstream.uploads.lock().entry(uploader)
+        if let Some(streamer) = self.streamer
+            && let Entry::Occupied(mut held) = self.upstream.streams.lock().entry(streamer)
         {
             *held.get_mut() -= 1;
             if *held.get() == 0 {

@@ -25,6 +25,7 @@ pub(crate) struct Usage {
     /// For the requests that may not have the last places.
     background_queue: Queue,
     heavy_queue: Queue,
+    stream_queue: Queue,
     /// How many [`Tally`]s each client's connection has.
     tallies: Mutex<HashMap<ConnectionKey, usize>>,
 }
@@ -37,9 +38,10 @@ pub(super) struct Tally {
 
 impl Usage {
     /// Requests with different rights wait apart, or one that may not have a place would hold up those that may.
-    pub(super) fn queue_for(&self, head: &Head) -> &Queue {
+    pub(super) fn queue_for(&self, head: &Head, is_stream: bool) -> &Queue {
         match head.profile.is_background() {
             _ if self.is_heavy(head) => &self.heavy_queue,
+            _ if is_stream => &self.stream_queue,
             true => &self.background_queue,
             false => &self.queue,
         }

@@ -268,7 +268,6 @@ async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F935")]
 async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2() {
     let (site, mut backend) = Backend::with_site("body_timeout = '5s'").await;
     let opened = site.open(request("PUT", "/", &[], "a photo"));
@@ -276,5 +275,19 @@ async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http
     let mut response = respond.send_response(Response::new(()), false).unwrap();
     assert_eq!(opened.await.unwrap().unwrap().status(), 200);
     let reset = timeout(Duration::from_secs(40), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
-    assert!(reset.is_err(), "known bug F935");
+    assert!(reset.is_err());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F935")]
+async fn nor_is_one_whose_backend_writes_on_after_its_client_has_left() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
+    let opened = site.open(request("PUT", "/", &[], "a photo"));
+    let (_unread, mut respond) = backend.next().await;
+    let mut response = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(opened.await.unwrap().unwrap().status(), 200);
+    for _ in 0..400 {
+        response.send_data(".".into(), false).expect("known bug F935");
+        sleep(Duration::from_millis(100)).await;
+    }
 }

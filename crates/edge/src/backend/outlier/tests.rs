@@ -188,3 +188,22 @@ fn equal_backends_that_often_fail_stay_in_from_the_start() {
         assert!(ejections <= 2, "{percent}%, {per_look} a look: {ejections} of 1000 starts");
     }
 }
+
+/// The standing of an ejected backend whose pause is over, given whether it and its one peer pass their probes.
+fn standing_after_its_pause(is_alive: bool, is_peer_alive: bool) -> Standing {
+    let start = Instant::now();
+    let mut outliers = Outliers::new(2);
+    outliers.0[0].eject(start, Cause::Errors);
+    outliers.judge(start + LONGEST_PAUSE, &[is_alive, is_peer_alive].map(|it| (Sample::default(), it)))[0]
+}
+
+#[test]
+fn only_a_backend_that_passes_its_probe_gets_a_trial() {
+    assert_eq!(standing_after_its_pause(true, true), Standing::Trial(Cause::Errors));
+    assert_eq!(standing_after_its_pause(false, true), Standing::Out(Cause::Errors));
+}
+
+#[test]
+fn an_ejection_ends_when_no_peer_is_in() {
+    assert_eq!(standing_after_its_pause(true, false), Standing::In);
+}

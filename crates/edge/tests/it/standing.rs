@@ -1,0 +1,120 @@
+//! Which backends get requests while some are new, ejected or removed, and how many places streams may take.
+
+use std::time::Duration;
+
+use larkwire_edge::{Config, Edge};
+use tokio::time::sleep;
+
+use crate::discovery::saying;
+use crate::support::{
+    Mock, PREAMBLE, Site, config, connect, eventually, folder, get, one_route, payment, request, with,
+};
+
+/// Takes connections, and says nothing.
+fn frozen() -> (std::net::TcpListener, String) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+/// The status of a payment that comes just after a reload has added a frozen canary.
+async fn pay_beside_a_new_canary(check: &str) -> u16 {
+    let stable = saying("stable");
+    let (_listener, next) = frozen();
+    let before = format!(
+        "[pool.main]\nbackends = ['{}']\n[[route]]\npool = 'main'\nhead_timeout = '5s'\n",
+        stable.url
+    );
+    let site = Site::start(&before).await;
+    let after = format!(
+        "{before}[[route.canary]]\npool = 'next'\npercent = 100\n[pool.next]\nbackends = ['{next}']\n{check}"
+    );
+    site.edge.reload(&config(site.folder.path(), &after)).unwrap();
+    site.ask(payment()).await.status
+}
+
+#[tokio::test]
+async fn a_new_canary_gets_no_payment_before_it_has_passed_its_health_check() {
+    assert_eq!(pay_beside_a_new_canary("health_path = '/health'").await, 200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1043")]
+async fn nor_does_a_frozen_one_that_has_no_health_check() {
+    assert_eq!(pay_beside_a_new_canary("").await, 200, "known bug F1043");
+}
+
+/// How many of four payments end as unknown just after a take-over.
+async fn doubts_after_a_take_over(backends: &[&str]) -> usize {
+    let settings = one_route(backends, "head_timeout = '5s'");
+    let folder = folder();
+    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = elder.local_addr();
+    let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
+    let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
+    let phone = connect(address, folder.path()).await.unwrap();
+    let mut doubts = 0;
+    for number in 0..4 {
+        let sent = with(payment(), &[("idempotency-key", &format!("the-key-of-payment-{number}"))]);
+        doubts += usize::from(phone.send(sent).await.unwrap().status() == 504);
+    }
+    doubts
+}
+
+#[tokio::test]
+async fn an_heir_sends_no_payment_to_a_frozen_backend() {
+    let healthy = saying("paid");
+    let (_listener, frozen) = frozen();
+    assert_eq!(doubts_after_a_take_over(&[&frozen, &healthy.url]).await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1042")]
+async fn nor_to_one_with_no_peer_and_no_health_check() {
+    let (_listener, frozen) = frozen();
+    assert_eq!(doubts_after_a_take_over(&[&frozen]).await, 0, "known bug F1042");
+}
+
+#[tokio::test]
+async fn event_streams_leave_a_place_for_a_payment() {
+    let (site, mut backend) = Site::with_mock("pool.max_open = 8").await;
+    let mut exchanges = backend.take_exchanges();
+    tokio::spawn(async move {
+        let mut open = Vec::new();
+        while let Some(mut exchange) = exchanges.recv().await {
+            if exchange.head.starts_with(b"GET") {
+                exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n").await;
+                open.push(exchange);
+            } else {
+                exchange.ok("paid").await;
+            }
+        }
+    });
+    let mut streams = Vec::new();
+    for _ in 0..8 {
+        streams.push(site.phone.send(with(get("/"), &[("accept", "text/event-stream")])).await.unwrap());
+    }
+    assert_eq!(streams.iter().filter(|it| it.status() == 200).count(), 3);
+    assert_eq!(site.ask(payment()).await.body, "paid");
+}
+
+#[tokio::test]
+async fn a_removed_pools_open_requests_are_counted_until_they_end() {
+    let mut old = Mock::start();
+    let new = saying("new");
+    let site = Site::start(&one_route(&[&old.url], "")).await;
+    let download = site.open(request("GET", "/", &[], ()));
+    let mut exchange = old.next().await;
+    exchange.write("HTTP/1.1 200 \r\ncontent-length: 2\r\n\r\no").await;
+    let download = download.await.unwrap().unwrap();
+    let moved = format!("[pool.green]\nbackends = ['{}']\n[[route]]\n", new.url);
+    site.edge.reload(&config(site.folder.path(), &moved)).unwrap();
+    assert_eq!(site.ask(get("/")).await.body, "new");
+    let series = |name| format!("larkwire_backend_{name}{{backend=\"{}\",pool=\"main\"}}", old.url);
+    eventually("its removal", async || !site.admin("/metrics").await.contains(&series("up"))).await;
+    sleep(Duration::from_millis(300)).await;
+    assert!(site.admin("/metrics").await.contains(&(series("open") + " 1")));
+    exchange.write("k").await;
+    assert_eq!(download.into_body().bytes(2).await.unwrap(), "ok");
+    eventually("its end", async || !site.admin("/metrics").await.contains(&series("open"))).await;
+}
