@@ -1,29 +1,35 @@
 #!/usr/bin/env python3
-"""Times repeatable small requests while their edge is killed or frozen: bench/failover.py LARKWIRE WORKLOAD
+"""Times small requests while their edge is killed or frozen: bench/failover.py LARKWIRE WORKLOAD
 
-All phones connect to one edge, as the other two start later. Writes with no key are not timed: those that the fault
-catches end as unknown, and are the failures.
+All phones connect to one edge, as the other two start later. Each fault is run twice: to time the repeatable requests,
+and then all of them. A failure counts as an endless wait, and a write with no key fails if the fault catches it.
 """
 
 import json
+import math
 import signal
 import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
-from faults import Stage, free_address, spread
+from faults import Stage, Wait, free_address, spread
 
 FAULT_SECOND = 10
 LAST_MS = (FAULT_SECOND + 5) * 1000
 
 
-def run(stage: Stage, workload: Path, fault: signal.Signals) -> str:
+def seconds(waits: list[Wait]) -> list[float]:
+    return [wait.ended - wait.due if wait.is_answered else math.inf for wait in waits]
+
+
+def run(stage: Stage, workload: Path, fault: signal.Signals, timed: str) -> str:
     with workload.open() as lines:
         requests = [request for request in map(json.loads, lines) if request["at_ms"] < LAST_MS]
     for request in requests:
-        if request["class"] in ("ride", "payment"):
+        if timed == "repeatable" and request["class"] in ("ride", "payment"):
             is_repeatable = request["method"] == "GET" or request["class"] == "payment"
             request["class"] = request["class"] if is_repeatable else "other"
     stage.load(requests)
@@ -41,9 +47,9 @@ def run(stage: Stage, workload: Path, fault: signal.Signals) -> str:
     later = [wait for wait in waits if wait.ended > struck]
     caught = [wait for wait in later if wait.first_edge == edges[0]]
     return (
-        f"{failures}, {sum(not wait.is_answered for wait in later)} of them repeatable; "
-        f"in the next 5 s: {spread([wait.ended - wait.due for wait in later])}; "
-        f"begun at that edge: {spread([wait.ended - wait.due for wait in caught])}"
+        f"{failures}, {sum(not wait.is_answered for wait in later)} of them timed; "
+        f"in the next 5 s: {spread(seconds(later))}; "
+        f"begun at that edge: {spread(seconds(caught))}"
     )
 
 
@@ -51,9 +57,10 @@ def main() -> None:
     if len(sys.argv) != 3:
         sys.exit(__doc__)
     larkwire, workload = (Path(argument).resolve() for argument in sys.argv[1:])
-    for fault in (signal.SIGKILL, signal.SIGSTOP):
+    for fault, timed in product((signal.SIGKILL, signal.SIGSTOP), ("repeatable", "all")):
         with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
-            print(f"{fault.name}: {run(Stage(larkwire, Path(folder), stack), workload, fault)}", flush=True)
+            stage = Stage(larkwire, Path(folder), stack)
+            print(f"{fault.name}, {timed}: {run(stage, workload, fault, timed)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -27,6 +27,7 @@ class Peer(QuicConnectionProtocol):
     """Gathers whole messages. A server answers them, with as many bytes as the path ends in."""
 
     updates_keys = False
+    challenges_once = False
 
     def __init__(self, quic: QuicConnection, stream_handler: None = None) -> None:
         super().__init__(quic)
@@ -68,7 +69,8 @@ class Peer(QuicConnectionProtocol):
             self._quic.send_ping(0)
         # It challenges a new address only once, against RFC 9000 section 13.3. One loss would limit it for good.
         for path in self._quic._network_paths[:1]:
-            if not path.local_challenge_sent or self._loop.time() > self.challenged_at + CHALLENGE_EVERY_S:
+            is_due = not self.challenges_once and self._loop.time() > self.challenged_at + CHALLENGE_EVERY_S
+            if not path.local_challenge_sent or is_due:
                 path.local_challenge_sent = False
                 self.challenged_at = self._loop.time()
         super().transmit()
@@ -167,8 +169,9 @@ if __name__ == "__main__":
     for option in ["workload", "ca", "cert", "key"]:
         parser.add_argument(f"--{option}")
     early = ["early-data", "forged-invitation", "forgetful"]
-    for switch in ["chacha20", "retry", "resume", *early, "key-update", "other-version"]:
+    for switch in ["chacha20", "retry", "resume", *early, "key-update", "other-version", "challenge-once"]:
         parser.add_argument(f"--{switch}", action="store_true")
     arguments = parser.parse_args()
     Peer.updates_keys = arguments.key_update
+    Peer.challenges_once = arguments.challenge_once
     asyncio.run(replay(arguments) if arguments.role == "replay" else serve(arguments))

@@ -17,6 +17,7 @@ CLIENTS = ["quinn", "quiche", "s2n", "ngtcp2", "aioquic", "chromium"]
 SERVERS = ["quinn", "quiche", "s2n", "ngtcp2", "aioquic", "nginx"]
 UP, DOWN = True, False
 SMALL = [Request(1000)]
+KEEPS_ASKING = [Request(1_000_000), *(Request(100, at_ms=at_ms) for at_ms in range(100, 3000, 100))]
 LARGE = [Request(1_000_000, 200_000)]
 PRE_SHARED_KEY, EARLY_DATA, KEY_SHARE = 41, 42, 51
 X25519_MLKEM768 = b"\x11\xec"
@@ -291,12 +292,31 @@ def test_ecn_stops_with_a_peer_that_reports_none(stage: Stage) -> None:
 @pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2"], ids=["port", "address"])
 def test_rebinding(stage: Stage, host: str) -> None:
     """The client cannot know, so it keeps asking: a server learns of the new address only from a packet."""
-    wire = stage.serve([Request(1_000_000), *(Request(100, at_ms=at_ms) for at_ms in range(100, 3000, 100))])
+    wire = stage.serve(KEEPS_ASKING)
     wire.meddle = after(200, lambda: wire.rebind(host))
     # Chromium takes a new port of its own whenever the path stalls, which would leave the rebinding untested.
     wire.lets_clients_move = stage.client != "chromium"
     stage.fetch()
     assert_moved(stage, 2)
+
+
+@between([], ["aioquic"])
+def test_rebinding_with_a_server_that_challenges_once(stage: Stage) -> None:
+    """Stock aioquic does. Nothing is lost at random here, since no client can answer a challenge that it never got."""
+    wire = stage.serve(KEEPS_ASKING, "--challenge-once")
+    wire.loss = 0
+    wire.meddle = after(200, lambda: wire.rebind("127.0.0.2"))
+    stage.fetch()
+    assert_moved(stage, 2)
+
+
+@between(["chromium"], [])
+def test_rebinding_with_a_client_that_may_move_too(stage: Stage) -> None:
+    wire = stage.serve(KEEPS_ASKING)
+    wire.meddle = after(200, lambda: wire.rebind("127.0.0.2"))
+    stage.fetch()
+    answers = [packet for packet in stage.sent(DOWN, Type.STREAM) if packet.connection == connection_of_most(stage)]
+    assert len({packet.datagram.seen_as for packet in answers}) >= 2
 
 
 @between(["ngtcp2"], [])

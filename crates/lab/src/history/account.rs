@@ -121,7 +121,6 @@ impl Account {
             let met: Vec<_> = self.blows.iter().filter(|blow| seen.meets(blow)).collect();
             match met.first() {
                 _ if met.iter().any(|blow| self.may_fail(seen, blow)) => {}
-                _ if self.map.is_some() && self.met_a_dead_connection(seen) => {}
                 Some(blow) => failures.entry(&blow.fault).or_default().push(seen),
                 None if self.map.is_some() => failures.entry("no fault").or_default().push(seen),
                 None => {}
@@ -135,27 +134,6 @@ impl Account {
             Violation { rule: Rule::FailureHasCause, detail }
         });
         doubts.chain(failures).collect()
-    }
-
-    /// A phone that was idle through its edge's loss learns of it only from its next request. A write then ends as unknown.
-    fn met_a_dead_connection(&self, seen: &Sighting) -> bool {
-        /// After this long, a client holds a write until it has heard from its edge.
-        const LONGEST_REST_MS: u64 = 11_000;
-        let is_unnoticed = |blow: &Blow| {
-            let shows_life = |other: &Sighting| {
-                other.phone == seen.phone
-                    && other.end == End::Answered
-                    && other.due_ms > blow.struck_ms
-                    && other.ended_ms < seen.due_ms
-            };
-            (blow.struck_ms..=blow.struck_ms + LONGEST_REST_MS).contains(&seen.due_ms)
-                && blow.edges.iter().any(|victim| self.edge(victim.address) == seen.from)
-                && !self.sightings.iter().any(shows_life)
-        };
-        seen.end == End::Unknown
-            && seen.repeat == Repeat::Never
-            && seen.from.is_some()
-            && self.blows.iter().any(is_unnoticed)
     }
 
     fn may_fail(&self, seen: &Sighting, blow: &Blow) -> bool {
