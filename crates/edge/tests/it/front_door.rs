@@ -1,14 +1,17 @@
 //! Rate limits, and clients behind balancers.
 
+use std::net::SocketAddr;
+
 use larkwire::payment::Verdict::{Absent, Unavailable};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UdpSocket};
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 
 use crate::discovery::saying;
 use crate::scopes::{Issuer, SUB, question, to};
 use crate::support::{
-    Answer, Mock, Site, client_tls, config, connect, get, one_route, payment, request, with,
+    Answer, Mock, Site, client_tls, config, connect, eventually, get, one_route, payment, request, with,
 };
 
 fn limit(more: &str) -> String {
@@ -124,4 +127,64 @@ async fn a_proxy_header_is_required_of_listed_balancers_and_taken_from_no_other(
             assert_eq!(stream.read_u8().await.unwrap(), b'H');
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    Own,
+    /// A second address, at which the phone hears nothing.
+    Forged,
+    Moved,
+}
+
+/// Passes a phone's packets to `edge`, from 127.0.0.1 at first and then from 127.0.0.2.
+async fn relay_to(edge: SocketAddr) -> (SocketAddr, watch::Sender<Source>) {
+    let bind = async |host| UdpSocket::bind((host, 0)).await.unwrap();
+    let front = bind("127.0.0.1").await;
+    let own = bind("127.0.0.1").await;
+    let second = bind("127.0.0.2").await;
+    let address = front.local_addr().unwrap();
+    let (switch, source) = watch::channel(Source::Own);
+    tokio::spawn(async move {
+        let phone = front.peek_sender().await.unwrap();
+        let [mut up, mut down, mut moved] = [[0; 2048]; 3];
+        loop {
+            tokio::select! {
+                Ok(length) = front.recv(&mut up) => {
+                    let socket = if *source.borrow() == Source::Own { &own } else { &second };
+                    _ = socket.send_to(&up[..length], edge).await;
+                }
+                Ok(length) = own.recv(&mut down) => {
+                    _ = front.send_to(&down[..length], phone).await;
+                }
+                Ok(length) = second.recv(&mut moved) => if *source.borrow() == Source::Moved {
+                    _ = front.send_to(&moved[..length], phone).await;
+                },
+            }
+        }
+    });
+    (address, switch)
+}
+
+#[tokio::test]
+#[cfg_attr(not(target_os = "linux"), ignore = "needs the address 127.0.0.2")]
+async fn a_packet_from_a_balancers_address_names_no_client_until_its_sender_has_answered_there() {
+    let (site, mut backend) = site_with("forwarded_for_from = ['127.0.0.2/32']", "hedge = false").await;
+    let (relay, source) = relay_to(site.edge.local_addr()).await;
+    let phone = connect(relay, site.folder.path()).await.unwrap();
+    let send = || tokio::spawn(phone.send(with(get("/"), &[("x-forwarded-for", "192.0.2.7")])));
+    let first = send();
+    assert_eq!(client_of(&mut backend).await, "127.0.0.1");
+    first.await.unwrap().unwrap();
+
+    source.send_replace(Source::Forged);
+    let _unanswered = send();
+    assert_eq!(client_of(&mut backend).await, "127.0.0.1");
+
+    source.send_replace(Source::Moved);
+    eventually("the balancer to be believed", async || {
+        let _open = send();
+        client_of(&mut backend).await == "192.0.2.7"
+    })
+    .await;
 }

@@ -229,10 +229,15 @@ async fn a_phone_finds_its_city_among_forty_and_starts_there_until_it_flies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn finding_its_city_costs_under_16_kb_at_the_median_and_23_at_p95() {
-    let costs = Fleet::new(400, 40, LinkSpec::city()).costs().await;
-    assert!(costs[costs.len() / 2] < 16_000);
-    assert!(p95("the same, until it is in its city", costs) < 23_000);
+async fn finding_its_city_costs_under_16_kb_at_the_median_and_20_at_p95() {
+    // One fleet's p95 varies by about 1 kB.
+    let mut all = Vec::new();
+    for _ in 0..4 {
+        let costs = Fleet::new(400, 40, LinkSpec::city()).costs().await;
+        assert!(costs[costs.len() / 2] < 16_000);
+        all.extend(costs);
+    }
+    assert!(p95("the same, until it is in its city", all) < 20_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -309,8 +314,11 @@ async fn on_a_lossy_link_such_a_phone_is_served_within_twice_that_time() {
 async fn lose(what: &str, link: LinkSpec, phones: usize, is_lost: IsLost, farthest_ms: u64) -> Duration {
     let mut fleet = Fleet::new(400, 40, link);
     let mut phones = fleet.residents(5, phones).await;
-    // On a lossy link a phone can give up its idle connection while it waits for the others, and then has no edge to lose.
-    phones.retain(|phone| phone.client.connection().is_some() && is_lost(phone.edge()));
+    // On a lossy link a phone can give up its idle connection while it waits for the others. It needs an edge to lose.
+    while let Some(phone) = phones.iter().find(|phone| phone.client.connection().is_none()) {
+        phone.client.connect().await.unwrap();
+    }
+    phones.retain(|phone| is_lost(phone.edge()));
     (0..400).filter(|edge| is_lost(*edge)).for_each(|edge| fleet.world.kill(edge));
     let killed = Instant::now();
     let waits = join_all(phones.iter().map(async |phone| {

@@ -1,5 +1,7 @@
 //! The order in which waiting requests are sent.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -161,4 +163,41 @@ async fn an_unmarked_read_passes_unread_responses_that_were_asked_for_one_at_a_t
     let soon = |request| tokio::time::timeout(Duration::from_secs(5), connection.send(request));
     soon(numbered(0, "u=1")).await.expect("a marked read passes").unwrap();
     assert!(soon(get()).await.is_ok(), "known bug R37");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1281")]
+async fn unread_responses_bring_a_phone_little_over_32_mib() {
+    let world = World::new(1, async |_, _| sized(300_000));
+    let phone = world.connected_phone().await;
+    let bytes = Arc::new(AtomicUsize::new(0));
+    let counted = bytes.clone();
+    phone.radio.set_tap(move |_, datagram| _ = counted.fetch_add(datagram.len(), Ordering::Relaxed));
+    let mut unread = Vec::new();
+    for number in 0..600 {
+        unread.push(phone.client.send(numbered(number, "u=5")).await.unwrap());
+    }
+    pass(60_000).await;
+    let mib = bytes.load(Ordering::Relaxed) >> 20;
+    assert!(mib < 40, "known bug F1281: {mib} MiB");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_unmarked_response_passes_large_ones_whatever_its_path() {
+    for path in ["/ride", "/tiles/99"] {
+        let world = World::new(1, move |_, request: Request<Body>| async move {
+            if request.uri().path() == path { ok() } else { sized(100_000) }
+        });
+        let phone = world.connected_phone().await;
+        let fetch = |path: &str| {
+            phone.fetch(Request::get(format!("https://api.test{path}")).body(Body::empty()).unwrap())
+        };
+        let large = Vec::from_iter((10..70).map(|number| fetch(&format!("/tiles/{number}"))));
+        for _ in 0..2 {
+            let small = tokio::time::timeout(Duration::from_millis(200), fetch(path)).await;
+            assert_eq!(small.expect(path).unwrap().unwrap(), "ok");
+            assert!(!large.iter().any(|fetch| fetch.is_finished()), "{path}");
+            pass(500).await;
+        }
+    }
 }

@@ -16,7 +16,8 @@ use tower::ServiceExt;
 
 use crate::payments::verdict;
 use crate::world::{
-    Visit, World, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post, with_a_dial, with_a_silence,
+    Phone, Visit, World, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post, with_a_dial,
+    with_a_silence,
 };
 
 pub(crate) fn rejected() -> Response<Body> {
@@ -28,6 +29,32 @@ pub(crate) fn hasty_get() -> Request<Body> {
     let mut request = get();
     request.extensions_mut().insert(Timeouts { head: Duration::from_secs(2), ..Timeouts::default() });
     request
+}
+
+/// Sends a burst that is shed until its default deadline. Gives how many attempts came before any could have waited
+/// its turn. From then on, at most one may come in each turn.
+pub(crate) async fn first_attempts_of_60(world: &World, phone: &Phone, priority: Option<&str>) -> usize {
+    const SHORTEST_TURN_MS: u64 = 2250;
+    let before = world.seen().len();
+    let fetches = Vec::from_iter((0..60).map(|_| {
+        let mut request = get();
+        if let Some(priority) = priority {
+            request.headers_mut().insert("priority", priority.parse().unwrap());
+        }
+        phone.fetch(request)
+    }));
+    pass(SHORTEST_TURN_MS - 50).await;
+    let first = world.seen().len();
+    let mut turns = 0;
+    while !fetches.iter().all(|fetch| fetch.is_finished()) {
+        pass(SHORTEST_TURN_MS).await;
+        turns += 1;
+        assert!(world.seen().len() <= first + turns, "{} in {turns} turns", world.seen().len() - first);
+    }
+    for fetched in join_all(fetches).await {
+        assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+    }
+    first - before
 }
 
 async fn echo_slowly(_: Visit, request: Request<Body>) -> Response<Body> {
@@ -254,17 +281,36 @@ async fn fetching_a_body_again_does_not_stretch_the_limit_on_a_stall() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_edge_with_room() {
-    for has_room in [false, true] {
-        let world = World::new(2, move |visit: Visit, _| async move {
-            if has_room && visit.edge == 1 { ok() } else { rejected() }
-        });
-        let phone = world.phone_at(0).await;
-        let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(get())));
-        pass(2200).await;
-        assert_eq!(world.seen().len(), if has_room { 120 } else { 65 });
-        assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_ok() == has_room));
-        assert!(world.seen().len() <= if has_room { 120 } else { 100 }, "{}", world.seen().len());
-    }
+    let world = World::new(2, async |_, _| rejected());
+    assert_eq!(first_attempts_of_60(&world, &world.phone_at(0).await, None).await, 65);
+    assert!(world.seen().len() <= 100, "{}", world.seen().len());
+
+    let world = World::new(2, async |visit: Visit, _| if visit.edge == 1 { ok() } else { rejected() });
+    let phone = world.phone_at(0).await;
+    let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(get())));
+    pass(2200).await;
+    assert_eq!(world.seen().len(), 120);
+    assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_ok()));
+    assert_eq!(world.seen().len(), 120);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_burst_that_cannot_wait_gets_five_retries_in_all() {
+    let world = World::new(2, async |_, _| rejected());
+    let phone = world.phone_at(0).await;
+    let fetched = join_all((0..60).map(|_| phone.fetch(hasty_get()))).await;
+    assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_err()));
+    pass(80_000).await;
+    assert_eq!(world.seen().len(), 65);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiles_are_kept_back_and_rides_are_not_at_the_default_deadline_too() {
+    let world = World::new(1, async |_, _| rejected());
+    let phone = world.phone_at(0).await;
+    assert!(first_attempts_of_60(&world, &phone, Some("u=5")).await >= 60);
+    assert_eq!(first_attempts_of_60(&world, &phone, Some("u=5")).await, 1);
+    assert_eq!(first_attempts_of_60(&world, &phone, Some("u=1")).await, 60);
 }
 
 #[tokio::test(start_paused = true)]

@@ -111,12 +111,21 @@ async fn the_app_sees_a_tunnel_as_offline_and_a_dead_edge_as_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn little_is_sent_while_offline_and_nothing_once_no_request_waits() {
-    send_little_while_offline(1000, 600).await;
+    assert!(bytes_a_second_while_offline(1000).await < 600);
     // The handshake's last flight is then repeated too.
-    send_little_while_offline(0, 1050).await;
+    assert!(bytes_a_second_while_offline(0).await < 1050);
 }
 
-async fn send_little_while_offline(connected_ms: u64, most_a_second: u64) {
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1288")]
+async fn under_480_bytes_a_second_are_sent_while_offline_or_900_after_a_handshake() {
+    for _ in 0..10 {
+        let rates = [bytes_a_second_while_offline(1000).await, bytes_a_second_while_offline(0).await];
+        assert!(rates[0] < 480 && rates[1] < 900, "known bug F1288: {rates:?}");
+    }
+}
+
+async fn bytes_a_second_while_offline(connected_ms: u64) -> u64 {
     let world = world(3);
     let phone = world.connected_phone().await;
     pass(connected_ms).await;
@@ -137,13 +146,13 @@ async fn send_little_while_offline(connected_ms: u64, most_a_second: u64) {
         "{packets} packets and {rate} bytes a second go into a tunnel, with {} hellos",
         phone.radio.hellos_sent()
     );
-    assert!(rate < most_a_second);
 
     fetches.iter().for_each(|fetch| fetch.abort());
     pass(3000).await;
     let sent = phone.radio.packets_sent();
     pass(600_000).await;
     assert_eq!((phone.radio.packets_sent(), phone.client.is_offline()), (sent, false));
+    rate
 }
 
 #[tokio::test(start_paused = true)]

@@ -238,3 +238,27 @@ async fn a_network_that_gave_no_socket_is_tried_again_when_the_app_says_so() {
         assert_eq!(rider.open_paths(), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1289")]
+async fn no_connection_id_shows_on_both_networks_if_one_dies_as_the_handshake_ends() {
+    for dies_ms in (50..400).step_by(10) {
+        let world = World::new(1, tile);
+        let rider = Rider::new(&world);
+        let [wi_fi, cellular] = [&rider.phone.radio, &rider.cellular].map(|radio| {
+            let (seen, ids) = std::sync::mpsc::channel();
+            radio.set_tap(move |_, datagram| {
+                if datagram[0] < 0x80 {
+                    _ = seen.send(datagram[1..9].to_vec());
+                }
+            });
+            ids
+        });
+        let fetch = rider.phone.fetch(get());
+        pass(dies_ms).await;
+        rider.phone.radio.set_in_tunnel(true);
+        fetch.await.unwrap().unwrap();
+        let wi_fi = Vec::from_iter(wi_fi.try_iter());
+        assert!(!cellular.try_iter().any(|id| wi_fi.contains(&id)), "known bug F1289: at {dies_ms} ms");
+    }
+}

@@ -54,6 +54,12 @@ fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay()
 }
 
 #[test]
+#[should_panic(expected = "known bug F1275")]
+fn interleaved_heads_that_fill_the_window_are_all_served() {
+    assert_eq!(interleave_heads(), (60, 0), "known bug F1275");
+}
+
+#[test]
 fn an_unread_body_of_tiny_pieces_holds_up_no_other_request() {
     let mut pair: Pair<Quic, Connection> = connect();
     let upload = pair.client().unwrap().start(Dir::Bi, &headers(&request("POST", &[])));

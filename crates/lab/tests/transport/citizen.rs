@@ -225,8 +225,7 @@ fn bursts_lose_under_5_percent_there_too_and_repair_backs_off() {
 
 /// Each load that outlasts the bucket loses most of a round trip before the sender can know, so the worst are those
 /// that end just after that.
-#[test]
-fn loads_of_any_size_lose_little_to_a_bucket_of_any_size_or_a_shallow_buffer() {
+fn shares_dropped_by_link_and_load() -> Vec<[f64; 6]> {
     let share_dropped = |spec: LinkSpec, tiles: u32| {
         let mut net = Net::with_phone(spec);
         // A policer passes each load in under half of this.
@@ -249,8 +248,21 @@ fn loads_of_any_size_lose_little_to_a_bucket_of_any_size_or_a_shallow_buffer() {
         println!("{name}: dropped {shares:.3?}");
         results.push(shares);
     }
+    results
+}
+
+#[test]
+fn loads_of_any_size_lose_little_to_a_bucket_of_any_size_or_a_shallow_buffer() {
+    let results = shares_dropped_by_link_and_load();
     assert!(results.iter().all(|shares| shares.iter().sum::<f64>() / 6.0 < 0.05), "{results:.3?}");
     assert!(results.iter().flatten().all(|share| *share < 0.075), "{results:.3?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug F1286")]
+fn each_such_load_loses_under_5_percent() {
+    let results = shares_dropped_by_link_and_load();
+    assert!(results.iter().flatten().all(|share| *share < 0.05), "known bug F1286: {results:.3?}");
 }
 
 #[test]

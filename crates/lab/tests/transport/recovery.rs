@@ -122,6 +122,35 @@ fn requests_flow_within_a_second_and_a_half_of_an_outage() {
 }
 
 #[test]
+#[should_panic(expected = "known bug F1284")]
+fn a_stock_client_that_only_waits_is_served_as_soon_after_an_outage() {
+    let delays = [2, 3, 5, 7, 9].map(|seconds| {
+        let outage = Outage { at: secs(1), length: secs(seconds) };
+        let [calm, cut] = [vec![], vec![outage]].map(|outages| {
+            let mut net = Net::new(LinkSpec { outages, ..LinkSpec::clean() });
+            net.add(Stack::Stock, Stack::Larkwire(Config::server()));
+            net.time(Ask::download(2_000_000))
+        });
+        cut.saturating_sub(calm + outage.length)
+    });
+    assert!(delays.iter().all(|delay| *delay < ms(1500)), "known bug F1284: {delays:.2?}");
+}
+
+/// With the doubling of RFC 9002 section 6.2.1, the second half of a silence has one round of probes at most.
+#[test]
+#[should_panic(expected = "known bug F1282")]
+fn probes_back_off_between_two_larkwire_ends() {
+    let outage = Outage { at: secs(1), length: secs(40) };
+    let mut net = Net::with_phone(LinkSpec { outages: vec![outage], ..LinkSpec::clean() });
+    net.ask(0, Ask::download(8_000_000));
+    let sent = [21, 19].map(|seconds| {
+        net.run(secs(seconds));
+        net.links[Direction::Down as usize].stats().packets
+    });
+    assert!(sent[1] - sent[0] <= 2, "known bug F1282: {sent:?}");
+}
+
+#[test]
 fn an_idle_connection_is_silent() {
     let mut net = Net::with_phone(LinkSpec::city());
     net.time(Ask::download(500_000));

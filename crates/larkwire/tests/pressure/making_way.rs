@@ -141,3 +141,13 @@ async fn a_flood_of_whole_handshakes_closes_no_idle_phone_and_keeps_none_out() {
     };
     tokio::join!(flood_with(b""), flood_with(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n"));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1283")]
+async fn connections_that_bring_no_request_keep_no_tcp_client_out() {
+    let edge = Edge::start(echo(), |builder| builder.memory_budget(4 * MIB));
+    let mut idle = Vec::new();
+    for _ in 0..200 {
+        idle.push(edge.try_dial(b"http/1.1").await.expect("known bug F1283"));
+    }
+}

@@ -104,6 +104,9 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     let doubts_of_the_load = doubts.len() as u64 - 1;
     let unanswered = payments.unknown.max(payments.executed - payments.confirmed);
     assert!(unanswered <= doubts_of_the_load, "{findings}\n{doubts:?}");
+    // Only phones of earlier releases give up. Today's have an answer to every payment that the fence did not catch.
+    let unpaid = rig.unpaid_since(SystemTime::UNIX_EPOCH);
+    assert!(unpaid.len() as u64 <= doubts_of_the_load, "{unpaid:?}\n{doubts:?}");
 }
 
 /// Kills it at ever later moments, until one is past its end.
