@@ -1,0 +1,40 @@
+# What the records of 0.4.0 already knew
+
+A reading of that release's journal, manual and history gave 108 faults that its list of bugs lacked. Each line says what was tried for one, and the result.
+Every case named here showed its bug, and passed with its trigger left out. All runs were on a busy machine, with a development build.
+[The proofs](assumptions.md) say which bugs no change can wholly fix.
+
+## Faults that assumptions and limits hid
+
+| Entry | Tried | Result |
+| --- | --- | --- |
+| J11 | The three deleted cases of doubts at healthy backends | All show: an unframed response (F1270), an unread body in 8 of 8 payments (F1271), and a large response in a stall (F1272). |
+| J13 | The deleted case and test | A new address over TCP fails a write (F1274), and 39 of 60 interleaved heads are rejected (F1275). The drain's close was not tried. |
+| J15 | Two cases with curl, across the migration of a ledger of 0.2.0 | An identical retry gets 403 (F1276), and so does another user's equal key (F1277). |
+| J16 | A case with an edge that awaits the migration | It refuses payments, and `/ready` is 200 (F1278). The fleet's share of failures was not measured again. |
+| J28 | Unread responses of 300 kB, in virtual time | 1,000 that are asked for together bring 33 to 37 MiB. 600 that are asked for in turn bring 77 (F1281). |
+| J29 | An outage of 40 s, and a network that dies in a handshake | 17 probes leave in the outage's second half (F1282), and one connection ID shows on both networks (F1289). Challenges were not tried, nor the timing by a packet number's length (F1290). |
+| J50 | A case with two issuers on a per-user host | The second user 17 gets 403 (F1279). |
+| J58 | A case in which 3,000 keys expire on PostgreSQL | Each takes 1,004 bytes, and 35 once the table is rewritten (F1280). |
+| J64 | Not tried again | It was [fixed as F934](bugs/bug-F934-unread-body-reaches-another-caller.md), and the manual's warning is gone. |
+| J67 | A stock client's download through outages of 2 to 9 s | It loses up to 4.6 s beyond the outage (F1284). |
+| J68 | Not tried anew | A test of take-overs already demands that an idle phone dials (F1285). |
+| J69 | A small unmarked response among 60 large ones, with a path like theirs and unlike | It does not show: the small one came first, in 142 to 161 ms. A test now holds that. |
+| J103 | A case that kills an edge as it dials its backend | The payment is in doubt (F1273). Ejection by chance was not tried. |
+| J106 | 200 TLS connections with no request, at a small edge | A new one is refused (F1283). The closing of idle phones was not tried. |
+
+## Tests that were loosened, dropped or left out of CI
+
+| Entry | Tried | Result |
+| --- | --- | --- |
+| J89 | Not tried again | The keys that were left out are F959, which has a case. The two runs that timed out were not repeated. |
+| J91 | A relay gives a whole edge a phone's packets from a balancer's address, and drops the answers | The edge believes that address only once answers pass. This is now a test in `front_door`. The entry's other fixes and tests were not tried. |
+| J93 | Not tried | The audit keeps its gaps. `upgrade-sqlite` fails by F543, which is listed. A test of take-overs now uses 0.4.0. |
+| J94 | Not tried | CI runs the open bugs' cases again, and some are steady. The phone builds and the installs are still only in `.ci/release`. |
+| J95 | The drill's excuse for a write on a dead connection is gone | One small drill of 13,703 requests broke no promise, and missed some aims. The larger ones were not tried, and still start only as many phones as fit. |
+| J98 | `bench/failover.py` times all small requests again, beside the repeatable ones | With 20 phones the p99 of all is infinite, since 10 writes with no key fail. That of the repeatable ones is 0.5 s. |
+| J99 | A phone with no connection dials before its edge is lost, and stays in the test | The limits hold. The bindings' tests still keep TCP from racing, which was not tried. |
+| J100 | Two more tests of rebinding: stock aioquic with no random loss, and a Chromium that may move | Both pass. Stock aioquic under loss was not tried again (F1291). |
+| J101 | Each earlier limit | 7 of 36 loads lose over 5% to a policer or buffer (F1286). An offline phone sends 540 and 948 bytes a second, against 480 and 900 (F1288). The directory meets 20 kB at p95 over four fleets, which its test now demands. The purge's count was not tried. |
+| J108 | The migration under load, 35 times | No payment of 70,000 was left unpaid. The test demands that of today's phones again. Earlier ones may still be refused, since they give up within seconds (F543). |
+| Shedding | The tests of shed bursts and rations, at the default deadline again | The first attempts keep their exact counts, and later ones come one a turn. Under a ration of 25%, about 40 of 100 waiting requests are sent, against a limit of 35 (F1287). |
