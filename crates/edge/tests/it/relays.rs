@@ -484,3 +484,45 @@ async fn a_gateways_error_leaves_a_latest_value_unknown() {
         assert_eq!(backend.requests(), 1);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1201")]
+async fn a_proxys_clean_end_does_not_make_a_cut_range_whole() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let client = phone(&site).edge(proxy(&site, hide_a_cut).await).build().unwrap();
+    let cut = async {
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n200000\r\n").await;
+        exchange.write(vec![b'x'; 1 << 20]).await;
+        exchange.shut_down().await;
+    };
+    let (response, ()) =
+        tokio::join!(client.send(request("GET", "/file", &[("range", "bytes=0-")], ())), cut);
+    let response = response.unwrap();
+    assert_eq!(response.status(), 200);
+    assert!(response.into_body().bytes(usize::MAX).await.is_err(), "known bug F1201");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug J10")]
+async fn a_write_that_a_proxy_sent_once_and_the_edge_refused_is_not_processed() {
+    let (site, mut backend) = Site::with_mock(ONE_WRITE).await;
+    backend.always("paid");
+    let client = behind(&site, async |write| write.forward().await).await;
+    assert_eq!(client.send(post()).await.unwrap().status(), 200);
+    let outcome = client.send(post()).await.unwrap_err().outcome();
+    assert_eq!(backend.requests(), 1);
+    assert_eq!(outcome, Outcome::NotProcessed, "known bug J10");
+}
+
+/// The mock stands for a sidecar that has passed the payment on, and lost its connection.
+#[tokio::test]
+#[should_panic(expected = "known bug F1202")]
+async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
+    let (site, mut sidecar) = Site::with_mock("").await;
+    let client = behind(&site, async |write| write.forward().await).await;
+    let own = "HTTP/1.1 503 Service Unavailable\r\nserver: envoy\r\ncontent-length: 0\r\n\r\n";
+    let (result, _) = tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(own).await });
+    let result = result.map(|it| it.status()).map_err(|it| it.outcome());
+    assert_eq!(result, Err(Outcome::OutcomeUnknown), "known bug F1202");
+}
