@@ -58,6 +58,12 @@ A cold cache would send all tiles to the origin at once, so the heir copies it f
 Removals were first passed on in the background. A read on the other edge's connection then got a purged body (F754). Now a write or purge is answered when every edge has confirmed it. Having the
 elder bypass its cache is simpler, but sends half of the tiles to the origin for some seconds.
 
+## When the old edge exits
+
+It first let its ports go with its last connection, and then drained as if stopped. So it could neither replace a dead heir (F1055) nor outwait an outage (F1050).
+Now it stays an elder until its connections, payments and queued writes to the ledger have ended. Releasing the ports and binding them again would save the extra hop,
+but can fail, and would be a second way to take charge. It was not built.
+
 ## systemd
 
 `ExitType=cgroup` keeps the unit active while any edge runs, so no process need be named as the main one, and the old one can go on if the new one dies. `ExecReload` runs `edge --reload`, which starts a

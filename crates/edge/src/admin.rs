@@ -1,7 +1,8 @@
 //! Metrics, health, readiness and purges, over plain HTTP on the admin address.
 
 use std::convert::Infallible;
-use std::net::IpAddr;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
@@ -12,7 +13,8 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::TcpListener;
+use rustix::net::sockopt::set_socket_reuseport;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 use crate::backend::Health;
@@ -25,6 +27,40 @@ use crate::running::Running;
 const PURGE_FORM: &str =
     "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
 const PURGE_CREDENTIAL: &str = "send `authorization: Bearer TOKEN` with the token in `purge_token_file`, or if none is set purge over loopback\n";
+
+/// Keeps an elder's listener, unless another address is `wanted`.
+///
+/// If that address covers the elder's, the elder's listener comes second. It gets its connections for as long as it is open.
+pub(crate) async fn listen(
+    wanted: SocketAddr,
+    inherited: Option<std::net::TcpListener>,
+) -> io::Result<(TcpListener, Option<TcpListener>)> {
+    let Some(inherited) = inherited else { return Ok((TcpListener::bind(wanted).await?, None)) };
+    let inherited = TcpListener::from_std(inherited)?;
+    let held = inherited.local_addr()?;
+    if held.ip() == wanted.ip() && [0, held.port()].contains(&wanted.port()) {
+        return Ok((inherited, None));
+    }
+    match TcpListener::bind(wanted).await {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse && held.port() == wanted.port() => {}
+        bound => return Ok((bound?, None)),
+    }
+    // The port is shared only for this moment, or an unrelated edge could join it and take some of the purges.
+    set_socket_reuseport(&inherited, true)?;
+    let listener = bind_beside(wanted);
+    set_socket_reuseport(&inherited, false)?;
+    Ok((listener?, wanted.ip().is_unspecified().then_some(inherited)))
+}
+
+fn bind_beside(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_reuseport(true)?;
+    socket.bind(address)?;
+    let listener = socket.listen(1024)?;
+    set_socket_reuseport(&listener, false)?;
+    Ok(listener)
+}
 
 /// Accepts until it is dropped. Its `connections` outlast it.
 pub(crate) async fn serve(

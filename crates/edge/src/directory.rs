@@ -27,6 +27,8 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 const NAME_LIFETIME: Duration = Duration::from_secs(300);
 const NAME_RETRY: Duration = Duration::from_secs(15);
 const LOOKUPS_AT_ONCE: usize = 16;
+/// About 2,000 names. They must leave room in the one note that is an offer.
+const BEQUEST_BYTES: usize = 96 << 10;
 
 pub(crate) struct Served {
     published: Arc<Published>,
@@ -40,10 +42,20 @@ pub(crate) struct Published {
     /// With the edge's own city.
     current: ArcSwapOption<(Directory, Option<CityId>)>,
     is_file_bad: AtomicBool,
+    names: Mutex<Names>,
 }
 
-/// The addresses of each name in the file, and when they were found.
+/// The addresses of each name in the file, and when to look it up again.
 type Names = HashMap<Address, (Vec<SocketAddr>, Instant)>;
+
+/// One of [`Names`], for an heir.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct ListedName {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(string, repeated, tag = "2")]
+    addresses: Vec<String>,
+}
 
 impl Served {
     pub(crate) fn new() -> Self {
@@ -54,15 +66,41 @@ impl Served {
         self.published.clone()
     }
 
-    /// Serves the directory of `config` from now on, or none.
+    /// As many of the names as [`BEQUEST_BYTES`] hold.
+    pub(crate) fn bequeath(&self) -> Vec<ListedName> {
+        let mut bequest = Vec::new();
+        let mut bytes = 0;
+        for (address, (found, _)) in &*self.published.names.lock() {
+            let Address::Name(name, _) = address else { continue };
+            let listed =
+                ListedName { name: name.clone(), addresses: found.iter().map(ToString::to_string).collect() };
+            bytes += prost::Message::encoded_len(&listed);
+            if bytes > BEQUEST_BYTES {
+                break;
+            }
+            bequest.push(listed);
+        }
+        bequest
+    }
+
+    pub(crate) fn inherit(&self, bequest: &[ListedName]) {
+        self.published.names.lock().extend(bequest.iter().filter_map(|listed| {
+            let found: Vec<SocketAddr> = listed.addresses.iter().filter_map(|it| it.parse().ok()).collect();
+            Some((Address::Name(listed.name.clone(), found.first()?.port()), (found, Instant::now())))
+        }));
+    }
+
+    /// Serves the directory of `config` from now on, or none. Its names are looked up anew.
     pub(crate) fn follow(&self, config: &Config) {
         let mut follower = self.follower.lock();
         *follower = None;
         self.published.is_file_bad.store(false, Relaxed);
         let Some(file) = config.directory.clone() else { return self.published.current.store(None) };
         let own = config.listed_as();
-        if !file.has_names() {
-            self.published.publish(&file, &Names::new(), &own);
+        let mut names = self.published.names.lock();
+        names.values_mut().for_each(|(_, due)| *due = Instant::now());
+        if !file.has_names() || file.lines.iter().any(|line| names.contains_key(&line.address)) {
+            self.published.publish(&file, &names, &own);
         }
         *follower = Some(AbortOnDropHandle::new(self.runtime.spawn(self.published().keep_up(file, own))));
     }
@@ -110,11 +148,12 @@ impl Published {
             }
         });
         let publishing = async {
-            let mut names = Names::new();
             loop {
                 let file = latest.borrow_and_update().clone();
-                names = look_up(&file, names).await;
+                let known = self.names.lock().clone();
+                let names = look_up(&file, known).await;
                 self.publish(&file, &names, &own);
+                *self.names.lock() = names;
                 tokio::select! {
                     _ = latest.changed() => {}
                     () = sleep(NAME_RETRY), if file.has_names() => {}
@@ -151,9 +190,9 @@ async fn look_up(file: &DirectoryFile, mut known: Names) -> Names {
         let old = known.remove(&line.address);
         Some(async move {
             let found = match old {
-                Some((_, found_at)) if found_at.elapsed() < NAME_LIFETIME => old,
+                Some((_, due)) if Instant::now() < due => old,
                 _ => match tokio::net::lookup_host((name.as_str(), port)).await {
-                    Ok(addresses) => Some((addresses.collect(), Instant::now())),
+                    Ok(addresses) => Some((addresses.collect(), Instant::now() + NAME_LIFETIME)),
                     Err(error) => {
                         tracing::warn!(name, %error, "cannot look up an edge of the directory");
                         old

@@ -14,12 +14,12 @@ use larkwire::payment::KeyRule;
 use larkwire::server::Builder;
 use larkwire_ledger::{Ledger, WitnessFolder};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::admin;
 use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::{Config, ConfigError};
@@ -38,6 +38,8 @@ const NO_HAND_OVER: &str =
     "Only an edge with the same `listen` address hands over, and one of 0.3.0 or earlier needs a restart";
 /// A dying process closes its sockets one at a time. Its heir waits this long for the ports.
 const DYING_LIMIT: Duration = Duration::from_secs(10);
+/// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
+const LEDGER_WAIT: Duration = Duration::from_secs(60);
 
 /// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
 ///
@@ -173,6 +175,9 @@ impl Edge {
 
         let cache = Cache::new(settings.cache_budget(), count);
         let directory = Served::new();
+        if let Some(inheritance) = &inheritance {
+            directory.inherit(inheritance.claim.listed_names());
+        }
         directory.follow(&config);
         let make_proxy = {
             let directory = directory.published();
@@ -208,7 +213,7 @@ impl Edge {
         };
         let listener = listener.map_err(StartError::Serve)?;
         let admin_failed = |error| StartError::Admin(settings.admin, error);
-        let admin = admin_listener(settings.admin, admin).await.map_err(admin_failed)?;
+        let (admin, narrower_admin) = admin::listen(settings.admin, admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
         let kin = Kin::new(ties, &cache);
         let server = listener.serve_each(make_proxy).map_err(StartError::Serve)?;
@@ -248,7 +253,20 @@ impl Edge {
         tasks.spawn({
             let edge = running.clone();
             let kin = kin.clone();
-            async move { kin.attend_to_elders(&edge.server).await }
+            async move {
+                let mut connections = JoinSet::new();
+                let stand_in = async {
+                    match narrower_admin {
+                        Some(listener) => admin::serve(&listener, &edge, &mut connections).await,
+                        None => std::future::pending().await,
+                    }
+                };
+                tokio::select! {
+                    () = kin.attend_to_elders(&edge.server) => edge.server.forget_elders(),
+                    never = stand_in => match never {},
+                }
+                while connections.join_next().await.is_some() {}
+            }
         });
         tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {
@@ -351,7 +369,7 @@ impl Edge {
         if has_heir.load(Relaxed) {
             server.leave().await;
         }
-        payments.finish().await;
+        payments.finish(LEDGER_WAIT).await;
         if let Err(error) = payments.ledger.close().await {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }
@@ -403,20 +421,6 @@ fn configure_server(
         builder = builder.edge_id(id);
     }
     builder
-}
-
-/// Keeps an elder's listener, unless the settings name another address.
-async fn admin_listener(
-    wanted: SocketAddr,
-    inherited: Option<std::net::TcpListener>,
-) -> io::Result<TcpListener> {
-    if let Some(listener) = inherited {
-        let held = listener.local_addr()?;
-        if held.ip() == wanted.ip() && [0, held.port()].contains(&wanted.port()) {
-            return TcpListener::from_std(listener);
-        }
-    }
-    TcpListener::bind(wanted).await
 }
 
 /// Gives each worker its own routes and connections, over backends that all of them share.

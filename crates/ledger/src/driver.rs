@@ -34,7 +34,7 @@ pub(crate) struct Driver {
     jobs: mpsc::UnboundedSender<Job>,
     health: Arc<Mutex<Health>>,
     stop: Arc<Notify>,
-    /// The persistent work that a caller has waited for.
+    /// Has a token for each queued write that must not be lost.
     outcomes: TaskTracker,
     pub(crate) options: Options,
     /// See [`Session::is_file`].
@@ -175,7 +175,8 @@ impl Driver {
     /// Has a batch sent, unless one is out.
     pub(crate) fn probe(&self) {
         if self.health.lock().waiting_since.is_none() {
-            self.send(NOTHING);
+            let _ =
+                self.jobs.send(Job { op: NOTHING, if_late: IfLate::Persist, reply: None, _outcome: None });
         }
     }
 
@@ -220,7 +221,8 @@ impl Driver {
 
     /// Queues `op` to be tried until it commits.
     pub(crate) fn send(&self, op: Op) {
-        let _ = self.jobs.send(Job { op, if_late: IfLate::Persist, reply: None, _outcome: None });
+        let _outcome = Some(self.outcomes.token());
+        let _ = self.jobs.send(Job { op, if_late: IfLate::Persist, reply: None, _outcome });
     }
 
     fn failure(&self) -> Error {

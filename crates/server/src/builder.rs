@@ -169,9 +169,7 @@ impl Builder {
             return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
         }
         let addr = estate.udp[0].local_addr()?;
-        if !self.tcp {
-            estate.tcp.clear();
-        } else if estate.tcp.is_empty() {
+        if self.tcp && estate.tcp.is_empty() {
             estate.tcp = sockets::tcp_listeners(addr, workers)
                 .map_err(|error| sockets::cannot_listen(addr, &error))?;
         }
@@ -238,6 +236,7 @@ impl Builder {
                 Tenure::Waiting
             }),
             estate: Mutex::new(estate),
+            serves_tcp: self.tcp,
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),
@@ -363,6 +362,9 @@ where
 
 /// Every listener has a worker and every worker a listener, whichever there are more of.
 fn listeners_of(estate: &Estate, parts: &Parts) -> io::Result<Vec<tokio::net::TcpListener>> {
+    if !parts.common.serves_tcp {
+        return Ok(Vec::new());
+    }
     let workers = parts.steering.workers();
     let turns = estate.tcp.iter().cycle().take(workers.max(estate.tcp.len()));
     turns

@@ -110,6 +110,8 @@ struct Common {
     balancers: proxy_protocol::Balancers,
     /// The workers have copies of its sockets.
     estate: Mutex<Estate>,
+    /// If not, any listeners in the estate are only kept for an heir.
+    serves_tcp: bool,
     tenure: watch::Sender<Tenure>,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.

@@ -44,6 +44,10 @@ impl Roster {
         self.0.lock().remove(&Arc::as_ptr(member).addr());
     }
 
+    pub(super) fn close_all(&self) {
+        self.0.lock().values().for_each(|member| member.closing.cancel());
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }

@@ -65,7 +65,15 @@ impl Server {
         }
     }
 
-    /// Waits until a retiring server has no connection, or each has had its grace.
+    /// Call it once no elder is left. Until then a server without TCP keeps their listeners for its own heir, since
+    /// new ones would share the port with those, on which nobody accepts.
+    pub fn forget_elders(&self) {
+        if !self.common.serves_tcp {
+            self.common.estate.lock().tcp.clear();
+        }
+    }
+
+    /// Waits until a retiring server has no connection, or each has had its grace and is being closed.
     pub async fn retired(&self) {
         let tenure = self.common.tenure.borrow().clone();
         if let Tenure::Retiring(retirement) = tenure {

@@ -198,6 +198,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     fn send_clients_away(&mut self) {
         let Some(farewell) = &mut self.farewell else { return };
         let now = driver::now();
+        if farewell.is_overdue(now) {
+            for connection in self.dispatcher.connections() {
+                connection.session.update(|state, now| state.h3.close(now));
+            }
+            self.resources.roster.close_all();
+        }
         for connection in self.dispatcher.connections() {
             if connection.handshaking || connection.session.lock().h3.is_going_away() {
                 continue;

@@ -14,6 +14,7 @@ mod target;
 mod terms;
 mod trip;
 mod turns;
+mod unfinished;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use self::streaming::{Ended, Reply};
 pub(crate) use self::terms::Terms;
 use self::trip::Trip;
 use self::turns::Turns;
+use self::unfinished::{Unfinished, log_doubt};
 use crate::buffer::Buffer;
 use crate::cache::Write;
 use crate::config::{File, RouteSettings, STATE_REFUSALS};
@@ -45,8 +47,6 @@ use crate::whole::Whole;
 
 /// What a payment's task holds besides its head and its bodies.
 const TASK_BYTES: usize = 4096;
-/// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
-const LEDGER_WAIT: Duration = Duration::from_secs(60);
 /// The shortest and the longest pause between a retry's looks at a running payment.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
 
@@ -127,12 +127,12 @@ impl Payments {
         self.ledger.preferred_slots().map(Slots::matching)
     }
 
-    /// Waits for every payment to end, and then for the ledger to have their outcomes.
-    pub(crate) async fn finish(&self) {
+    /// Waits for every payment to end, and then up to `limit` for the ledger to have their outcomes. It bars no new one.
+    pub(crate) async fn finish(&self, limit: Duration) {
         self.tasks.close();
         self.tasks.wait().await;
         self.filings.close();
-        _ = tokio::join!(self.ledger.store_outcomes(LEDGER_WAIT), timeout(LEDGER_WAIT, self.filings.wait()));
+        _ = tokio::join!(self.ledger.store_outcomes(limit), timeout(limit, self.filings.wait()));
     }
 
     /// Says what became of a payment, without running it.
@@ -162,7 +162,9 @@ impl Payments {
             match self.claim(&keyed, &bid, &route, &client).await {
                 Ok(Decision::Claimed(claim)) => {
                     let mut reply = Reply::new(client, route.share(&head));
+                    let unfinished = Unfinished::new(&keyed.attempt.key);
                     let answer = self.run(claim, &keyed, &bid, (head, body), &route, &mut reply).await;
+                    unfinished.finish();
                     write.finish(&answer).await;
                     reply.finish(answer);
                 }
@@ -241,9 +243,7 @@ impl Payments {
             Ok(_) | Err(Refusal::NOT_STORED) => self.metrics.payments_executed.inc(),
             Err(Refusal { reason, .. }) => {
                 self.metrics.payments_left_in_doubt.inc();
-                let (host, key) =
-                    (keyed.attempt.key.host(), String::from_utf8_lossy(keyed.attempt.key.text()));
-                tracing::error!(host, ?key, reason, "a payment is in doubt");
+                log_doubt(&keyed.attempt.key, reason);
             }
         }
         answer

@@ -9,6 +9,7 @@ use larkwire_ledger::{
 
 use super::stored;
 use super::streaming::Ended;
+use super::unfinished::Unfinished;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -77,8 +78,10 @@ impl Receipt {
 
     /// Goes on for as long as the filing is pending.
     pub(super) async fn file_later(mut self, ledger: Ledger, attempt: Attempt, bid: Bid) {
+        let unfinished = Unfinished::new(&attempt.key);
         while self.file(&ledger, &attempt, &bid).await == Filing::Pending {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
+        unfinished.finish();
     }
 }

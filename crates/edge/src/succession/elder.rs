@@ -20,8 +20,6 @@ use crate::running::Running;
 
 /// How long an heir has from its hello until it is ready.
 const HEIR_LIMIT: Duration = Duration::from_secs(30);
-/// How long an offer waits for a slow ledger. A shard that takes longer counts as down, so the heir need not reach it.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(5);
 /// How often an heir that is not yet ready may be told that a shard has come or gone.
 const NEWS_GAP: Duration = Duration::from_millis(500);
 const STOPPING: &str = "it is stopping. Start this one when it has exited";
@@ -76,9 +74,15 @@ impl Elder {
         while let Parting::Stopping = heir.attend().await {}
     }
 
-    /// Breaks unless this edge is to take charge again.
+    /// Breaks unless this edge is to take charge again. It can for as long as it has work, since it keeps the ports.
     async fn retire_for(&self, heir: &Heir) -> ControlFlow<()> {
-        let Running { server, draining, .. } = &*self.edge;
+        let Running { server, draining, payments, .. } = &*self.edge;
+        // Nobody waits for this edge's exit, so only a signal limits its wait for the ledger.
+        let work = async {
+            server.retired().await;
+            tracing::info!("draining: this edge exits once the ledger has its payments");
+            payments.finish(Duration::MAX).await;
+        };
         tokio::select! {
             biased;
             parting = heir.attend() => match parting {
@@ -86,7 +90,7 @@ impl Elder {
                 Parting::Died | Parting::Stopping => return ControlFlow::Break(()),
                 Parting::Deposed => tracing::warn!("this edge hung for so long that the new one has gone on without it"),
             },
-            () = server.retired() => {}
+            () = work => {}
         }
         server.leave().await;
         ControlFlow::Break(())
@@ -140,7 +144,8 @@ impl Elder {
 
     async fn hand_over(&self, door: &Door, line: &Line, workers: usize) -> io::Result<Heir> {
         let Running { server, payments, cache, backends, .. } = &*self.edge;
-        let testimony = payments.ledger.testimony(COMMIT_PATIENCE).await;
+        // The ledger's own timeout bounds this.
+        let testimony = payments.ledger.testimony(Duration::MAX).await;
         let (mut estate, feeds) = server.offer(workers)?;
         let (tie, their_tie) = Line::pair()?;
         let (bequest, their_bequest) = UnixStream::pair()?;
@@ -156,6 +161,7 @@ impl Elder {
             steering_key: estate.steering_key.into(),
             ledger: payments.ledger.identity(),
             testimony,
+            listed_names: self.edge.directory.bequeath(),
             is_unnamed: payments.ledger.is_unnamed(),
             shards_up: payments.ledger.shards_available(),
             is_paying: payments.terms.is_paying(),

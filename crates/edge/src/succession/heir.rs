@@ -14,6 +14,7 @@ use super::line::{Door, Line, unexpected};
 use super::message::{Hello, Note, Offer, VERSION};
 use crate::backend::Backends;
 use crate::cache::Cache;
+use crate::directory::ListedName;
 use crate::payments::Payments;
 
 /// An elder attends to one heir at a time, so this is longer than it waits for one.
@@ -76,6 +77,10 @@ impl Claim {
     /// What the elder has seen committed.
     pub(crate) fn testimony(&self) -> Vec<Vec<u8>> {
         self.offer.testimony.clone()
+    }
+
+    pub(crate) fn listed_names(&self) -> &[ListedName] {
+        &self.offer.listed_names
     }
 
     /// Waits until this edge can do all that its elder can.

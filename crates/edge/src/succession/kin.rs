@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use larkwire::Server;
 use parking_lot::Mutex;
+use rustix::process::{Signal, pidfd_send_signal};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -21,6 +22,8 @@ use crate::cache::Cache;
 const PULSE_GAP: Duration = Duration::from_millis(500);
 /// An elder that hangs keeps all packets from its heir. Gaps are counted, so that a pause of both is not held against it.
 const SILENT_GAPS: u32 = 20;
+/// An heir has longer. If it has an heir of its own, that one speaks in its place by then, and nobody need be killed.
+const HEIRS_SILENT_GAPS: u32 = 30;
 /// The edge that read a removal may have exited since, and left the tie to its heir.
 const REPEAT_GAP: Duration = Duration::from_secs(1);
 
@@ -66,6 +69,10 @@ enum Toward {
 
 impl Kin {
     pub(crate) fn new(elders: Vec<Line>, cache: &Cache) -> Arc<Self> {
+        if let Some(elder) = elders.first() {
+            // This edge may hang as soon as that one has yielded.
+            elder.introduce();
+        }
         let kin = Arc::new(Self {
             cache: cache.clone(),
             elders: elders.into_iter().map(Tie::new).collect(),
@@ -94,6 +101,7 @@ impl Kin {
 
     pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server) {
         for (elder, tie) in self.elders.iter().enumerate() {
+            tie.line.introduce();
             let mut silent_gaps = 0;
             loop {
                 match timeout(PULSE_GAP, tie.line.receive()).await {
@@ -107,7 +115,10 @@ impl Kin {
                     Ok(Err(_)) => break,
                     Ok(Ok(note)) => {
                         silent_gaps = 0;
-                        self.on_note(note, tie, Toward::Heirs);
+                        match note {
+                            Note::Pulse(()) => tie.line.send_at_once(&note),
+                            note => self.on_note(note, tie, Toward::Heirs),
+                        }
                     }
                 }
             }
@@ -198,14 +209,30 @@ impl Heir {
     }
 
     /// An heir passes the tie to its own, so it has died only if all of them have.
+    ///
+    /// One that hangs is killed. If it were only left behind, it could wake and serve what has been purged since.
     pub(super) async fn attend(&self) -> Parting {
         let listen = async {
+            let mut process = None;
+            let mut silent_gaps = 0;
             loop {
-                match self.tie.line.receive().await {
-                    Err(_) => return Parting::Died,
-                    Ok(Note::Stopping(())) => return Parting::Stopping,
-                    Ok(Note::Deposed(())) => return Parting::Deposed,
-                    Ok(note) => self.kin.on_note(note, &self.tie, Toward::Elders),
+                let Ok(received) = timeout(PULSE_GAP, self.tie.line.receive_any()).await else {
+                    silent_gaps += 1;
+                    if silent_gaps == HEIRS_SILENT_GAPS
+                        && let Some(process) = &process
+                    {
+                        let outcome = pidfd_send_signal(process, Signal::KILL);
+                        tracing::warn!(?outcome, "the edge that took over hangs, so this one kills it");
+                    }
+                    continue;
+                };
+                let Ok((note, handle)) = received else { return Parting::Died };
+                silent_gaps = 0;
+                process = handle.or(process);
+                match note {
+                    Note::Stopping(()) => return Parting::Stopping,
+                    Note::Deposed(()) => return Parting::Deposed,
+                    note => self.kin.on_note(note, &self.tie, Toward::Elders),
                 }
             }
         };

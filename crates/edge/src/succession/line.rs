@@ -9,6 +9,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
@@ -89,6 +90,13 @@ impl Line {
         _ = self.write(&note.to_bytes(), &[]);
     }
 
+    /// Gives the other end a handle on this process, by which it can end it. Linux has those since 5.3.
+    pub(crate) fn introduce(&self) {
+        if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
+            _ = self.write(&Note::Pulse(()).to_bytes(), &[process.as_fd()]);
+        }
+    }
+
     pub(crate) async fn send_socket(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
         self.0.async_io(Interest::WRITABLE, || self.write(&Note::Socket(()).to_bytes(), &[socket])).await
     }
@@ -117,7 +125,7 @@ impl Line {
         matches!(socket2::SockRef::from(&self.0).peek(&mut [MaybeUninit::uninit()]), Ok(0))
     }
 
-    async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {
+    pub(crate) async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {
         loop {
             if let (Some(note), socket) = self.0.async_io(Interest::READABLE, || self.read()).await? {
                 return Ok((note, socket));

@@ -5,6 +5,8 @@
 
 use prost::{Message, Oneof};
 
+use crate::directory::ListedName;
+
 pub(crate) const VERSION: u32 = 1;
 
 #[derive(Message)]
@@ -35,7 +37,8 @@ pub(crate) enum Note {
     /// The youngest edge is stopping, so no elder is to take its place.
     #[prost(message, tag = "7")]
     Stopping(()),
-    /// An elder still runs.
+    /// The sender still runs. An heir answers each of its elder's, and its first carries a handle on its process. One of
+    /// 0.4.0 sends none.
     #[prost(message, tag = "8")]
     Pulse(()),
     /// The heir has given up on a silent elder, and reads the port itself.
@@ -109,6 +112,9 @@ pub(crate) struct Offer {
     /// Whether it refuses new undated keys, since nobody has named its ledger.
     #[prost(bool, tag = "21")]
     pub(crate) is_unnamed: bool,
+    /// What it has found for the names in its directory.
+    #[prost(message, repeated, tag = "30")]
+    pub(crate) listed_names: Vec<ListedName>,
 }
 
 #[derive(Clone, PartialEq, Message)]

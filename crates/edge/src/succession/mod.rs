@@ -5,7 +5,8 @@
 //! 3. The heir checks its ledger, starts its workers and says that it is ready.
 //! 4. The elder retires, and says that it has yielded. Until then, either side can hang up and nothing has changed.
 //!
-//! They keep a *tie* afterwards. If that ends while the elder still has connections, it takes charge again.
+//! They keep a *tie* afterwards. If that ends while the elder still has work, it takes charge again. It kills an heir
+//! that hangs, which ends the tie too.
 //! The server's `handover` module says how packets find their edge, and `journal/take-over.md` why.
 
 mod alarm;

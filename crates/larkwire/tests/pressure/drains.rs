@@ -206,3 +206,17 @@ async fn an_idle_phone_follows_only_one_take_over() {
     }
     assert_eq!(server.stats().handshakes, 0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_retiring_server_closes_an_idle_http1_connection_while_a_request_would_still_have_time() {
+    let old = answering(0, GRACE);
+    let mut client = old.http1().await;
+    send(&mut client, b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    read_head(&mut client).await;
+    let (_estate, feeds) = old.server.offer(2).unwrap();
+    old.server.retire(feeds, 20 * SECOND);
+    let began = tokio::time::Instant::now();
+    tokio::time::timeout(18 * SECOND, client.read_u8()).await.expect("the close").unwrap_err();
+    assert!(began.elapsed() > 10 * SECOND);
+}

@@ -67,11 +67,23 @@ impl Retirement {
         self.first_goaway + self.spread.mul_f64(rand::random())
     }
 
+    /// When to close an idle client that only a response could tell to go. As in [`Farewell::last_call`], a request
+    /// that has begun by then has half of the grace.
+    pub(crate) fn last_call(&self) -> Instant {
+        self.limit() - self.grace / 2
+    }
+
+    fn limit(&self) -> Instant {
+        self.first_goaway + self.spread + self.grace
+    }
+
     /// Waits until no connection is left, or the last to be told has had its grace.
     pub(crate) async fn end(&self) {
-        let limit = self.first_goaway + self.spread + self.grace;
-        _ = tokio::time::timeout_at(limit.into(), self.finished.acquire_many(self.feeds.0.len() as u32))
-            .await;
+        _ = tokio::time::timeout_at(
+            self.limit().into(),
+            self.finished.acquire_many(self.feeds.0.len() as u32),
+        )
+        .await;
     }
 
     /// Has the heir read on by itself, whatever has become of the workers.
@@ -99,6 +111,11 @@ impl Farewell {
     /// Until when a client that is told now may begin requests. They have the other half of the grace to end.
     pub(crate) fn last_call(&self, now: Instant) -> Instant {
         now + self.retirement.grace / 2
+    }
+
+    /// Whether every connection has had its grace.
+    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.retirement.limit()
     }
 
     /// The worker has no connection.

@@ -24,7 +24,7 @@ use super::front::Front;
 use super::rewrite;
 use super::socket::Limits;
 use crate::admission::Quota;
-use crate::handover::tenure::Tenure;
+use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
 use crate::request_queue::Class;
 use crate::roster::Member;
@@ -176,10 +176,15 @@ impl<S> TcpConnection<S> {
 
     /// Returns once the server drains, or retires and this client's turn to go has come.
     pub(super) async fn dismissed(&self) {
+        self.dismissed_at(Retirement::draw_moment).await;
+    }
+
+    /// The same, with that turn at `moment`.
+    pub(super) async fn dismissed_at(&self, moment: fn(&Retirement) -> std::time::Instant) {
         let mut tenure = self.front.common.tenure.subscribe();
         loop {
             let turn = match &*tenure.borrow_and_update() {
-                Tenure::Retiring(retirement) => Some(retirement.draw_moment()),
+                Tenure::Retiring(retirement) => Some(moment(retirement)),
                 _ => None,
             };
             tokio::select! {

@@ -32,6 +32,7 @@ use super::rewrite::{self, Answering, MAX_FIELDS, Position};
 use super::trailers::{self, Trailed};
 use super::{BUFFER_BYTES, Stream};
 use crate::Upgrade;
+use crate::handover::tenure::Retirement;
 
 /// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
 const NEXT_REQUEST: Duration = Duration::from_secs(1);
@@ -61,7 +62,7 @@ where
     builder.header_read_timeout(None).max_headers(MAX_FIELDS).max_buf_size(BUFFER_BYTES.max(head_limit));
     let mut connection = builder.serve_connection(stream, service);
     let drained = async {
-        client.draining().await;
+        client.dismissed_at(Retirement::last_call).await;
         if position.heads.get() == 0 {
             // A client connects in order to send a request.
             let mut activity = client.member.activity.subscribe();

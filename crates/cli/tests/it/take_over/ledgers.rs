@@ -32,7 +32,10 @@ async fn vacant_site() -> Site {
 
 async fn start_0_4_0(site: &Site, name: &str, command: &Command) -> Process {
     let mut old = Command::new(std::env::var("LARKWIRE_0_4_0").expect("LARKWIRE_0_4_0"));
-    old.args(command.as_std().get_args()).env_remove("LARKWIRE_LEDGER").kill_on_drop(true);
+    old.args(command.as_std().get_args())
+        .env_remove("LARKWIRE_LEDGER")
+        .env_remove("RUST_LOG")
+        .kill_on_drop(true);
     site.stage.serve(name, &mut old).await.unwrap()
 }
 
@@ -207,4 +210,35 @@ async fn a_loss_that_0_4_0_has_announced_is_not_declared_again() {
     let _edge = site.take_over("restarted", "").await.unwrap();
     assert_eq!(pay(&site, "/lost").await, 412);
     assert_eq!(identity().await, announced);
+}
+
+#[tokio::test]
+#[ignore = "needs the program of 0.4.0"]
+async fn an_edge_of_0_4_0_is_taken_over_under_load() {
+    let site = vacant_site().await;
+    let old = start_0_4_0(&site, "old", &site.command("old", &format!("admin = '{}'", site.admin))).await;
+    let (_connection, held) = site.hold(payment("/held")).await;
+    let is_over = std::cell::Cell::new(false);
+    let releases = async {
+        let last = super::replace_under_load(&site, old).await;
+        is_over.set(true);
+        last
+    };
+    let payments = async {
+        let mut paths = Vec::new();
+        while !is_over.get() {
+            let path = format!("/fare-{}", paths.len());
+            assert_eq!(pay(&site, &path).await, 200);
+            paths.push(path);
+        }
+        for path in paths {
+            assert_eq!((pay(&site, &path).await, site.backend.count(&path)), (200, 1));
+        }
+    };
+    let backend = async {
+        site.logged("old", "another edge has taken over").await;
+        site.backend.release.cancel();
+    };
+    tokio::join!(releases, payments, backend);
+    assert_eq!(held.await.unwrap(), "1");
 }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod ledgers;
+mod open_work;
 mod reloads;
 mod site;
 mod two_paths;
@@ -92,7 +93,12 @@ async fn four_edges_with_other_settings_each_finish_their_own_payment_in_any_ord
 
 #[tokio::test]
 async fn no_write_fails_or_runs_twice_on_any_protocol() {
-    let (site, mut edge) = Site::new("").await;
+    let (site, edge) = Site::new("").await;
+    replace_under_load(&site, edge).await;
+}
+
+/// Returns the last heir.
+async fn replace_under_load(site: &Site, mut edge: Process) -> Process {
     let is_over = Cell::new(false);
     let rounds: [Cell<usize>; 4] = Default::default();
     let phone = async {
@@ -130,6 +136,7 @@ async fn no_write_fails_or_runs_twice_on_any_protocol() {
         is_over.set(true);
     };
     tokio::join!(phone, curl("--http2", &rounds[1]), curl("--http1.1", &rounds[2]), balancer, releases);
+    edge
 }
 
 #[tokio::test]
