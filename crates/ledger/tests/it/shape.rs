@@ -117,25 +117,3 @@ async fn a_node_is_rewound_and_copied_although_another_shard_has_rewritten_its_p
     }
     run.check().await;
 }
-
-#[tokio::test]
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn without_a_password_file_of_its_own_a_shard_goes_on_but_none_is_founded() {
-    const NODES: [&str; 3] = ["0", "1", "2"];
-    let run = Run::start(&[]).await;
-    for node in NODES {
-        run.configure(node, "postgresql: {pgpass: null}");
-    }
-    run.survive(&["kill", &run.ask("primary").await]).await;
-
-    run.stop_paying().await;
-    run.lose(&NODES).await;
-    for key in ["initialize", "leader", "larkwire"] {
-        run.cluster(&["forget", key]).await;
-    }
-    for verb in ["wipe", "start"] {
-        run.cluster(&[verb, "0"]).await;
-    }
-    run.until_logged("0", "refusing this node: give each shard a `postgresql.pgpass`").await;
-    run.until_logged("0", "Failed to bootstrap cluster").await;
-}

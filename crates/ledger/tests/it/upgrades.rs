@@ -103,12 +103,6 @@ async fn a_shard_of_another_shape_goes_on_as_it_was_until_that_is_mended() {
     assert!(refusal.contains("node3 is not in `larkwire.members`, so stop its Patroni"), "{refusal}");
     run.remove_the_fourth_node().await;
 
-    let settings = run.file("0", "conf/3-test.yml");
-    fs::write(&settings, "postgresql: {pgpass: null}").unwrap();
-    let refusal = run.try_cluster(&["upgrade"]).await.unwrap_err();
-    assert!(refusal.contains("give each shard a `postgresql.pgpass`"), "{refusal}");
-    fs::remove_file(settings).unwrap();
-
     let admin = run.admin(&standby).await;
     let startup = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'";
     let replay = pause(admin.query_one(startup, &[]).await.unwrap().get(0));

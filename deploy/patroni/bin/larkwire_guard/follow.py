@@ -15,7 +15,7 @@ from .compaction import Compaction
 from .node import STARTED_BY_GUARD, Node, Settings, log, refuse
 from .primary import Primary
 from .room import Room
-from .shape import REFUSED_SETTINGS, faults_of_a_new_shard, faults_of_settings
+from .shape import REFUSED_SETTINGS, faults_of_settings
 from .standby import Standby, Stopwatch
 from .trust import identity
 
@@ -37,8 +37,8 @@ def follow(event: str) -> None:
         (settings.data / PULSE).write_text(identity(os.getpid()))
     Thread(target=beat, args=[settings], daemon=True).start()
     node = Node()
-    for fault in faults_of_a_new_shard(node.config):
-        log.warning(fault)
+    if not node.config["postgresql"].get("pgpass"):
+        log.warning("give each shard a `postgresql.pgpass` of its own, or a machine's Patronis keep rewriting one file")
     for chore in (Watch(node), Room(node), Compaction(node)):
         Thread(target=node.repeat, args=[chore.step], daemon=True).start()
     node.repeat(Follower(node).step)

@@ -35,9 +35,7 @@ def main(usage: str) -> None:
             except KeyboardInterrupt:
                 sys.exit("larkwire-guard: interrupted; it is safe to run this again")
         case ["bootstrap", _]:
-            first = Settings()
-            refuse([*shape.faults_of_settings(first.config), *shape.faults_of_a_new_shard(first.config)])
-            folder.prepare(first.data)
+            folder.prepare(Settings().data)
         case ["promote"]:
             # Threads may be waiting for a silent node, and must not hold the promotion up.
             os._exit(0 if win(Node()) else 1)

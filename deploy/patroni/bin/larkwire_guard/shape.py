@@ -49,12 +49,6 @@ def faults_of_settings(config: Mapping[str, Any]) -> Iterator[str]:
         yield "remove `create_replica_methods`, since a member takes its copy from the primary"
 
 
-def faults_of_a_new_shard(config: Mapping[str, Any]) -> Iterator[str]:
-    """The guard neither founds nor takes over a shard with these. It does not stop one that it serves already."""
-    if not config["postgresql"].get("pgpass"):
-        yield "give each shard a `postgresql.pgpass` of its own, or a machine's Patronis keep rewriting one file"
-
-
 def faults_of_tags(name: str, tags: Mapping[str, Any]) -> Iterator[str]:
     member = Member(0, name, None, {"tags": tags})
     found = {"replicatefrom": member.replicatefrom, "nostream": member.nostream, "nosync": member.nosync}

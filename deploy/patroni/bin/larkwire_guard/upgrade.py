@@ -87,7 +87,6 @@ def stop_earlier_release(node: Node) -> Record | None:
 
 
 def faults_of_shard(node: Node, cluster: Any, leader: Entry, settings: dict[str, Any]) -> Iterator[str]:
-    yield from shape.faults_of_a_new_shard(node.config)
     present = {member.name for member in cluster.members}
     for name in sorted(present - set(node.members)):
         yield f"{name} is not in `larkwire.members`, so stop its Patroni for good, or correct that list"
