@@ -15,7 +15,7 @@ RELEASES = {
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
 # A cluster under Patroni keeps most of a core busy, and takes several in a failover, which is timed.
-SERVICES = f"NEXTEST_TEST_THREADS=$((($(nproc) + 1) * 3 / 4)) crates/ledger/cluster/test.sh {WORKSPACE}"
+SERVICES = f"NEXTEST_TEST_THREADS=$(nproc) crates/ledger/cluster/test.sh {WORKSPACE}"
 # The feature slows every packet, so its one test has a build apart.
 QLOG = (
     f"cargo nextest run --locked --package larkwire-cli --features qlog --test it --target-dir {TARGET}/ci/qlog"

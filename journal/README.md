@@ -53,6 +53,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
 | [upload-progress](upload-progress.md) | What is counted on each wire? |
+| [end-marks](end-marks.md) | What shows that a body is whole behind a proxy? |
 | [true-outcomes](true-outcomes.md) | What does an answer prove, and when is a refusal waited out? |
 
 ## The bindings
@@ -122,6 +123,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [what-is-a-retry](what-is-a-retry.md) | When are two requests the same key, caller and payment? |
 | [scopes](scopes.md) | What had the rules for whose key it is to keep, in 0.3.0? |
 | [one-scope-a-host](one-scope-a-host.md) | Who says whose key it is? |
+| [freeing-by-record](freeing-by-record.md) | What in an export frees a key? |
 | [stated-refusals](stated-refusals.md) | Which statuses free a key? |
 | [proxies](proxies.md) | What does a refusal prove behind a proxy that repeats writes? |
 | [regions](regions.md) | How does a payment stay in its region, and leave it in a cut? |
@@ -146,6 +148,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
 | [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
 | [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
+| [streams-only-from-a-primary](streams-only-from-a-primary.md) | From whom may a standby stream? |
 | [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
 | [ledger-limits-of-three-nodes](ledger-limits-of-three-nodes.md) | Which faults must stop a shard of three nodes? |
 | [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |

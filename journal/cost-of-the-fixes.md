@@ -54,4 +54,15 @@ The 70 s were too few in any case, since `run.py` first fills the WAL and then w
 | `city` | 395, 357, 357 | 394, 357, 364 |
 | `rural` | 1,118, 1,059, 995 | 1,124, 1,066, 995 |
 
-Tiles' waits and link bytes moved by under 1%. This covers only the simulated transport. The cost to payments, to the edge and on real sockets is not measured.
+Tiles' waits and link bytes moved by under 1%. This covers only the simulated transport.
+
+`bench/ledger/run.py --sqlite --edges 1 --whole-edges --rate 2000 --seconds 10 --runs 1` ran at ba82fcae and 5d0278bc in turn, on an idle machine with 32 cores. No payment failed or ran twice.
+
+| | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| A payment's p50, ms | 3.2, 3.4, 3.5 | 3.3, 3.5, 3.5 |
+| Its p99 | 7.0, 7.8, 7.9 | 7.2, 7.5, 8.6 |
+| Its p99.9 | 9.3, 9.6, 10.8 | 9.9, 14.6, 13.3 |
+| The edge's CPU, s | 16.0, 16.5, 16.4 | 17.3, 17.9, 17.8 |
+
+So the edge takes 9% more CPU there. The fixes were not separated. PostgreSQL, HTTP/2 backends and trips on real sockets are not measured.
