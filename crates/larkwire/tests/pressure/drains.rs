@@ -220,3 +220,19 @@ async fn a_retiring_server_closes_an_idle_http1_connection_while_a_request_would
     tokio::time::timeout(18 * SECOND, client.read_u8()).await.expect("the close").unwrap_err();
     assert!(began.elapsed() > 10 * SECOND);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F369")]
+async fn an_http1_request_that_is_slow_on_its_way_is_served_in_a_drain() {
+    let head = b"GET / HTTP/1.1\r\nhost: a\r\n\r\n";
+    let edge = answering(0, GRACE);
+    let mut client = edge.http1().await;
+    send(&mut client, head).await;
+    read_head(&mut client).await;
+    tokio::join!(edge.server.drain(GRACE), async {
+        sleep(6 * SECOND).await;
+        _ = tokio::io::AsyncWriteExt::write_all(&mut client, head).await;
+        client.read_u8().await.expect("known bug F369");
+        drop(client);
+    });
+}

@@ -178,3 +178,29 @@ async fn the_directory_keeps_names_that_have_stopped_resolving() {
     site.logged("third", "cannot look up").await;
     assert!(is_whole().await, "after a take-over");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1220")]
+async fn the_narrow_admin_address_answers_after_the_edge_that_widened_it_has_gone() {
+    let (site, _first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let wide = format!("admin = '0.0.0.0:{}'", site.admin.port());
+    let mut second = site.take_over("second", &wide).await.unwrap();
+    let _third = site.take_over("third", &wide).await.unwrap();
+    second.wait().await.unwrap();
+    let url = format!("http://{}/ready", site.admin);
+    timeout(Duration::from_secs(10), site.curl(&[&url])).await.expect("known bug F1220");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1221")]
+async fn an_edge_whose_doors_name_was_taken_can_be_taken_over() {
+    use nix::sys::socket::{AddressFamily, SockFlag, SockType, UnixAddr, bind, socket};
+    let (site, mut first) = Site::new("").await;
+    first.terminate().await.unwrap();
+    let holder = socket(AddressFamily::Unix, SockType::SeqPacket, SockFlag::SOCK_CLOEXEC, None).unwrap();
+    let name = UnixAddr::new_abstract(format!("larkwire-edge/{}", site.address).as_bytes()).unwrap();
+    bind(std::os::fd::AsRawFd::as_raw_fd(&holder), &name).unwrap();
+    let _second = site.take_over("second", "").await.unwrap();
+    site.take_over("third", "").await.expect("known bug F1221");
+}
