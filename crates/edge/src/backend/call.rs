@@ -92,6 +92,9 @@ impl Call<'_> {
         mut upload: Upload,
         share: impl FnOnce() -> Share,
     ) -> Result<Relayed, Refusal> {
+        if self.pool.lacks_proof() {
+            Box::pin(self.pool.wait_for_proof()).await;
+        }
         let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
         let mut room = None;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use http::HeaderMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use super::closing::Closing;
@@ -22,6 +23,10 @@ use super::usage::{Places, Usage};
 use crate::config::PoolSettings;
 use crate::head::Head;
 use crate::refusal::Refusal;
+
+/// How long a request waits for a first probe before it takes an unproven backend, and how often it looks.
+const PROOF_LIMIT: Duration = Duration::from_secs(3);
+const PROOF_LOOK: Duration = Duration::from_millis(5);
 
 /// One worker's view of a group of backends that can stand in for each other.
 #[repr(align(128))]
@@ -128,6 +133,19 @@ impl Pool {
             if timeout(limit, changed).await.is_err() {
                 return false;
             }
+        }
+    }
+
+    /// Whether it has no healthy backend, and a first probe may be about to give it one.
+    pub(super) fn lacks_proof(&self) -> bool {
+        !self.has_healthy()
+            && self.lineup.load().upstreams().any(|it| it.backend.health() == Health::Unproven)
+    }
+
+    pub(super) async fn wait_for_proof(&self) {
+        let began = Instant::now();
+        while self.lacks_proof() && began.elapsed() < PROOF_LIMIT {
+            sleep(PROOF_LOOK).await;
         }
     }
 

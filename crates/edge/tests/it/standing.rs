@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkwire_edge::{Config, Edge};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::discovery::saying;
@@ -42,6 +43,30 @@ async fn a_new_canary_gets_no_payment_before_it_has_passed_its_health_check() {
 #[should_panic(expected = "known bug F1043")]
 async fn nor_does_a_frozen_one_that_has_no_health_check() {
     assert_eq!(pay_beside_a_new_canary("").await, 200, "known bug F1043");
+}
+
+#[tokio::test]
+async fn writes_to_a_wholly_new_list_wait_for_the_backend_that_passes_its_health_check() {
+    let old = saying("old");
+    let (_listener, frozen) = frozen();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let slow = format!("http://{}", listener.local_addr().unwrap());
+    let behind = old.url.replace("http://", "");
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&behind).await.unwrap();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(300)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    let rules = "pool.health_path = '/health'\nhead_timeout = '20s'";
+    let site = Site::start(&one_route(&[&old.url], rules)).await;
+    site.edge.reload(&config(site.folder.path(), &one_route(&[&frozen, &slow], rules))).unwrap();
+    for answer in [(); 4].map(|()| site.send(request("POST", "/", &[], "here"))) {
+        assert_eq!(answer.await.unwrap().status, 200);
+    }
 }
 
 /// How many of four payments end as unknown just after a take-over.
