@@ -38,6 +38,10 @@ pub(crate) const SILENCE: i64 = 6_000;
 /// A stamp that is further ahead of every clock in reach is not this ledger's.
 pub(crate) const MAX_LEAD: i64 = 3_600_000;
 
+/// The milliseconds past the horizon after which expiry removes a silent row of `runs`. A process that
+/// wakes later still takes that for a rollback, which is safe.
+pub(crate) const RUN_LIFE: i64 = 30 * 86_400_000;
+
 /// A store's state as one transaction saw it. Its times are milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct View {
@@ -86,6 +90,12 @@ impl Mark {
 impl View {
     pub(crate) fn is_silent(&self, last_heard: Option<i64>) -> bool {
         last_heard.is_none_or(|heard| self.clock.now - heard > SILENCE)
+    }
+
+    /// Whether the row of a run that was alive at `time` may have expired. It can be dated a little before the clock
+    /// that its batch saw.
+    pub(crate) fn may_lack_runs_of(&self, time: i64) -> bool {
+        time - MAX_LEAD < self.clock.horizon - RUN_LIFE
     }
 
     /// For an operator. With no edge left to tick it, the clock stands still, and nobody would fall silent.

@@ -94,6 +94,14 @@ pub(crate) enum Stored {
     ByOperator(Option<Response>),
 }
 
+/// The note that an operator has freed a key: a stamp from when its row still stood. 0.4.0 noted only the time.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Freeing {
+    pub(crate) time: u64,
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) ledger: u64,
+}
+
 pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {

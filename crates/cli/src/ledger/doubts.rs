@@ -47,7 +47,7 @@ pub(super) struct Resolve {
     #[command(flatten)]
     selector: Selector,
     /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled.
-    /// --did-not-run needs it once the ledger has expired a key, or has been migrated
+    /// --did-not-run needs it once the ledger has expired a key, or has been migrated, restored or moved
     #[arg(long, value_name = "ID", value_parser = parse_id)]
     claim: Option<u64>,
     /// It ran. Retries get --body if it is given, and are otherwise told that it is done
@@ -216,7 +216,8 @@ impl Resolve {
             targets.retain(|target| target.id() == id);
             ensure!(
                 !targets.is_empty(),
-                "claim {id:016x} has ended, and {key} now has a result, or is held by another attempt"
+                "claim {id:016x} has ended: {key} now has a result, or is held by another attempt, or the ledger has been \
+                 restored or moved; look it up in the backend's records again"
             );
         }
         let target = &targets[0];

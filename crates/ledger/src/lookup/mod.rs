@@ -11,8 +11,10 @@ use crate::clock::View;
 use crate::driver::IfLate;
 use crate::format1::{self, Asker, Places};
 use crate::key::KeyId;
+use crate::record::Freeing;
 use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
+use crate::shards::readings::Judged;
 use crate::shards::{Halt, Layout, Shards};
 use crate::store::{KeyOp, Op, Outcome, Page, Row};
 use crate::{Attempt, Decision, Error, Key, Payment, Reclaim, Stamp, Status, record};
@@ -29,6 +31,8 @@ pub(crate) struct Lookup<'a> {
     route: Slot,
     /// The attempt's, under the ledger's own identity if a run of this SQLite ledger gave it out.
     stamp: Option<Stamp>,
+    /// The identity that it had, if its reading has made it a stamp of no ledger.
+    refuted: Option<u64>,
     /// The time in the key's own text, unless the stamp dates it.
     drawn_at: Option<u64>,
 }
@@ -48,7 +52,7 @@ impl<'a> Lookup<'a> {
     pub(crate) async fn new(
         shards: &'a Shards,
         layout: &'a Layout,
-        attempt: &'a Attempt,
+        &Judged { attempt, is_refuted }: &Judged<'a>,
     ) -> Result<Self, Halt> {
         let claim = attempt.key.named_user().map(|user| user.claim);
         let scope = match layout.charter().scope(attempt.key.host(), claim) {
@@ -65,11 +69,13 @@ impl<'a> Lookup<'a> {
         let route = layout.route(id.slot());
         let drawn_at = if attempt.is_dated() { None } else { drawn_at(key.bare().text()) };
         let mut lookup =
-            Self { shards, layout, attempt, scope, key, id, route, stamp: attempt.stamp, drawn_at };
-        if let Some(stamp) = attempt.stamp
-            && shards.drivers[0].is_file
-        {
-            lookup.stamp = Some(lookup.vouch_for(stamp).await?);
+            Self { shards, layout, attempt, scope, key, id, route, stamp: None, refuted: None, drawn_at };
+        if let Some(stamp) = attempt.stamp {
+            let mut stamp = lookup.vouch_for(stamp).await?;
+            if is_refuted {
+                lookup.refuted = Some(std::mem::take(&mut stamp.ledger));
+            }
+            lookup.stamp = Some(stamp);
         }
         Ok(lookup)
     }
@@ -192,8 +198,8 @@ impl<'a> Lookup<'a> {
     /// Reads the address on the shard that its slot is leaving, if any, and then at its home.
     async fn look(&mut self) -> Result<Look, Halt> {
         let look = self.look_once().await?;
-        if let Look::Empty(Status::TooOld | Status::DrawnTooLongAgo) = look
-            && self.take_time_of_freeing().await?
+        if let Look::Empty(status @ (Status::TooOld | Status::DrawnTooLongAgo | Status::WrongLedger)) = &look
+            && self.take_stamp_of_freeing(status == &Status::WrongLedger).await?
         {
             return self.look_once().await;
         }
@@ -212,16 +218,22 @@ impl<'a> Lookup<'a> {
         Ok(Look::Empty(status))
     }
 
-    /// A claim never expires. So if a key had a claim at some time, any result is dated later, and that time can stand in
-    /// for an older stamp's. An operator who frees a claim leaves it in a note. Returns whether there is a later one.
-    async fn take_time_of_freeing(&mut self) -> Result<bool, Halt> {
+    /// An operator who frees a key states that it had not run by then, and notes a stamp of that moment. That stands in for
+    /// one that is older, or that `is_void`. Returns whether anything has changed.
+    async fn take_stamp_of_freeing(&mut self, is_void: bool) -> Result<bool, Halt> {
         let before = (self.stamp, self.drawn_at);
         for shard in self.holders(self.route) {
             let (_, outcome) = self.ask(shard, Op::Key(self.id.of_freeing(), KeyOp::Read)).await?;
-            if let Some(Row::Settled(note)) = outcome.into_row() {
-                let freed_at: u64 = record::read(&note.record)?;
-                for time in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
-                    *time = freed_at.max(*time);
+            let Some(Row::Settled(note)) = outcome.into_row() else { continue };
+            let Freeing { time, ledger } = record::read(&note.record)?;
+            for own in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
+                *own = time.max(*own);
+            }
+            if is_void {
+                let Stamp { ledger, .. } = self.vouch_for(Stamp { ledger, time }).await?;
+                // Otherwise the reading shows a loss that may have come after the note.
+                if self.refuted != Some(ledger) {
+                    self.stamp = self.stamp.map(|own| Stamp { ledger, ..own });
                 }
             }
         }
@@ -285,6 +297,9 @@ impl<'a> Lookup<'a> {
 
     /// A SQLite ledger honours the stamps that its own runs have given out, as far as it has their heartbeats.
     async fn vouch_for(&self, stamp: Stamp) -> Result<Stamp, Halt> {
+        if !self.shards.drivers[0].is_file {
+            return Ok(stamp);
+        }
         let (view, last_heard) = match self.layout.stamp_of_run().zip(self.layout.view(0)) {
             Some((own, view)) if own.ledger == stamp.ledger && own.time >= stamp.time => {
                 (view, Some(view.clock.now))

@@ -14,8 +14,8 @@ use crate::store::{self, IfMissing, Row, Table};
 impl Operator {
     /// Frees the key of `error`, or gives it another result. Its own status, with no response, makes it final as it is.
     pub async fn correct(&mut self, error: &StoredError, resolution: Resolution) -> Result<(), ResolveError> {
-        let StoredError { address, row } = error;
-        let now = self.earliest_time().await?;
+        let StoredError { address, row, era } = error;
+        let now = self.stamp_within(*era).await?;
         let rows = self.read(&[Table::Results], |_| vec![*address..=*address]).await?;
         if !rows.iter().any(|held| matches!(&held.row, Row::Settled(stored) if stored.record == row.record)) {
             return Err(Error::Superseded.into());

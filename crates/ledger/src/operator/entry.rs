@@ -53,6 +53,7 @@ pub struct Unsettled {
     pub(super) shard: usize,
     pub(super) address: KeyId,
     pub(super) token: Token,
+    pub(super) era: u64,
     heritage: Heritage,
 }
 
@@ -61,6 +62,7 @@ pub struct Unsettled {
 pub struct StoredError {
     pub(super) address: KeyId,
     pub(super) row: Settled,
+    pub(super) era: u64,
 }
 
 /// What a claim hands on to its result.
@@ -129,10 +131,16 @@ pub enum ResolveError {
 
 impl Entry {
     /// Gives nothing for a result that only repeats another.
-    pub(super) fn new(shard: usize, view: &View, id: KeyId, row: Row) -> Result<Option<Self>, Error> {
+    pub(super) fn new(
+        shard: usize,
+        view: &View,
+        era: u64,
+        id: KeyId,
+        row: Row,
+    ) -> Result<Option<Self>, Error> {
         let row = match row {
             Row::Claim(row) => {
-                return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(shard, view, id, &row)?))));
+                return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(shard, view, era, id, &row)?))));
             }
             Row::Kept(_) => return Ok(Some(Self::Forgotten)),
             Row::Settled(_) if is_copy(&row)? => return Ok(None),
@@ -140,7 +148,8 @@ impl Entry {
         };
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
-        let error = (result.can_be_corrected() && !row.is_old).then_some(StoredError { address: id, row });
+        let error =
+            (result.can_be_corrected() && !row.is_old).then_some(StoredError { address: id, row, era });
         let SettledRecord { status, response, is_confirmed, .. } = result;
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
         Ok(Some(Self::Settled {
@@ -177,11 +186,12 @@ impl StoredError {
     /// Tells it from an earlier or later result of the same key.
     pub fn id(&self) -> u64 {
         u64::from_be_bytes(*hash("result", [&self.row.record[..]]).first_chunk().expect("32 bytes"))
+            ^ self.era
     }
 }
 
 impl Unsettled {
-    fn new(shard: usize, view: &View, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
+    fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
@@ -208,13 +218,15 @@ impl Unsettled {
             shard,
             address,
             token: row.token,
+            era,
             heritage,
         })
     }
 
-    /// Tells this claim from an earlier or later one on the same key.
+    /// Tells this claim from an earlier or later one on the same key. A restored or copied claim has another ID, since
+    /// the original may have been freed, and a retry may have run.
     pub fn id(&self) -> u64 {
-        self.token.0.cast_unsigned()
+        self.token.0.cast_unsigned() ^ self.era
     }
 
     /// Whether [`Operator::resolve`](super::Operator::resolve) would take `resolution`.

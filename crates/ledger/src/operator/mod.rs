@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 pub use self::entry::{Entry, Resolution, ResolveError, State, StoredError, Unsettled};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
-use crate::record::Stored;
+use crate::record::{Freeing, Stored};
 use crate::shards::Stores;
 use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled};
 use crate::{Error, Options, Stamp, clock, record};
@@ -65,9 +65,9 @@ impl Operator {
     }
 
     /// Whether something may have happened to a key without leaving a record: the ledger has expired or lost one, or
-    /// was migrated. Ask after reading the key.
+    /// was migrated or copied. Ask after reading the key.
     pub async fn has_gaps(&mut self) -> Result<bool, Error> {
-        Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps))
+        Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps) || self.stores.is_copy())
     }
 
     /// Settles a claim in doubt. Its edge can no longer end it.
@@ -77,7 +77,7 @@ impl Operator {
             Resolution::Ran(response) => claim.settle(response.status, Stored::ByOperator(Some(response))),
             Resolution::RanUnstored(status) => claim.settle(status, Stored::ByOperator(None)),
             Resolution::DidNotRun { .. } => {
-                let now = self.earliest_time().await?;
+                let now = self.stamp_within(claim.era).await?;
                 match self.stores.apply(claim.shard, Op::Key(claim.address, KeyOp::Read)).await?.into_row() {
                     Some(Row::Claim(row)) if row.token == claim.token => {}
                     _ => return Err(Error::Superseded.into()),
@@ -92,15 +92,20 @@ impl Operator {
         }
     }
 
-    /// No shard can date a later result earlier.
-    async fn earliest_time(&mut self) -> Result<i64, Error> {
-        Ok(self.stores.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0))
+    /// For a row that was read in `era`. What the operator has looked up since says nothing of a later loss.
+    async fn stamp_within(&mut self, era: u64) -> Result<Stamp, Error> {
+        let stamp = self.stores.earliest_stamp().await?;
+        if self.stores.era()? == era { Ok(stamp) } else { Err(Error::Superseded) }
     }
 
-    /// Notes a time at which the key's row still stood, so that it can run however old its stamp has become.
-    async fn note_freeing(&mut self, id: KeyId, now: i64) -> Result<(), Error> {
-        let note =
-            Settled { record: record::write(&Stamp::new(0, now).time), at: 0, is_kept: false, is_old: false };
+    /// Notes a stamp from when the key's row still stood, so that it can run whatever has become of its own.
+    async fn note_freeing(&mut self, id: KeyId, Stamp { ledger, time }: Stamp) -> Result<(), Error> {
+        let note = Settled {
+            record: record::write(&Freeing { time, ledger }),
+            at: 0,
+            is_kept: false,
+            is_old: false,
+        };
         for shard in self.holders(id)? {
             self.stores.apply(shard, Op::Key(id.of_freeing(), KeyOp::Put(note.clone()))).await?;
         }

@@ -172,8 +172,9 @@ impl Operator {
     fn entries(&self, rows: Vec<Held>) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         let mut known = BTreeSet::new();
+        let era = self.stores.era()?;
         for Held { shard, id, row } in rows {
-            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), id, row)?
+            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, row)?
                 && known.insert(id)
             {
                 entries.push(entry);

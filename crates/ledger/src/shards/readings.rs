@@ -3,13 +3,17 @@
 //! A *reading* goes out beside each stamp. It has two numbers for each shard: the giver's run there, and its last confirmed
 //! batch. A copy that was made before that batch lacks it. Zeros say nothing of their shard.
 
-use std::borrow::Cow;
-
 use super::layout::Layout;
 use crate::clock::Mark;
 use crate::driver::{Driver, IfLate};
 use crate::store::Op;
-use crate::{Attempt, Error, Stamp};
+use crate::{Attempt, Error};
+
+pub(crate) struct Judged<'a> {
+    pub(crate) attempt: &'a Attempt,
+    /// A shard that may have held its key lacks the batch that its reading names.
+    pub(crate) is_refuted: bool,
+}
 
 pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
     let marks = (0..shards).map(|shard| match layout.charter().shards.get(shard) {
@@ -20,14 +24,13 @@ pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
     marks.flat_map(|mark| [mark.run, mark.sequence]).map(i64::cast_unsigned).collect()
 }
 
-/// The attempt, with a stamp of no ledger if a shard that may have held its key lacks the batch that its reading names.
 pub(crate) async fn judge<'a>(
     drivers: &[Driver],
     layout: &Layout,
     attempt: &'a Attempt,
-) -> Result<Cow<'a, Attempt>, Error> {
+) -> Result<Judged<'a>, Error> {
     if attempt.reading.is_empty() {
-        return Ok(Cow::Borrowed(attempt));
+        return Ok(Judged { attempt, is_refuted: false });
     }
     let marks = attempt.reading.as_chunks().0;
     let mark_of = |shard: usize| match marks.get(shard) {
@@ -43,12 +46,16 @@ pub(crate) async fn judge<'a>(
     }
     for shard in judges {
         let Some(mark) = mark_of(shard) else { continue };
-        if !has(drivers, layout, shard, mark).await? {
-            let stamp = attempt.stamp.map(|stamp| Stamp { ledger: 0, ..stamp });
-            return Ok(Cow::Owned(Attempt { stamp, ..attempt.clone() }));
+        // So old a stamp runs only a key that has been freed.
+        let is_outdated = attempt
+            .stamp
+            .zip(layout.view(shard))
+            .is_some_and(|(stamp, view)| view.may_lack_runs_of(stamp.millis()));
+        if !is_outdated && !has(drivers, layout, shard, mark).await? {
+            return Ok(Judged { attempt, is_refuted: true });
         }
     }
-    Ok(Cow::Borrowed(attempt))
+    Ok(Judged { attempt, is_refuted: false })
 }
 
 async fn has(drivers: &[Driver], layout: &Layout, shard: usize, mark: Mark) -> Result<bool, Error> {

@@ -8,7 +8,7 @@ use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
-use crate::{Error, record};
+use crate::{Error, Stamp, record};
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
@@ -70,6 +70,28 @@ impl Stores {
 
     pub(crate) fn layout(&self) -> Result<Layout, Error> {
         Layout::new(self.seen.iter().cloned().map(Some).collect())?.ok_or_else(not_opened)
+    }
+
+    pub(crate) fn is_copy(&self) -> bool {
+        self.sessions[0].copy_mark().is_some()
+    }
+
+    /// The ledger's identity by the stores' own word.
+    fn identity(&self) -> Result<i64, Error> {
+        let layout = self.layout()?;
+        Ok(layout.charter().identity(|shard| layout.identity_of(shard)))
+    }
+
+    /// A number that changes whenever the ledger stops honouring its stamps.
+    pub(crate) fn era(&self) -> Result<u64, Error> {
+        Ok((self.identity()? ^ self.sessions[0].copy_mark().unwrap_or(0)).cast_unsigned())
+    }
+
+    /// A stamp that the ledger honours for the rest of this era. No shard can date a later result earlier.
+    pub(crate) async fn earliest_stamp(&mut self) -> Result<Stamp, Error> {
+        let now = self.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0);
+        let giver = if self.sessions[0].is_file() { self.seen[0].batch.run } else { self.identity()? };
+        Ok(Stamp::new(giver, now))
     }
 
     pub(crate) async fn commit(&mut self, shard: usize, ops: &[Op]) -> Result<Vec<Outcome>, Error> {

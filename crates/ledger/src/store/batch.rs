@@ -17,9 +17,6 @@ pub(super) const MAX_BATCH_OPS: usize = 256;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The most keys that one [`Op::Expire`] removes.
 pub(super) const EXPIRY_STEP: i64 = 512;
-/// The milliseconds past the horizon after which [`Op::Expire`] removes a silent row of `runs`. A process that
-/// wakes later still takes that for a rollback, which is safe.
-pub(crate) const RUN_LIFE: i64 = 30 * 86_400_000;
 
 /// What one sender has committed together.
 #[derive(Serialize, Deserialize)]

@@ -25,7 +25,7 @@ use futures_util::FutureExt;
 use futures_util::future::ready;
 
 pub(crate) use self::batch::{
-    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table, batch_len,
+    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
 };
 use self::batch::{Batch, EXPIRY_STEP, Pending};
 pub use self::location::{check_location, default_path, join_locations};
@@ -195,6 +195,11 @@ impl Session {
     /// Whether the next batch would make a new ledger.
     pub(crate) fn would_create(&self) -> bool {
         matches!(&self.store, Store::Sqlite(store) if store.is_missing())
+    }
+
+    /// What tells a SQLite file that has been copied from its original.
+    pub(crate) fn copy_mark(&self) -> Option<i64> {
+        if let Store::Sqlite(store) = &self.store { store.copy_mark() } else { None }
     }
 
     /// Reads a whole SQLite file for damage, such as the log of another state of it leaves.

@@ -2,9 +2,8 @@
 
 use super::Witness;
 use crate::charter::Membership;
-use crate::clock::{MAX_LEAD, View};
+use crate::clock::View;
 use crate::safeguard::Safeguard;
-use crate::store::RUN_LIFE;
 
 /// A store, and the witnesses that concern it.
 pub(super) struct Hearing<'a> {
@@ -55,9 +54,7 @@ impl<'a> Hearing<'a> {
         let charter = &self.member.charter;
         let is_seated_anew = self.is_announced(witness)
             && !witness.history.iter().any(|&identity| charter.seats(witness.shard, identity));
-        // A run's row can be dated a little before the clock that its batch saw.
-        let may_be_expired = witness.heard - MAX_LEAD < self.view.clock.horizon - RUN_LIFE;
-        is_seated_anew || may_be_expired
+        is_seated_anew || self.view.may_lack_runs_of(witness.heard)
     }
 
     /// Whether an operator has announced a loss that takes in the witness's last commit. A later charter alone shows

@@ -75,6 +75,7 @@ mod elections;
 mod expiry;
 mod failover;
 mod fleets;
+mod freed;
 mod full_disks;
 mod gaps;
 mod gatherer;

@@ -10,11 +10,9 @@ use uuid::Uuid;
 
 use super::connection::Connection;
 use crate::Error;
-use crate::clock::{Clock, SILENCE, View};
+use crate::clock::{Clock, RUN_LIFE, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{
-    Answer, Batch, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled,
-};
+use crate::store::{Answer, Batch, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Row, Settled};
 use crate::token::Token;
 
 /// Operations as the arrays that the function takes.

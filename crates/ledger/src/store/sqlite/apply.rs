@@ -2,11 +2,11 @@
 
 use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
 
-use crate::clock::{Clock, SILENCE, View};
+use crate::clock::{Clock, RUN_LIFE, SILENCE, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{
-    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table,
+    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table,
 };
 use crate::token::Token;
 

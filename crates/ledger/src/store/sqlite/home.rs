@@ -32,17 +32,19 @@ impl Home {
     pub(super) fn settle(&self, db: &mut Connection) -> Result<()> {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         tx.execute_batch("CREATE TABLE IF NOT EXISTS last_home (file TEXT, machine TEXT, boot TEXT)")?;
+        tx.execute_batch("CREATE TABLE IF NOT EXISTS copies (mark INTEGER)")?;
         let read =
             |row: &rusqlite::Row| Ok(Self { file: row.get(0)?, machine: row.get(1)?, boot: row.get(2)? });
         let last = tx.query_row("SELECT * FROM last_home", [], read).optional()?;
         if last.as_ref() == Some(self) {
-            return Ok(());
+            return tx.commit();
         }
         if last.is_some_and(|last| self.is_copied_from(&last)) {
             tracing::warn!(
                 "the ledger's file is a copy, so it refuses earlier handles that it has no record of"
             );
             tx.execute("UPDATE runs SET identity = 0", [])?;
+            tx.execute("INSERT INTO copies VALUES (?)", [crate::random::identity()])?;
         }
         tx.execute("DELETE FROM last_home", [])?;
         tx.execute("INSERT INTO last_home VALUES (?, ?, ?)", [&self.file, &self.machine, &self.boot])?;
@@ -54,6 +56,11 @@ impl Home {
         let differ = |one: &str, other: &str| !one.is_empty() && !other.is_empty() && one != other;
         self.file != last.file || differ(&self.machine, &last.machine) && differ(&self.boot, &last.boot)
     }
+}
+
+/// What tells a copy from its original, and from other copies.
+pub(super) fn copy_mark(db: &Connection) -> Result<Option<i64>> {
+    db.query_row("SELECT mark FROM copies ORDER BY rowid DESC LIMIT 1", [], |row| row.get(0)).optional()
 }
 
 /// Marks a new ledger as one that takes undated keys only from an edge that names it.

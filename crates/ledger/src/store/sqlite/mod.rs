@@ -39,6 +39,7 @@ struct Open {
     /// Whether the disk has failed a call since the log was last emptied.
     log_is_suspect: bool,
     needs_name: bool,
+    copy_mark: Option<i64>,
 }
 
 /// A file as it was when SQLite opened it.
@@ -60,6 +61,10 @@ impl Sqlite {
 
     pub(super) fn needs_name(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.needs_name)
+    }
+
+    pub(super) fn copy_mark(&self) -> Option<i64> {
+        self.open.as_ref()?.copy_mark
     }
 
     /// The next call opens whichever file is there by then.
@@ -169,9 +174,11 @@ impl Open {
         empty_log(&connection).map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
+        let mut copy_mark = None;
         if if_missing != IfMissing::Ignore {
             let file = fs::metadata(path).map_err(|error| file_error(path, &error))?;
             Home::of(&file).settle(&mut connection).map_err(failed)?;
+            copy_mark = home::copy_mark(&connection).map_err(failed)?;
         }
         let needs_name = home::needs_name(&connection).map_err(failed)?;
         let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
@@ -185,6 +192,7 @@ impl Open {
             files: [database, side("-wal")?, side("-shm")?],
             log_is_suspect: false,
             needs_name,
+            copy_mark,
         })
     }
 

@@ -1,0 +1,92 @@
+//! A freed doubt runs once, whatever became of the ledger before it was freed.
+
+use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::{Attempt, Ledger, Status};
+
+use crate::support::*;
+
+on_new_stores!(
+    a_doubt_that_is_freed_after_a_restore_runs_once,
+    freeing_excuses_no_lost_reading,
+    a_doubt_that_outlasts_the_run_in_its_reading_can_be_freed
+);
+
+async fn with_a_doubt(store: &Store) -> (Ledger, Attempt) {
+    init(&store.location()).await;
+    let edge = open(&store.location()).await;
+    let handle = Attempt { reading: edge.reading(), ..stamped("doubt", &edge) };
+    leave_in_doubt(&edge, &handle).await;
+    (edge, handle)
+}
+
+/// Returns the ID that the doubt went by.
+async fn free(store: &Store) -> u64 {
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+    doubt.id()
+}
+
+async fn restore(store: &Store) {
+    store.restore();
+    Operator::after_restore(&store.location(), &[]).await.unwrap();
+}
+
+async fn a_doubt_that_is_freed_after_a_restore_runs_once(store: fn() -> Store) {
+    let store = store();
+    let (edge, handle) = with_a_doubt(&store).await;
+    edge.close().await.unwrap();
+    store.back_up();
+    let first = free(&store).await;
+    restore(&store).await;
+    let second = free(&store).await;
+
+    store.back_up();
+    let edge = open(&store.location()).await;
+    pay(&edge, &handle).await;
+    assert_ne!(first, second, "a command from before the restore would free it again");
+    assert_eq!(refusal(&edge, &handle).await, paid());
+    assert_eq!(refusal(&edge, &Attempt { key: key("lost"), ..handle.clone() }).await, Status::WrongLedger);
+    edge.close().await.unwrap();
+    restore(&store).await;
+    assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
+}
+
+async fn freeing_excuses_no_lost_reading(store: fn() -> Store) {
+    let store = store();
+    let (edge, handle) = with_a_doubt(&store).await;
+    free(&store).await;
+    store.back_up();
+    pay(&edge, &handle).await;
+    let retry = Attempt { reading: edge.reading(), ..handle };
+    edge.close().await.unwrap();
+    store.restore();
+    assert_eq!(refusal(&open(&store.location()).await, &retry).await, Status::WrongLedger);
+}
+
+async fn a_doubt_that_outlasts_the_run_in_its_reading_can_be_freed(store: fn() -> Store) {
+    let store = store();
+    let (edge, handle) = with_a_doubt(&store).await;
+    edge.close().await.unwrap();
+    let edge = open(&store.location()).await;
+    store.age(20 * DAY).await;
+    store.upkeep().await;
+    store.age(20 * DAY).await;
+    until("the run has expired", async || store.number("SELECT count(*) FROM runs").await == 1).await;
+    free(&store).await;
+    pay(&edge, &handle).await;
+}
+
+#[tokio::test]
+async fn a_doubt_that_is_freed_after_a_move_runs_once() {
+    let [original, moved, copy] = [(); 3].map(|()| Store::sqlite());
+    let (_edge, handle) = with_a_doubt(&original).await;
+    original.execute(&format!("VACUUM INTO '{}'", moved.location())).await.unwrap();
+    let ids = [free(&original).await, free(&moved).await];
+    moved.execute(&format!("VACUUM INTO '{}'", copy.location())).await.unwrap();
+
+    pay(&open(&moved.location()).await, &handle).await;
+    assert_ne!(ids[0], ids[1], "a command for the original would free it at a copy");
+    assert!(Operator::open(&moved.location()).await.unwrap().has_gaps().await.unwrap());
+    assert_eq!(refusal(&open(&copy.location()).await, &handle).await, Status::WrongLedger);
+}
