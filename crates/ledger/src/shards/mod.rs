@@ -25,7 +25,7 @@ use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::memo::Memo;
 use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
-use crate::witness::Keeper;
+use crate::witness::{Keeper, check_in_use};
 use crate::{Error, Options, Start};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
@@ -60,6 +60,9 @@ impl From<Error> for Halt {
 
 impl Shards {
     pub(crate) async fn open(location: &str, options: Options, start: &Start) -> Result<Self, Error> {
+        if start.elder.as_ref().is_some_and(Vec::is_empty) {
+            check_in_use(location).await?;
+        }
         let drive = async |(shard, location)| {
             let keeper = Keeper::new(location, shard, start.witnesses.clone(), start.elder.as_deref())?;
             Driver::start(Session::for_edge(location)?, keeper, options).await

@@ -40,7 +40,11 @@ impl Keeper {
         let place = store::name(location)?;
         let mut inherited = None;
         if let Some(records) = elder {
-            let all: Vec<Witness> = records.iter().map(|it| record::read(it)).collect::<Result<_, _>>()?;
+            let all: Vec<Witness> = records
+                .iter()
+                .filter(|it| !it.is_empty())
+                .map(|it| record::read(it))
+                .collect::<Result<_, _>>()?;
             inherited = Some(Vec::from_iter(all.into_iter().filter(|witness| witness.shard == shard)));
         }
         let witnesses = Arc::new(Mutex::new(inherited.clone().unwrap_or_default()));
@@ -207,8 +211,13 @@ impl Keeper {
 }
 
 impl Testimony {
+    /// With no witness it is one empty record, since an edge of 0.4.0 is known by giving none.
     pub(crate) fn records(&self) -> Vec<Vec<u8>> {
-        self.witnesses.lock().iter().map(|witness| record::write(witness).into()).collect()
+        let witnesses = self.witnesses.lock();
+        if witnesses.is_empty() {
+            return vec![Vec::new()];
+        }
+        witnesses.iter().map(|witness| record::write(witness).into()).collect()
     }
 
     /// Whether an edge had found a loss at `shard`, and no command has been run since.

@@ -20,6 +20,7 @@ on_new_stores!(
     an_announced_restore_raises_no_alarm_on_a_machine_that_was_off,
     an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
     an_heir_refuses_another_ledger,
+    an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on,
     a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off,
     restarts_siblings_and_heirs_raise_no_alarm,
     a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm,
@@ -241,6 +242,19 @@ async fn an_heir_refuses_a_store_that_is_behind_and_declares_nothing(store: fn()
     assert!(operator.lost_shards().await.unwrap().is_empty());
     operator.change_identity().await.unwrap();
     until_status(&heir, &attempt("any"), Status::MayBeLost).await;
+}
+
+async fn an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    machine.pay(&location, "early").await;
+    let start = Start { elder: Some(Vec::new()), ..Start::default() };
+    assert!(matches!(Ledger::open_with(&location, options(), &start).await, Err(Error::Refuted(_))));
+
+    let unready = Simulated::new(1);
+    let with_no_ledger = Ledger::open(&unready.location(), options()).await.unwrap();
+    let _elder = machine.take_over(&with_no_ledger, &location).await;
+    pay(&machine.start_after(start.elder, &location).await, &attempt("new")).await;
 }
 
 async fn an_heir_refuses_another_ledger(store: fn() -> Store) {
