@@ -310,6 +310,25 @@ def test_rebinding_with_a_server_that_challenges_once(stage: Stage) -> None:
     assert_moved(stage, 2)
 
 
+@between([], ["aioquic"])
+@pytest.mark.xfail(reason="known bug F1291")
+def test_rebinding_when_a_servers_only_challenge_is_lost(stage: Stage) -> None:
+    """The address is never proven, so a download would crawl at the amplification limit."""
+    wire = stage.serve(KEEPS_ASKING[1:], "--challenge-once")
+    rebind = after(20, lambda: wire.rebind("127.0.0.2"))
+    lost: list[Datagram] = []
+
+    def meddle(datagram: Datagram) -> None:
+        rebind(datagram)
+        if not lost and not datagram.up and datagram.seen_as[0] == "127.0.0.2":
+            datagram.lost = True
+            lost.append(datagram)
+
+    wire.meddle, wire.loss = meddle, 0
+    stage.fetch()
+    assert_moved(stage, 2)
+
+
 @between(["chromium"], [])
 def test_rebinding_with_a_client_that_may_move_too(stage: Stage) -> None:
     wire = stage.serve(KEEPS_ASKING)
