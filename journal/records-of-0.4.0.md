@@ -18,7 +18,7 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J58 | A case in which 3,000 keys expire on PostgreSQL | Each takes 1,004 bytes, and 35 once the table is rewritten (F1280). |
 | J64 | Not tried again | It was [fixed as F934](bugs/bug-F934-unread-body-reaches-another-caller.md), and the manual's warning is gone. |
 | J67 | A stock client's download through outages of 2 to 9 s | It loses up to 4.6 s beyond the outage (F1284). |
-| J68 | Not tried anew | A test of take-overs already demands that an idle phone dials (F1285). |
+| J68 | An idle phone through a take-over | It dials (F1285). |
 | J69 | A small unmarked response among 60 large ones, with a path like theirs and unlike | It does not show: the small one came first, in 142 to 161 ms. A test now holds that. |
 | J103 | A case that kills an edge as it dials its backend | The payment is in doubt (F1273). Ejection by chance was not tried. |
 | J106 | 200 TLS connections with no request, at a small edge | A new one is refused (F1283). The closing of idle phones was not tried. |
@@ -33,8 +33,8 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J94 | Not tried | CI runs the open bugs' cases again, and some are steady. The phone builds and the installs are still only in `.ci/release`. |
 | J95 | The drill's excuse for a write on a dead connection is gone | One small drill of 13,703 requests broke no promise, and missed some aims. The larger ones were not tried, and still start only as many phones as fit. |
 | J98 | `bench/failover.py` times all small requests again, beside the repeatable ones | With 20 phones the p99 of all is infinite, since 10 writes with no key fail. That of the repeatable ones is 0.5 s. |
-| J99 | A phone with no connection dials before its edge is lost, and stays in the test | The limits hold. The bindings' tests still keep TCP from racing, which was not tried. |
-| J100 | Two more tests of rebinding: stock aioquic with no random loss, and a Chromium that may move | Both pass. Stock aioquic under loss was not tried again (F1291). |
-| J101 | Each earlier limit | 7 of 36 loads lose over 5% to a policer or buffer (F1286). An offline phone sends 540 and 948 bytes a second, against 480 and 900 (F1288). The directory meets 20 kB at p95 over four fleets, which its test now demands. The purge's count was not tried. |
+| J99 | A phone with no connection dials before its edge is lost, and stays in the test | The limits held in 90 runs. The bindings' tests still keep TCP from racing, which was not tried. |
+| J100 | Two more tests of rebinding: stock aioquic with no random loss, and a Chromium that may move | Both pass. If stock aioquic's only challenge is lost, it never proves the new address (F1291). |
+| J101 | Each earlier limit | 7 of 36 loads lose over 5% to a policer or buffer (F1286). An offline phone sends 540 and 948 bytes a second, against 480 and 900 (F1288). The directory meets 20 kB at p95 over four fleets, which its test now demands. The purge's count is back, and held in 12 runs. |
 | J108 | The migration under load, 35 times | No payment of 70,000 was left unpaid. The test demands that of today's phones again. Earlier ones may still be refused, since they give up within seconds (F543). |
 | Shedding | The tests of shed bursts and rations, at the default deadline again | The first attempts keep their exact counts, and later ones come one a turn. Under a ration of 25%, about 40 of 100 waiting requests are sent, against a limit of 35 (F1287). |

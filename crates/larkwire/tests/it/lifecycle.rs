@@ -211,3 +211,23 @@ async fn a_short_loss_just_as_a_phone_is_done_holds_up_no_drain() {
         assert!(mended.elapsed() < 5 * SECOND, "{busy_for:?}: {:?}", mended.elapsed());
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known bug F1285")]
+async fn an_idle_phone_sends_no_hello_in_a_take_over() {
+    let identity = Identity::new();
+    let old = Server::builder(identity.server()).workers(2).bind(ANY_PORT).unwrap().serve(echo()).unwrap();
+    let builder = larkwire::Client::builder().edge(old.local_addr()).server_name(NAME).tls(identity.client());
+    let phone = builder.tcp_fallback(false).build().unwrap();
+    phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap();
+
+    let (estate, feeds) = old.offer(2).unwrap();
+    let heir = Server::builder(identity.server()).workers(2).inherit(estate).unwrap().serve(echo()).unwrap();
+    old.retire(feeds, 20 * SECOND);
+    heir.take_charge();
+    for _ in 0..20 {
+        sleep(SECOND).await;
+        assert_eq!(heir.stats().handshakes, 0, "known bug F1285");
+    }
+}

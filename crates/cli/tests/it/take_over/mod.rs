@@ -337,7 +337,7 @@ async fn a_purge_is_answered_only_when_every_edge_has_done_it() {
     let mut purge = pin!(site.curl(&arguments));
     timeout(Duration::from_millis(1500), &mut purge).await.unwrap_err();
     first.signal(Signal::SIGCONT).unwrap();
-    purge.await;
+    assert_eq!(purge.await, "purged 1\n");
     assert_eq!(tile().await, "3");
 }
 
