@@ -219,6 +219,14 @@ impl Account {
         if change != 0 {
             self.buffers.store(bytes, Relaxed);
             self.budget.used.fetch_add(change, Relaxed);
+            self.recount_leaving();
+        }
+    }
+
+    /// What an evicted connection has given back is free already, and must not also count as about to be.
+    fn recount_leaving(&self) {
+        if self.leaving.load(Relaxed) > 0 {
+            self.evict();
         }
     }
 
@@ -251,6 +259,7 @@ impl Drop for Hold {
     fn drop(&mut self) {
         self.account.requests[usize::from(self.interactive)].fetch_sub(self.bytes, Relaxed);
         self.account.budget.used.fetch_sub(self.bytes, Relaxed);
+        self.account.recount_leaving();
     }
 }
 
@@ -313,6 +322,19 @@ mod tests {
         assert!(crowd[199].reserve(REQUEST_BYTES, true).is_some());
         let _interactive: Vec<_> = crowd.iter().map(|account| reserve_all(account, true)).collect();
         assert_eq!(budget.excess(Level::Interactive, 0), 0);
+    }
+
+    #[test]
+    fn what_an_evicted_connection_gives_back_counts_once() {
+        let budget = budget(64 * MIB);
+        let account = budget.open(MIB, Transport::Quic).unwrap();
+        let hold = account.count(MIB, false);
+        account.set_buffers(MIB);
+        account.evict();
+        drop(hold);
+        assert_eq!((budget.used(), budget.leaving()), (2 * MIB, 2 * MIB));
+        account.set_buffers(0);
+        assert_eq!((budget.used(), budget.leaving()), (MIB, MIB));
     }
 
     #[test]

@@ -23,7 +23,8 @@ impl Connection {
         // A peer can cut its data into fragments that take nearly twice their size.
         let data = heads + self.queued + quic.unacked + quic.sent_packets + 2 * quic.unread;
         let tables = self.encoder.memory_bytes() + self.decoder.memory_bytes();
-        data + tables.saturating_sub(USUAL_TABLE_BYTES)
+        // They are hundreds of short blocks, which an allocator rounds up, and which leave holes as they are replaced.
+        data + tables.saturating_sub(USUAL_TABLE_BYTES) * 7 / 4
             + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 

@@ -295,6 +295,7 @@ impl Connection {
                 _ => self.fail(id, code, Failure::unknown(Cause::Connection(error.clone()))),
             }
         }
+        self.encoder.close();
         self.closed = Some(error.clone());
         self.events.push_back(Event::Closed(error));
     }

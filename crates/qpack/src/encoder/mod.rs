@@ -197,6 +197,11 @@ impl Encoder {
         }
     }
 
+    /// Frees its table and all that it has learned, once its connection has closed. Only the counters stay.
+    pub fn close(&mut self) {
+        *self = Self { stats: self.stats, ..Self::new(0) };
+    }
+
     /// About how much heap its table and what it has learned take, while it is in use.
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
