@@ -9,6 +9,7 @@ mod memory;
 mod pauses;
 mod phones;
 mod raw;
+mod resets;
 mod settings;
 mod storms;
 #[expect(dead_code, reason = "it is shared with another suite")]

@@ -86,6 +86,9 @@ pub trait Observer {
     /// Either end has reset the stream.
     fn on_reset(&self, _id: u32) {}
 
+    /// This end has reset a stream, with that error code.
+    fn on_reset_written(&self, _code: u8) {}
+
     /// A frame of any kind has come.
     fn on_frame_read(&self) {}
 
@@ -114,6 +117,10 @@ impl<O: Observer> Observer for Rc<O> {
         O::on_reset(self, id);
     }
 
+    fn on_reset_written(&self, code: u8) {
+        O::on_reset_written(self, code);
+    }
+
     fn on_data_written(&self) {
         O::on_data_written(self);
     }
@@ -140,6 +147,7 @@ pub struct Sections<O> {
     has_passed_head: bool,
     /// The start of the frame header that is being written, and how many bytes come before that.
     written: (Vec<u8>, usize),
+    is_writing_reset: bool,
     credit: Credit,
     /// The size to announce in place of h2's, until that is done.
     unannounced_window: Option<u32>,
@@ -170,6 +178,7 @@ impl<O: Observer> Sections<O> {
     fn new(section_limit: usize, observer: O, credit: Credit, escape: Option<Escape>) -> Self {
         let is_client = escape.is_none();
         Self {
+            is_writing_reset: false,
             section_limit,
             observer,
             escape,
@@ -376,6 +385,10 @@ impl<O: Observer> Rewrite for Sections<O> {
         let (header, skip) = &mut self.written;
         while !bytes.is_empty() {
             let skipped = bytes.len().min(*skip);
+            // Each code that h2 sends fits the frame's last byte.
+            if skipped == *skip && std::mem::take(&mut self.is_writing_reset) {
+                self.observer.on_reset_written(bytes[skipped - 1]);
+            }
             (*skip, bytes) = (*skip - skipped, &bytes[skipped..]);
             let (part, rest) = bytes.split_at(bytes.len().min(FRAME_HEADER_BYTES - header.len()));
             header.extend_from_slice(part);
@@ -392,6 +405,7 @@ impl<O: Observer> Rewrite for Sections<O> {
             match kind {
                 DATA | HEADERS if flags & END_STREAM != 0 => self.observer.on_end_written(stream_id(stream)),
                 RST_STREAM => {
+                    self.is_writing_reset = true;
                     self.credit.cancel(stream_id(stream));
                     self.observer.on_reset(stream_id(stream));
                 }

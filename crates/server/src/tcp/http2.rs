@@ -42,6 +42,9 @@ const MAX_INTERIM: usize = 8;
 const ABANDONED_TO_RENEW: usize = 1024;
 /// ...and after so many it has not listened.
 const ABANDONED_TO_CLOSE: usize = 4096;
+/// h2 ends a connection, with all that is open on it, after so many [errors](Streams::errors) in its life. So at half
+/// of them the client is asked to use a new one.
+const ERRORS_TO_CLOSE: usize = 1024;
 /// What the task that throws a refused request's body away takes.
 const DISCARD_BYTES: usize = 2048;
 
@@ -58,6 +61,7 @@ where
         // Behind a lost segment, a burst of requests can arrive together with its cancellations, and h2 would end
         // the connection at 20. `Quota` is what limits a client that only cancels.
         .max_pending_accept_reset_streams(STREAMS as usize)
+        .max_local_error_reset_streams(Some(ERRORS_TO_CLOSE))
         .max_header_list_size(section_limit.try_into()?)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .initial_window_size(LARGEST_WINDOW)
@@ -80,9 +84,8 @@ where
         }
         loop {
             let abandoned = streams.abandoned();
-            if !is_announced
-                && (is_draining || abandoned >= ABANDONED_TO_RENEW || idle.as_mut().poll(cx).is_ready())
-            {
+            let is_worn = abandoned >= ABANDONED_TO_RENEW || streams.errors() >= ERRORS_TO_CLOSE / 2;
+            if !is_announced && (is_draining || is_worn || idle.as_mut().poll(cx).is_ready()) {
                 is_announced = true;
                 connection.graceful_shutdown();
             }

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
+use h2::Reason;
 use larkwire_runtime::http2::sections::Observer;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -30,6 +31,7 @@ pub(super) struct Streams {
     is_unclaimed: Cell<bool>,
     most_open: Cell<usize>,
     abandoned: Cell<usize>,
+    errors: Cell<usize>,
     charged: Cell<usize>,
     data_frames: Cell<u64>,
 }
@@ -41,9 +43,21 @@ struct Open {
 
 impl Streams {
     pub(super) fn new(account: Arc<Account>) -> Self {
-        let (open, uploads, newest, is_unclaimed, most_open, abandoned, data_frames) = Default::default();
+        let (open, uploads, newest, is_unclaimed, most_open, abandoned, errors, data_frames) =
+            Default::default();
         let charged = Cell::new(INCLUDED_BYTES);
-        Self { account, open, uploads, newest, is_unclaimed, most_open, abandoned, charged, data_frames }
+        Self {
+            account,
+            open,
+            uploads,
+            newest,
+            is_unclaimed,
+            most_open,
+            abandoned,
+            errors,
+            charged,
+            data_frames,
+        }
     }
 
     /// h2 has handed over a request. The receiver ends once the stream's last frame has left h2, or it is reset.
@@ -73,6 +87,11 @@ impl Streams {
     /// How many streams h2 may have kept after their end.
     pub(super) fn abandoned(&self) -> usize {
         self.abandoned.get()
+    }
+
+    /// How many resets h2 has sent of its own accord, as for a malformed request or for data that a tunnel held up.
+    pub(super) fn errors(&self) -> usize {
+        self.errors.get()
     }
 
     /// It grows while any response moves.
@@ -120,6 +139,12 @@ impl Observer for Streams {
     fn on_reset(&self, id: u32) {
         if self.open.borrow_mut().remove(&id).is_some_and(|open| open.is_answered) {
             self.abandon();
+        }
+    }
+
+    fn on_reset_written(&self, code: u8) {
+        if ![Reason::NO_ERROR, Reason::CANCEL, Reason::INTERNAL_ERROR].contains(&u32::from(code).into()) {
+            self.errors.set(self.errors.get() + 1);
         }
     }
 
