@@ -5,6 +5,7 @@
 
 mod assembler;
 mod control;
+mod crumbs;
 mod event;
 mod memory;
 mod receive;
