@@ -206,6 +206,11 @@ impl PeerIds {
         self.spare.first().map(|spare| spare.id)
     }
 
+    /// Whether one spare is left, and the peer may not know that others have been spent.
+    pub(crate) fn is_running_out(&self) -> bool {
+        self.spare.len() == 1 && !self.retiring.is_empty()
+    }
+
     pub(crate) fn has_had_a_spare(&self) -> bool {
         self.sequence.max(self.discarded) > 0 || !self.spare.is_empty()
     }

@@ -16,6 +16,7 @@ use http::header::CONTENT_LENGTH;
 use http::uri::{InvalidUri, PathAndQuery, Scheme};
 use http::{HeaderMap, Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
+use larkwire::net::unacknowledged;
 use larkwire::semantics;
 use larkwire::server::http2_credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use larkwire::server::{
@@ -30,7 +31,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
 use super::pulse::{Ear, Patient, Pulse};
-use super::transport::{Io, SendError, Uploaded, unacknowledged};
+use super::transport::{Io, SendError, Uploaded};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;

@@ -1,7 +1,6 @@
 //! What connections of both protocols have in common.
 
 use std::io;
-use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -103,15 +102,6 @@ impl<Proof> SendError<Proof> {
             Self::Failed(error) => SendError::Failed(error),
         }
     }
-}
-
-/// How much of what was written the peer's TCP has yet to take (`SIOCOUTQ` in tcp(7)).
-#[expect(unsafe_code, reason = "no library offers this ioctl")]
-pub(super) fn unacknowledged(tcp: &impl AsRawFd) -> usize {
-    nix::ioctl_read_bad!(output_queue, nix::libc::TIOCOUTQ, nix::libc::c_int);
-    let mut bytes = 0;
-    // SAFETY: whatever the descriptor is, the call writes at most one `int`.
-    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.map_or(0, |_| bytes as usize)
 }
 
 /// How much of a response to read now.

@@ -152,7 +152,6 @@ async fn an_apps_silence_limit_holds_in_a_second_outage_too() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug F1115")]
 async fn a_write_over_tcp_that_a_new_network_has_cut_off_ends_long_before_its_deadline() {
     let world = World::new(1, slowly).on_both_wires();
     let phone = world.phone();
@@ -164,5 +163,39 @@ async fn a_write_over_tcp_that_a_new_network_has_cut_off_ends_long_before_its_de
     phone.client.network_changed();
     let changed = Instant::now();
     assert_eq!(write.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
-    assert!((10..15).contains(&changed.elapsed().as_secs()), "known bug F1115: {:?}", changed.elapsed());
+    assert!((10..15).contains(&changed.elapsed().as_secs()), "{:?}", changed.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_over_tcp_outlasts_a_tunnel_that_the_app_reports() {
+    for warning_ms in [0, 700] {
+        let world = World::new(1, slowly).on_both_wires();
+        let phone = world.phone();
+        phone.radio.set_firewall(Some(|_| false));
+        phone.client.connect().await.unwrap();
+        let write = phone.fetch(unkeyed_post());
+        pass(200).await;
+        phone.client.network_changed();
+        // With a warning, this connects before the tunnel.
+        let client = phone.client.clone();
+        tokio::spawn(async move { client.connect().await });
+        pass(warning_ms).await;
+        phone.radio.set_in_tunnel(true);
+        pass(40_000).await;
+        phone.radio.set_in_tunnel(false);
+        assert_eq!(write.await.unwrap().unwrap(), "ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_tiles_of_a_burst_that_outlasts_their_limits_arrive() {
+    // The second burst does not fit the edge's buffer.
+    for (tiles, bytes, down_kbit) in [(60, 50_000, 240), (200, 40_000, 400), (300, 4000, 64)] {
+        let mut world = World::new(1, move |_, _| std::future::ready(Response::new(vec![7; bytes].into())));
+        world.link.rates.down_kbit = down_kbit;
+        let phone = world.connected_phone().await;
+        let ended = join_all((0..tiles).map(|_| phone.fetch(get()))).await;
+        let whole = ended.iter().filter(|tile| matches!(tile, Ok(Ok(body)) if body.len() == bytes));
+        assert_eq!(whole.count(), tiles);
+    }
 }

@@ -26,7 +26,7 @@ use super::overload::{self, Overload};
 use super::repeat::Hop;
 use super::rest::{Proof, Usage};
 use super::tcp::{FirstDial, Tcp};
-use crate::connection::EarlyRequest;
+use crate::connection::{EarlyRequest, LastId};
 use crate::directory::Edition;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts, relays};
 
@@ -441,8 +441,8 @@ impl Link {
     }
 
     /// Moves a QUIC connection to a new socket. If none can be had, the old one is the best there is.
-    pub(super) fn rebind(&self) {
-        self.quic().inspect(|connection| _ = connection.rebind());
+    pub(super) fn rebind(&self, last_id: LastId) {
+        self.quic().inspect(|connection| _ = connection.rebind_with(last_id));
     }
 
     /// Whether an answer is overdue by more than loss usually explains.

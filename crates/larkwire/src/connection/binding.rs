@@ -3,6 +3,8 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 use std::time::Instant;
 
@@ -10,6 +12,7 @@ use futures_util::task::AtomicWaker;
 use larkwire_h3::quic::Quic;
 
 use super::options::{ConnectOptions, DialOn};
+use super::scout::Scout;
 use crate::driver::{Driver, Session};
 use crate::net::{Network, Socket};
 use crate::networks::{Networks, Sockets};
@@ -25,6 +28,16 @@ pub(super) struct Binding {
     sockets: Option<Sockets>,
     /// Those of `sockets` that QUIC has been told of.
     labels: Vec<IpAddr>,
+    /// While the driver has a [`Scout`], whether that has been answered.
+    scouting: Option<Arc<AtomicBool>>,
+}
+
+/// What a move does if it would take the connection's last spare ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LastId {
+    Spend,
+    /// It waits until the server is in reach.
+    Keep,
 }
 
 /// The labels of a new connection's sockets, and the one that it dials from.
@@ -53,6 +66,7 @@ impl Binding {
             networks,
             sockets: None,
             labels: Vec::new(),
+            scouting: None,
         };
         if options.dial_on == DialOn::Preferred && binding.networks.usable().is_empty() {
             return Ok((binding, options.network.open(remote)?, Departure(None)));
@@ -68,15 +82,39 @@ impl Binding {
     pub(super) fn follow(&mut self, cx: &Context<'_>, driver: &mut Driver, session: &Session) {
         self.waker.register(cx.waker());
         let version = self.networks.version();
-        if version == self.version || !follows_moves(session) {
-            return;
+        if version != self.version && follows_moves(session) {
+            self.version = version;
+            let stays = match &self.sockets {
+                Some(sockets) => sockets.keeps_a_network(),
+                None => self.networks.usable().is_empty(),
+            };
+            if self.scouting.is_some() || (!stays && should_scout(session)) {
+                self.scout(driver, session);
+            } else {
+                self.refresh(driver, session);
+            }
         }
-        self.version = version;
-        self.refresh(driver, session);
+        if self.scouting.as_ref().is_some_and(|is_answered| is_answered.swap(false, Relaxed))
+            && let Ok(plain) = self.system.open(self.remote)
+        {
+            self.rebind(plain, LastId::Spend, driver, session);
+        }
     }
 
     /// Moves to new sockets. `plain` is one that the system has chosen a network for.
-    pub(super) fn rebind(&mut self, plain: Box<dyn Socket>, driver: &mut Driver, session: &Session) {
+    pub(super) fn rebind(
+        &mut self,
+        plain: Box<dyn Socket>,
+        last_id: LastId,
+        driver: &mut Driver,
+        session: &Session,
+    ) {
+        if last_id == LastId::Keep && (self.scouting.is_some() || should_scout(session)) {
+            return self.scout(driver, session);
+        }
+        if self.scouting.take().is_some() {
+            ping(session);
+        }
         self.refresh(driver, session);
         match &self.sockets {
             None => driver.replace_socket(plain),
@@ -85,6 +123,12 @@ impl Binding {
             Some(sockets) => sockets.reopen(),
         }
         session.update(|state, now| state.h3.network_changed(now));
+    }
+
+    fn scout(&mut self, driver: &mut Driver, session: &Session) {
+        let sockets = Sockets::new(self.remote, self.networks.clone(), self.system.clone());
+        driver.replace_socket(Box::new(Scout::new(sockets, self.scouting.insert(Arc::default()).clone())));
+        ping(session);
     }
 
     fn refresh(&mut self, driver: &mut Driver, session: &Session) {
@@ -111,6 +155,16 @@ impl Binding {
 pub(super) fn follows_moves(session: &Session) -> bool {
     let state = session.lock();
     state.h3.quic().is_confirmed() || state.h3.quic().can_escape()
+}
+
+/// Only Larkwire answers probes.
+fn should_scout(session: &Session) -> bool {
+    let state = session.lock();
+    state.h3.quic().has_one_move_left() && state.h3.quic().peer_is_larkwire()
+}
+
+fn ping(session: &Session) {
+    session.update(|state, _| state.h3.quic_mut().ping());
 }
 
 fn would_survive_a_move(quic: &Quic) -> bool {

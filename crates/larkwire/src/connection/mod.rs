@@ -5,6 +5,7 @@ mod early;
 mod options;
 mod race;
 mod request;
+mod scout;
 mod task;
 mod uploads;
 mod waiting;
@@ -18,6 +19,7 @@ use http::request::Parts;
 use http::{Request, Response};
 use larkwire_h3::{Stats, Timeouts};
 
+pub(crate) use self::binding::LastId;
 pub(crate) use self::early::{EarlyConnection, EarlyRequest};
 pub use self::options::ConnectOptions;
 pub(crate) use self::race::race;
@@ -242,7 +244,11 @@ impl Connection {
 
     /// Moves to a new socket, as after a change of network. Open requests carry on.
     pub fn rebind(&self) -> io::Result<()> {
-        self.0.rebind()
+        self.rebind_with(LastId::Spend)
+    }
+
+    pub(crate) fn rebind_with(&self, last_id: LastId) -> io::Result<()> {
+        self.0.rebind(last_id)
     }
 
     /// Sends a packet that the server must answer.

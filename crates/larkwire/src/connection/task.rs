@@ -13,7 +13,7 @@ use larkwire_h3::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalI
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::binding::Binding;
+use super::binding::{Binding, LastId};
 use super::options::ConnectOptions;
 use super::uploads::Uploads;
 use super::waiting::Waiting;
@@ -44,7 +44,7 @@ pub(super) struct Control {
     pub(super) uploads: Uploads,
     /// Absent if the app keeps its tickets itself.
     pub(super) resumption: Option<Arc<Resumption>>,
-    next_socket: Mutex<Option<Box<dyn Socket>>>,
+    next_socket: Mutex<Option<(Box<dyn Socket>, LastId)>>,
     abandoned: AtomicBool,
 }
 
@@ -77,10 +77,10 @@ impl Shared {
         Ok(Self { session, control, remote, runtime, network: options.network.clone() })
     }
 
-    pub(super) fn rebind(&self) -> io::Result<()> {
+    pub(super) fn rebind(&self, last_id: LastId) -> io::Result<()> {
         // A platform's "network changed" callback comes on a thread of its own.
         let _runtime = self.runtime.enter();
-        *self.control.next_socket.lock() = Some(self.network.open(self.remote)?);
+        *self.control.next_socket.lock() = Some((self.network.open(self.remote)?, last_id));
         self.session.wake_driver();
         Ok(())
     }
@@ -139,8 +139,8 @@ impl Future for Task {
         let Announcer { session, control } = &*announcer;
         binding.follow(cx, driver, session);
         let next_socket = control.next_socket.lock().take_if(|_| super::binding::follows_moves(session));
-        if let Some(socket) = next_socket {
-            binding.rebind(socket, driver, session);
+        if let Some((socket, last_id)) = next_socket {
+            binding.rebind(socket, last_id, driver, session);
         }
         let now = driver::now();
         driver.begin(cx, now);

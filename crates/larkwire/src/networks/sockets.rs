@@ -57,10 +57,7 @@ impl Sockets {
     /// Keeps or opens a socket on each of the first usable networks that give one, and returns their labels.
     pub(crate) fn refresh(&self, on_left_out: impl Fn(&io::Error)) -> io::Result<Vec<IpAddr>> {
         let ports = &mut *self.0.lock();
-        let mut wanted = ports.networks.usable();
-        if wanted.is_empty() {
-            wanted.push(ports.system.clone());
-        }
+        let wanted = ports.wanted();
         let mut old = std::mem::take(&mut ports.open);
         let mut failure = None;
         for network in wanted {
@@ -86,6 +83,18 @@ impl Sockets {
         }
     }
 
+    /// An ID that a probe's answer can be addressed to, and that nobody can guess.
+    pub(crate) fn draw_probe_id(&self) -> [u8; 8] {
+        let start = self.tag().unwrap_or_else(rand::random);
+        (u64::from(start) << 32 | u64::from(rand::random::<u32>())).to_be_bytes()
+    }
+
+    /// Whether any of them is on a network that is still usable.
+    pub(crate) fn keeps_a_network(&self) -> bool {
+        let ports = self.0.lock();
+        ports.wanted().iter().any(|network| ports.open.iter().any(|port| port.network.name == network.name))
+    }
+
     /// Replaces each socket with a new one on the same network. If none can be had, the old one is the best there is.
     pub(crate) fn reopen(&self) {
         let ports = &mut *self.0.lock();
@@ -98,6 +107,11 @@ impl Sockets {
 }
 
 impl Ports {
+    fn wanted(&self) -> Vec<DeviceNetwork> {
+        let usable = self.networks.usable();
+        if usable.is_empty() { vec![self.system.clone()] } else { usable }
+    }
+
     fn open_port(&mut self, network: DeviceNetwork) -> io::Result<Port> {
         let socket = network.sockets.open(self.remote).map_err(|error| {
             let name = &network.name;
@@ -168,6 +182,10 @@ impl Socket for Sockets {
 
     fn max_segments(&self) -> NonZeroUsize {
         self.0.lock().open.iter().map(|port| port.socket.max_segments()).min().unwrap_or(NonZeroUsize::MIN)
+    }
+
+    fn report_refusals(&self) {
+        self.0.lock().open.iter().for_each(|port| port.socket.report_refusals());
     }
 
     fn tag(&self) -> Option<u32> {

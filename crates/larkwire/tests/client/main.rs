@@ -2,6 +2,8 @@
 //! on emulated links, in `crates/lab/tests/client`.
 
 mod authority;
+#[cfg(target_os = "linux")]
+mod evidence;
 mod http2;
 mod other_servers;
 mod oversight;

@@ -57,6 +57,11 @@ impl Quic {
         self.is_confirmed() && self.peer.allows_migration && self.path.peer_ids.next().is_some()
     }
 
+    /// Whether a client has made moves that the server has not answered, and has an ID for only one more.
+    pub fn has_one_move_left(&self) -> bool {
+        self.can_move() && self.path.peer_ids.is_running_out()
+    }
+
     /// Takes in the peer's newest packet that does more than probe.
     #[inline]
     pub(super) fn follow_peer(&mut self, datagram: Datagram, addressed_as: LocalId) {

@@ -1,11 +1,14 @@
 //! Where packets go: real UDP and TCP by default, or whatever a test or an emulator puts in its place.
 
 #[cfg(any(target_os = "android", target_os = "linux"))]
+mod icmp;
+#[cfg(any(target_os = "android", target_os = "linux"))]
 #[doc(hidden)]
 pub mod retransmissions;
 mod tcp;
 mod udp;
 
+use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Debug;
 use std::io;
@@ -19,6 +22,8 @@ use larkwire_h3::quic;
 pub use noq_udp::{EcnCodepoint, Transmit};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+#[doc(hidden)]
+pub use self::tcp::unacknowledged;
 pub use self::udp::{Udp, UdpSocket};
 
 /// Opens the sockets of a client.
@@ -33,7 +38,7 @@ pub trait Network: Debug + Send + Sync + 'static {
 }
 
 /// A TCP connection, or what stands in for one.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Stream for T {}
 
@@ -67,6 +72,9 @@ pub trait Socket: Send + 'static {
     fn max_segments(&self) -> NonZeroUsize {
         NonZeroUsize::MIN
     }
+
+    /// Asks that a send fail with [`io::ErrorKind::ConnectionRefused`] if an earlier datagram has met a closed port.
+    fn report_refusals(&self) {}
 
     /// A number to put in every connection ID that the client issues, so that many clients can share one
     /// real socket and be told apart by [`tag_of`].

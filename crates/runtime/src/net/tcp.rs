@@ -21,3 +21,20 @@ pub(super) async fn connect(remote: SocketAddr) -> io::Result<TcpStream> {
     }
     Ok(stream)
 }
+
+/// How much of what was written the peer's TCP has yet to take (`SIOCOUTQ` in tcp(7)). For UDP, the memory of what
+/// has yet to leave the device.
+#[expect(unsafe_code, reason = "no library offers this ioctl")]
+#[cfg(any(target_os = "android", target_os = "linux"))]
+pub fn unacknowledged(tcp: &impl std::os::fd::AsRawFd) -> usize {
+    nix::ioctl_read_bad!(output_queue, nix::libc::TIOCOUTQ, nix::libc::c_int);
+    let mut bytes = 0;
+    // SAFETY: whatever the descriptor is, the call writes at most one `int`.
+    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.map_or(0, |_| bytes as usize)
+}
+
+/// Other systems are not asked.
+#[cfg(not(any(target_os = "android", target_os = "linux")))]
+pub fn unacknowledged<T>(_: &T) -> usize {
+    0
+}

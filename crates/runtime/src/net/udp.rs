@@ -13,6 +13,8 @@ use super::{Datagram, Network, Origin, Socket, Transmit};
 
 /// The most that one receive can return, when the kernel joins datagrams.
 const SLOT_BYTES: usize = 1 << 16;
+/// About two hellos, as the kernel counts them.
+const MOST_UNSENT_HELLO_BYTES: usize = 6000;
 
 thread_local! {
     /// One buffer serves all of a thread's sockets. Pages that no datagram reaches stay unmapped.
@@ -28,6 +30,7 @@ pub struct Udp;
 pub struct UdpSocket {
     io: tokio::net::UdpSocket,
     state: UdpSocketState,
+    has_received: bool,
 }
 
 impl Network for Udp {
@@ -41,7 +44,7 @@ impl UdpSocket {
     /// Registers a bound socket with the current tokio runtime.
     pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Self { io: tokio::net::UdpSocket::from_std(socket)?, state })
+        Ok(Self { io: tokio::net::UdpSocket::from_std(socket)?, state, has_received: false })
     }
 
     /// The address that it is bound to.
@@ -93,12 +96,20 @@ impl Socket for UdpSocket {
                 Err(io::ErrorKind::WouldBlock.into())
             });
             if any {
+                self.has_received = true;
                 return Poll::Ready(Ok(()));
             }
         }
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
+        // A hello that has yet to leave the device is not lost. More copies would only hold up TCP's dial behind them.
+        if !self.has_received
+            && is_initial(transmit.contents)
+            && super::unacknowledged(&self.io) > MOST_UNSENT_HELLO_BYTES
+        {
+            return Poll::Ready(Ok(()));
+        }
         let send = || self.state.try_send((&self.io).into(), transmit);
         // tokio takes a new socket for full until its reactor has turned, so the system is asked first.
         let mut result = send();
@@ -106,10 +117,24 @@ impl Socket for UdpSocket {
             ready!(self.io.poll_send_ready(cx))?;
             result = self.io.try_io(Interest::WRITABLE, send);
         }
+        #[cfg(any(target_os = "android", target_os = "linux"))]
+        if result.is_err() {
+            super::icmp::discard_reports(&self.io);
+        }
         Poll::Ready(result)
+    }
+
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    fn report_refusals(&self) {
+        super::icmp::ask_for_reports(&self.io);
     }
 
     fn max_segments(&self) -> NonZeroUsize {
         self.state.max_gso_segments()
     }
+}
+
+/// RFC 9000 section 17.2.2.
+fn is_initial(packet: &[u8]) -> bool {
+    matches!(packet, [first, 0, 0, 0, 1, ..] if first & 0xb0 == 0x80)
 }

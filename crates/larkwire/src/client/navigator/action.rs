@@ -6,6 +6,7 @@ use super::Way;
 use super::edges::Target;
 use super::network::NetworkId;
 use crate::client::host::Host;
+use crate::connection::LastId;
 use crate::directory::Question;
 
 /// A dial, and the connection that it brings. None is used twice.
@@ -55,8 +56,10 @@ pub(in crate::client) enum Action {
     /// Ask a link for an excerpt of the directory.
     Ask(LinkId, Question),
     Ping(LinkId),
+    /// Have its edge answer once, over TCP too, though no request is open.
+    AskForProof(LinkId),
     /// Move a QUIC link to a new socket.
-    Rebind(LinkId),
+    Rebind(LinkId, LastId),
     /// Find out how fast a TCP link would carry what `beside` is carrying.
     Measure {
         link: LinkId,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use super::action::{Action, LinkId, Transport};
 use super::board::Board;
 use super::suspicion::PING_INTERVAL;
+use crate::connection::LastId;
 
 /// The device is offline once nothing has answered for this long, and for longer than the link's stalls.
 pub(super) const OFFLINE_AFTER: Duration = Duration::from_secs(2);
@@ -85,6 +86,13 @@ impl Parting {
         board.now >= quiet_since + OFFLINE_AFTER
     }
 
+    /// Whether it is a silent TCP link of an earlier network. Only another link can tell a new address from a tunnel.
+    pub(super) fn needs_a_witness(&self, board: &Board) -> bool {
+        board.transport(self.link) == Transport::Tcp
+            && !board.is_on_this_network(self.link)
+            && self.silence.as_ref().is_some_and(|silence| !silence.has_failed)
+    }
+
     /// The link's edge has answered another socket.
     pub(super) fn on_edge_alive(&mut self, board: &mut Board) {
         if std::mem::take(&mut self.may_be_cut) {
@@ -108,8 +116,21 @@ impl Parting {
         if self.silence.is_none() && vitals.hearing.silent_at().is_some_and(|time| board.is_due(time)) {
             board.abandon(link);
             self.silence = Some(Silence::new(board, link, false));
+            if let Some(main) = main
+                && self.needs_a_witness(board)
+            {
+                board.act(Action::AskForProof(main));
+            }
         }
+        let witness = if self.needs_a_witness(board) { main } else { None };
         let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
+        if witness.is_some_and(|witness| board.vitals(witness).hearing.answered_at > silence.began) {
+            *silence = Silence::new(board, link, true);
+        }
+        if board.is_port_closed(link) {
+            board.act(Action::GiveUp(link));
+            return ControlFlow::Break(());
+        }
         let own = board.target(link).address;
         for echo in &board.news.echoes {
             *(if echo.edge == own {
@@ -188,7 +209,7 @@ impl Silence {
                 && !self.is_rebound
                 && vitals.hearing.silent_for(now) >= vitals.hearing.beyond_stalls(REBIND_AFTER)
             {
-                board.act(Action::Rebind(link));
+                board.act(Action::Rebind(link, LastId::Spend));
                 self.is_rebound = true;
             }
             board.act(Action::Ping(link));

@@ -80,7 +80,7 @@ impl Liveness {
         self.state.lock().answered_sent_at
     }
 
-    fn on_life(&self) {
+    pub(super) fn on_life(&self) {
         let mut state = self.state.lock();
         state.heard_at = Some(Instant::now());
         state.quiet_since = state.heard_at;

@@ -1,5 +1,6 @@
 //! The fallback for networks that block UDP: HTTP/2 or HTTP/1.1 over TLS, with the limits and outcomes of HTTP/3.
 
+mod backlog;
 mod errors;
 mod flushes;
 mod framing;
@@ -27,6 +28,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
+use self::backlog::Backlog;
 use self::errors::unsent;
 use self::hesitant::Hesitant;
 use self::http1::Http1;
@@ -230,7 +232,7 @@ impl Tcp {
 impl Dialer {
     async fn dial(&self, first: Option<FirstDial>) -> Result<Stream, Error> {
         let dial = async {
-            let mut stream = self.network.connect(self.address).await?;
+            let mut stream = Backlog::watch(self.network.connect(self.address).await?, &self.liveness);
             if let Some(FirstDial { on_reach, follows_a_silence }) = first {
                 _ = on_reach.send(());
                 if follows_a_silence {
