@@ -18,6 +18,6 @@ The case still grew by 67 MiB. Three things were left out:
 
 - A connection that was closed for its memory kept its encoder until it had drained, while the budget took that memory for free. It now drops it at once.
 - What such a connection gave back counted both as free and as about to be.
-- The allocator's rounding and holes. With only the first two mended the case grew by 72 MiB, so this was the main cause. Tables beyond the usual are now charged at 7/4 of their size.
+- The allocator's rounding and holes. With only the first two mended the case grew by 72 MiB, so this was the main cause. Tables beyond the usual are now charged at 7/4 of their size, and it grows by 58.
 
 **Tests.** `header_memory::a_closed_connection_keeps_nothing_that_its_encoder_learned` and `memory::tests::what_an_evicted_connection_gives_back_counts_once`.

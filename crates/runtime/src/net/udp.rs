@@ -30,7 +30,8 @@ pub struct Udp;
 pub struct UdpSocket {
     io: tokio::net::UdpSocket,
     state: UdpSocketState,
-    has_received: bool,
+    /// How much may be unsent ahead of a hello. `None` once anything has been received.
+    room_for_hellos: Option<usize>,
 }
 
 impl Network for Udp {
@@ -44,12 +45,27 @@ impl UdpSocket {
     /// Registers a bound socket with the current tokio runtime.
     pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Self { io: tokio::net::UdpSocket::from_std(socket)?, state, has_received: false })
+        Ok(Self {
+            io: tokio::net::UdpSocket::from_std(socket)?,
+            state,
+            room_for_hellos: Some(MOST_UNSENT_HELLO_BYTES),
+        })
     }
 
     /// The address that it is bound to.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.io.local_addr()
+    }
+
+    /// A hello that has yet to leave the device is not lost, and copies would only hold up TCP's dial behind them. Once
+    /// they have piled up, the link is known to be slow, and each must have left before the next.
+    fn is_surplus_hello(&mut self, packet: &[u8]) -> bool {
+        let Some(room) = &mut self.room_for_hellos else { return false };
+        let is_surplus = is_initial(packet) && super::unacknowledged(&self.io) > *room;
+        if is_surplus {
+            *room = 0;
+        }
+        is_surplus
     }
 
     /// Takes one batch from the kernel, and says how many slots it filled.
@@ -96,18 +112,14 @@ impl Socket for UdpSocket {
                 Err(io::ErrorKind::WouldBlock.into())
             });
             if any {
-                self.has_received = true;
+                self.room_for_hellos = None;
                 return Poll::Ready(Ok(()));
             }
         }
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        // A hello that has yet to leave the device is not lost. More copies would only hold up TCP's dial behind them.
-        if !self.has_received
-            && is_initial(transmit.contents)
-            && super::unacknowledged(&self.io) > MOST_UNSENT_HELLO_BYTES
-        {
+        if self.is_surplus_hello(transmit.contents) {
             return Poll::Ready(Ok(()));
         }
         let send = || self.state.try_send((&self.io).into(), transmit);
