@@ -14,7 +14,6 @@ use super::board::{Board, Stage};
 use super::echo::Echo;
 use super::edges::{Lookup, LookupFailure, Target};
 use super::event::DialFailure;
-use super::parting::OFFLINE_AFTER;
 use crate::client::backoff::doubled;
 use crate::client::host::Host;
 use crate::probe::Load;
@@ -54,6 +53,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_THRIFT: u32 = 75;
 /// A host refuses about one packet a second. In step with the pings, that might never be a probe.
 const OFFBEAT_PROBE_INTERVAL: Duration = Duration::from_millis(215);
+const OFFBEAT_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a request's usual deadline. After that it is no tunnel, and a fleet must not swamp its edges.
 const LONG_OUTAGE: Duration = Duration::from_secs(80);
 /// What every wait then becomes.
@@ -363,7 +363,7 @@ impl Search {
         let is_hasty = self.probe_rounds < hasty_rounds && self.is_late && !self.is_cautious;
         let interval = if self.is_beside_pings {
             let age = board.now - self.began;
-            let least = if age < OFFLINE_AFTER { PROBE_INTERVAL } else { OFFBEAT_PROBE_INTERVAL };
+            let least = if age < OFFBEAT_AFTER { PROBE_INTERVAL } else { OFFBEAT_PROBE_INTERVAL };
             least.max(age / PROBE_THRIFT)
         } else {
             PROBE_INTERVAL
