@@ -1,6 +1,7 @@
 //! How a service has what it holds for a request counted against that request's connection.
 
 use std::hash::{Hash, Hasher};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use larkwire_h3::{Profile, StreamId};
@@ -55,6 +56,11 @@ impl Allowance {
     /// The connection that it is charged to.
     pub fn connection(&self) -> ConnectionKey {
         ConnectionKey(Arc::downgrade(&self.account))
+    }
+
+    /// Whether the server has closed the connection under its requests, at the end of a drain or for its memory.
+    pub fn is_cut_off(&self) -> bool {
+        self.account.is_cut_off.load(Relaxed)
     }
 
     /// How many more bytes of the response the connection would take now. A service that reads no more than

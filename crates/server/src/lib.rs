@@ -172,6 +172,8 @@ impl Server {
         self.common.estate.lock().tcp.clear();
         self.common.serving.close();
         if tokio::time::timeout(grace, self.common.serving.wait()).await.is_err() {
+            // A TCP connection may see the token before its worker does.
+            self.workers.iter().for_each(|resources| resources.roster.close_all());
             self.common.closing.cancel();
             self.common.serving.wait().await;
         }

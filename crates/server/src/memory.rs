@@ -11,8 +11,8 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use larkwire_h3::Connection;
@@ -74,6 +74,8 @@ pub(super) struct Account {
     leaving: AtomicUsize,
     /// The [`Hold`]s of bulk requests, and of interactive ones.
     requests: [AtomicUsize; 2],
+    /// The server has closed the connection without waiting for its requests.
+    pub(super) is_cut_off: AtomicBool,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -111,6 +113,7 @@ impl MemoryBudget {
                 buffers: 0.into(),
                 leaving: 0.into(),
                 requests: Default::default(),
+                is_cut_off: false.into(),
             })
         })
     }
@@ -208,8 +211,23 @@ impl Account {
             + self.requests.iter().map(|it| it.load(Relaxed)).sum::<usize>()
     }
 
+    /// These connections are being closed, since they have outlasted a drain's grace.
+    pub(super) fn cut_off<'a>(accounts: impl Iterator<Item = &'a Self>) {
+        let mut connections = 0;
+        for account in accounts {
+            let is_busy = account.requests.iter().any(|bytes| bytes.load(Relaxed) > 0);
+            if !account.is_cut_off.swap(true, Relaxed) && is_busy {
+                connections += 1;
+            }
+        }
+        if connections > 0 {
+            tracing::warn!(connections, "the drain's time is up, so open requests are cut");
+        }
+    }
+
     /// The connection is being closed for its memory.
     pub(super) fn evict(&self) {
+        self.is_cut_off.store(true, Relaxed);
         let bytes = self.bytes();
         self.budget.leaving.fetch_add(bytes.wrapping_sub(self.leaving.swap(bytes, Relaxed)), Relaxed);
     }

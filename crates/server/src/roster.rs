@@ -45,7 +45,9 @@ impl Roster {
     }
 
     pub(super) fn close_all(&self) {
-        self.0.lock().values().for_each(|member| member.closing.cancel());
+        let members = self.0.lock();
+        Account::cut_off(members.values().map(|member| &*member.account));
+        members.values().for_each(|member| member.closing.cancel());
     }
 
     pub(super) fn is_empty(&self) -> bool {

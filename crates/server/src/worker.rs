@@ -133,9 +133,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 connection.session.update(|state, now| state.h3.go_away(now));
             }
             self.serve_until(closing.cancelled()).await;
-            for connection in self.dispatcher.connections() {
-                connection.session.update(|state, now| state.h3.close(now));
-            }
+            self.close_all();
             // One more turn tells the clients.
             self.serve_until(tokio::task::yield_now()).await;
             self.serving = None;
@@ -194,16 +192,21 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         self.tenure = None;
     }
 
+    fn close_all(&mut self) {
+        Account::cut_off(self.dispatcher.connections().map(|connection| &*connection.quota.account));
+        for connection in self.dispatcher.connections() {
+            connection.session.update(|state, now| state.h3.close(now));
+        }
+        self.resources.roster.close_all();
+    }
+
     /// A client in its handshake is told only afterwards, when its first requests are under way.
     fn send_clients_away(&mut self) {
-        let Some(farewell) = &mut self.farewell else { return };
         let now = driver::now();
-        if farewell.is_overdue(now) {
-            for connection in self.dispatcher.connections() {
-                connection.session.update(|state, now| state.h3.close(now));
-            }
-            self.resources.roster.close_all();
+        if self.farewell.as_ref().is_some_and(|farewell| farewell.is_overdue(now)) {
+            self.close_all();
         }
+        let Some(farewell) = &mut self.farewell else { return };
         for connection in self.dispatcher.connections() {
             if connection.handshaking || connection.session.lock().h3.is_going_away() {
                 continue;

@@ -9,7 +9,7 @@ use http::request::Parts;
 use http::{HeaderName, Method, Response, StatusCode, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::payment::Verdict;
-use larkwire::server::Peer;
+use larkwire::server::{Allowance, Peer};
 use larkwire::{Body, Error};
 
 use super::route;
@@ -21,6 +21,7 @@ const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 pub(super) struct Line {
     started: Instant,
     peer: Peer,
+    allowance: Option<Allowance>,
     method: Method,
     uri: Uri,
     trace_id: Option<String>,
@@ -42,7 +43,7 @@ enum End {
     Whole,
     /// The backend's response broke off.
     Cut,
-    /// The client cancelled the request, stopped reading, or went away.
+    /// The client cancelled the request, stopped reading or went away, or else the edge closed its connection.
     Abandoned,
 }
 
@@ -56,6 +57,7 @@ impl Line {
         Box::new(Self {
             started: Instant::now(),
             peer,
+            allowance: request.extensions.get().cloned(),
             method: request.method.clone(),
             uri: request.uri.clone(),
             trace_id: route::values(request, &TRACEPARENT).next().and_then(trace_id),
@@ -111,6 +113,7 @@ impl Drop for Line {
             end = match self.end {
                 End::Whole => "whole",
                 End::Cut => "cut",
+                End::Abandoned if self.allowance.as_ref().is_some_and(Allowance::is_cut_off) => "closed",
                 End::Abandoned => "abandoned",
             },
         );

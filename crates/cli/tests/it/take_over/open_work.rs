@@ -180,6 +180,31 @@ async fn the_directory_keeps_names_that_have_stopped_resolving() {
 }
 
 #[tokio::test]
+async fn requests_that_the_edge_cuts_are_not_blamed_on_their_clients() {
+    for has_heir in [false, true] {
+        let (site, mut first) = Site::new("access_log = true\ndrain_timeout = '1s'").await;
+        let connection = site.connect().await;
+        tokio::spawn(async move { connection.send(request(Method::GET, "/held")).await.is_ok() });
+        let _curls = ["--http1.1", "--http2"].map(|protocol| {
+            let mut curl = tokio::process::Command::new("curl");
+            curl.args([protocol, "--silent", "--noproxy", "*", "--cacert"]).arg(site.stage.root());
+            curl.arg(format!("https://{}/held", site.address)).kill_on_drop(true).spawn().unwrap()
+        });
+        until("the requests", || site.backend.count("/held") == 3).await;
+        let _heir = if has_heir {
+            Some(site.take_over("second", "").await.unwrap())
+        } else {
+            first.signal(Signal::SIGTERM).unwrap();
+            None
+        };
+        first.wait().await.unwrap();
+        let log = fs::read_to_string(site.stage.file("first.log")).unwrap();
+        assert_eq!(log.matches("end=\"closed\"").count(), 3, "{log}");
+        assert!(log.contains("open requests are cut"), "{log}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known bug F1220")]
 async fn the_narrow_admin_address_answers_after_the_edge_that_widened_it_has_gone() {
     let (site, _first) = Site::new("").await;
