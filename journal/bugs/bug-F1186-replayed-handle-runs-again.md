@@ -4,7 +4,7 @@ The outside check of the record found it, on a per-user host with the app's own 
 
 **Cause.** Only a handle's first claim left the note that leads its later attempts to that user's row.
 
-**Fix.** Whatever tells a handle of a payment leaves the note: a replay, a doubt or a question for its status.
+**Fix.** Any attempt that hears of its payment leaves the note, as with a replay or a doubt.
 
 **Cost.** One more write for each such answer, on per-user hosts with the app's own keys.
 

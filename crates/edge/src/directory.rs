@@ -21,6 +21,7 @@ use crate::config::{Config, DirectoryFile};
 use crate::followed_file;
 use crate::metrics::Snapshot;
 use crate::refusal::{Answer, Refusal};
+use crate::succession::ListedName;
 
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// How long a name's addresses hold, and how soon a name that failed is tried again.
@@ -47,15 +48,6 @@ pub(crate) struct Published {
 
 /// The addresses of each name in the file, and when to look it up again.
 type Names = HashMap<Address, (Vec<SocketAddr>, Instant)>;
-
-/// One of [`Names`], for an heir.
-#[derive(Clone, PartialEq, prost::Message)]
-pub(crate) struct ListedName {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(string, repeated, tag = "2")]
-    addresses: Vec<String>,
-}
 
 impl Served {
     pub(crate) fn new() -> Self {

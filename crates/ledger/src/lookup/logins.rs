@@ -6,12 +6,13 @@
 use std::ops::RangeInclusive;
 
 use futures_util::future::try_join_all;
+use serde::Serialize;
 
 use super::Lookup;
 use crate::charter::Scope;
 use crate::key::KeyId;
 use crate::shards::Halt;
-use crate::store::{KeyOp, Op, Page, Settled, Table};
+use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
 use crate::{Status, record, rules};
 
 /// What leads to a handle's rows.
@@ -22,19 +23,41 @@ enum Trail {
     Notes(RangeInclusive<KeyId>),
 }
 
+/// How long a note keeps its handle from other users.
+#[derive(Clone, Copy, Serialize)]
+pub(super) enum Tie {
+    /// An attempt that did not run binds nobody.
+    WhileRowStands,
+    /// The row is of format 1, and so not where the note leads.
+    ForGood,
+}
+
 impl Lookup<'_> {
     /// For an attempt that has written its claim. It may run only if this gives [`Status::Absent`].
     pub(super) async fn tie_to_login(&self) -> Result<Status, Halt> {
-        self.note_login().await?;
+        self.note_login(Tie::WhileRowStands).await?;
         self.judge_other_logins().await
     }
 
+    /// An attempt that hears of its payment from a row is tied to that, as if it had made the claim.
+    pub(super) async fn tie_if_told_of_payment(&self, status: &Status, tie: Tie) -> Result<(), Halt> {
+        match status {
+            Status::Running
+            | Status::InDoubt
+            | Status::Completed(_)
+            | Status::Unstored { .. }
+            | Status::Withheld
+            | Status::Redirected(_) => self.note_login(tie).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Leads later attempts of the handle to this address.
-    pub(super) async fn note_login(&self) -> Result<(), Halt> {
+    async fn note_login(&self, tie: Tie) -> Result<(), Halt> {
         if let Some(Trail::Notes(notes)) = self.trail() {
             // It expires only once the handle's stamp is too old to run.
             let at = rules::earliest_date(self.stamp, self.layout.now());
-            let note = Settled { record: record::write(&()), at, is_kept: false, is_old: false };
+            let note = Settled { record: record::write(&tie), at, is_kept: false, is_old: false };
             self.ask(self.route.home, Op::Key(self.id.moved_to(&notes), KeyOp::Put(note))).await?;
         }
         Ok(())
@@ -48,7 +71,10 @@ impl Lookup<'_> {
             Some(Trail::Text) => vec![text],
             Some(Trail::Notes(notes)) => {
                 match self.others_in(vec![Page::new(Table::Results, notes)]).await? {
-                    Ok(notes) => notes.iter().map(|note| note.moved_to(&text)).map(|id| id..=id).collect(),
+                    Ok(notes) if notes.iter().any(|(_, note)| is_for_good(note)) => return Ok(Status::Taken),
+                    Ok(notes) => {
+                        notes.iter().map(|(note, _)| note.moved_to(&text)).map(|id| id..=id).collect()
+                    }
                     Err(status) => return Ok(status),
                 }
             }
@@ -72,8 +98,8 @@ impl Lookup<'_> {
         Some(Trail::Notes(self.id.of_handle(self.attempt.caller.secret()?)))
     }
 
-    /// The addresses in other scopes that `pages` lead to, or why a shard may no longer have them.
-    async fn others_in(&self, pages: Vec<Page>) -> Result<Result<Vec<KeyId>, Status>, Halt> {
+    /// The rows in other scopes that `pages` lead to, or why a shard may no longer have them.
+    async fn others_in(&self, pages: Vec<Page>) -> Result<Result<Vec<(KeyId, Row)>, Status>, Halt> {
         let mut others = Vec::new();
         for shard in self.holders(self.route) {
             let mut pages = pages.clone();
@@ -87,12 +113,14 @@ impl Lookup<'_> {
                     }
                     let rows = outcome.into_rows()?;
                     pages.extend(page.after(&rows));
-                    others.extend(
-                        rows.iter().map(|(id, _)| *id).filter(|id| *id != self.id.moved_to(&page.range)),
-                    );
+                    others.extend(rows.into_iter().filter(|(id, _)| *id != self.id.moved_to(&page.range)));
                 }
             }
         }
         Ok(Ok(others))
     }
+}
+
+fn is_for_good(note: &Row) -> bool {
+    matches!(note, Row::Settled(note) if note.record == record::write(&Tie::ForGood))
 }

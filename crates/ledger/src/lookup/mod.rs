@@ -5,6 +5,7 @@ mod logins;
 use futures_util::future::{try_join, try_join_all};
 use larkwire_runtime::payment::drawn_at;
 
+use self::logins::Tie;
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
@@ -88,7 +89,7 @@ impl<'a> Lookup<'a> {
         Ok(match look {
             Look::Empty(Status::Absent) => self.judge_other_logins().await?,
             Look::Empty(status) => status,
-            Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None).await? {
+            Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None)? {
                 Finding::Status(status) => status,
                 Finding::InDoubt(_) => Status::InDoubt,
             },
@@ -100,7 +101,10 @@ impl<'a> Lookup<'a> {
             Some(Look::Row { shard, view, row }) => {
                 return self.meet(shard, view, row, payment, reclaim).await;
             }
-            Some(Look::Empty(status)) => return Ok(Decision::Refused(status)),
+            Some(Look::Empty(status)) => {
+                self.tie_if_told_of_payment(&status, Tie::ForGood).await?;
+                return Ok(Decision::Refused(status));
+            }
             None => {}
         }
         let shard = self.route.home;
@@ -152,7 +156,13 @@ impl<'a> Lookup<'a> {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Halt> {
-        match (self.judge_row(shard, &view, row, Some(payment)).await?, reclaim) {
+        let finding = self.judge_row(shard, &view, row, Some(payment))?;
+        let status = match &finding {
+            Finding::Status(status) => status,
+            Finding::InDoubt(_) => &Status::InDoubt,
+        };
+        self.tie_if_told_of_payment(status, Tie::WhileRowStands).await?;
+        match (finding, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
             // 0.4.0 did not note its terms, but took a claim over on no others.
             (Finding::InDoubt(doubt), Reclaim::InDoubt)
@@ -321,20 +331,15 @@ impl<'a> Lookup<'a> {
         route.holders()
     }
 
-    /// A handle that is told of a payment is tied to it, as if it had made the claim.
-    async fn judge_row(
+    fn judge_row(
         &self,
         shard: usize,
         view: &View,
         row: Row,
         payment: Option<&Payment>,
-    ) -> Result<Finding, Halt> {
+    ) -> Result<Finding, Error> {
         let loss = rules::judge_loss(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view));
-        let finding = rules::judge_row(view, self.id, row, self.attempt, payment, loss)?;
-        if !matches!(finding, Finding::Status(Status::Taken | Status::Mismatch)) {
-            self.note_login().await?;
-        }
-        Ok(finding)
+        rules::judge_row(view, self.id, row, self.attempt, payment, loss)
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {

@@ -387,3 +387,20 @@ async fn a_dump_that_begins_during_the_migration_leaves_every_shard_as_it_was() 
         assert_eq!(store.number(claim).await, 1);
     }
 }
+
+#[tokio::test]
+async fn a_handle_that_has_got_an_old_rows_receipt_runs_for_no_other_user() {
+    let store = dumped(Store::sqlite).await;
+    let per_user = vec![("pay.example".into(), "sub".into())];
+    migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
+    let ledger = open(&store.location()).await;
+    let handle = |user: &str| {
+        let key =
+            Key::new("pay.example", Some(user.as_bytes()), b"paid------------").unwrap().named_by("sub");
+        Attempt { key, stamp: ledger.stamp(), key_may_be_older: true, ..attempt("") }
+    };
+    assert_eq!(refusal(&ledger, &handle("guest")).await, paid());
+    // The dump's row has no user. One that names the guest would be hidden from the member.
+    store.execute("DELETE FROM ").await.unwrap();
+    assert_eq!(refusal(&ledger, &handle("member")).await, Status::Taken);
+}

@@ -112,12 +112,11 @@ async fn a_handle_runs_for_one_user_only(location: &str) {
         assert_eq!(refusal(&other, &guest).await, paid());
         if key_may_be_older {
             // A handle that has been given another's receipt is bound as if it had paid.
-            let [replayed, asked] = ["the-secret-of-a-second-handle", "the-secret-of-a-third-handle"];
+            let replayed = "the-secret-of-a-second-handle";
             assert_eq!(refusal(&ledger, &handle("guest", 0, replayed)).await, paid());
-            assert_eq!(ledger.status(&handle("guest", 0, asked)).await, Ok(paid()));
-            for secret in [replayed, asked] {
-                assert_eq!(refusal(&other, &handle("member", 0, secret)).await, Status::Taken);
-            }
+            assert_eq!(refusal(&other, &handle("member", 0, replayed)).await, Status::Taken);
+            // A question has no body that could show it to be about that payment.
+            ledger.status(&handle("guest", 0, "the-secret-of-a-new-handle")).await.unwrap();
             pay(&other, &handle("member", 0, "the-secret-of-a-new-handle")).await;
         }
 
@@ -135,4 +134,20 @@ async fn a_handle_runs_for_one_user_only(location: &str) {
             assert!(!matches!(race, (Ok(Decision::Claimed(_)), Ok(Decision::Claimed(_)))));
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1191")]
+async fn an_unpaid_handle_is_not_told_of_another_logins_payment_with_its_key() {
+    let store = Store::sqlite();
+    let ledger = open(&store.location()).await;
+    Operator::open(&store.location()).await.unwrap().make_per_user("a", "sub").await.unwrap();
+    let as_bob = |secret| Attempt {
+        caller: caller("bob", secret),
+        stamp: ledger.stamp(),
+        key_may_be_older: true,
+        ..of("a", "sub", "bob", "1")
+    };
+    pay(&ledger, &as_bob(SECRET)).await;
+    assert_ne!(ledger.status(&as_bob("the-secret-of-anns-handle")).await, Ok(paid()), "known bug F1191");
 }
