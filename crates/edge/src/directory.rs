@@ -19,9 +19,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{Config, DirectoryFile};
 use crate::followed_file;
+use crate::listed_name::ListedName;
 use crate::metrics::Snapshot;
 use crate::refusal::{Answer, Refusal};
-use crate::succession::ListedName;
 
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// How long a name's addresses hold, and how soon a name that failed is tried again.

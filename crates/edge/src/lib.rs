@@ -27,6 +27,7 @@ mod followed_file;
 mod head;
 mod headers;
 mod key_set;
+mod listed_name;
 mod log;
 mod metrics;
 mod payments;

@@ -10,11 +10,11 @@ use larkwire::server::Estate;
 use larkwire_ledger::Ledger;
 use tokio::time::{Instant, timeout};
 
-use super::ListedName;
 use super::line::{Door, Line, unexpected};
 use super::message::{Hello, Note, Offer, VERSION};
 use crate::backend::Backends;
 use crate::cache::Cache;
+use crate::listed_name::ListedName;
 use crate::payments::Payments;
 
 /// An elder attends to one heir at a time, so this is longer than it waits for one.

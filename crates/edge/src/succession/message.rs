@@ -5,6 +5,8 @@
 
 use prost::{Message, Oneof};
 
+use crate::listed_name::ListedName;
+
 pub(crate) const VERSION: u32 = 1;
 
 #[derive(Message)]
@@ -113,15 +115,6 @@ pub(crate) struct Offer {
     /// What it has found for the names in its directory.
     #[prost(message, repeated, tag = "30")]
     pub(crate) listed_names: Vec<ListedName>,
-}
-
-/// A name in the directory, and its addresses.
-#[derive(Clone, PartialEq, prost::Message)]
-pub(crate) struct ListedName {
-    #[prost(string, tag = "1")]
-    pub(crate) name: String,
-    #[prost(string, repeated, tag = "2")]
-    pub(crate) addresses: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

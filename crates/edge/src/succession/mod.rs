@@ -22,4 +22,3 @@ pub(crate) use self::elder::Elder;
 pub(crate) use self::heir::{Inheritance, ask_for_reload};
 pub(crate) use self::kin::Kin;
 pub(crate) use self::line::Door;
-pub(crate) use self::message::ListedName;

@@ -401,6 +401,6 @@ async fn a_handle_that_has_got_an_old_rows_receipt_runs_for_no_other_user() {
     };
     assert_eq!(refusal(&ledger, &handle("guest")).await, paid());
     // The dump's row has no user. One that names the guest would be hidden from the member.
-    store.execute(r#"DELETE FROM "old""#).await.unwrap();
+    store.execute("DELETE FROM old_settled").await.unwrap();
     assert_eq!(refusal(&ledger, &handle("member")).await, Status::Taken);
 }
