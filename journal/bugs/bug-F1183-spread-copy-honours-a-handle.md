@@ -8,4 +8,4 @@ The outside test of upgrades and operators' commands found it. Of 16 payments, 5
 
 **Test.** `witnesses::a_copy_that_is_spread_honours_no_later_reading`.
 
-**Cost.** A handle from before its key's shard had slots, or from while that was out of reach, needs the other shards to be up.
+**Cost.** An unpaid handle from before its key's shard had slots, or from while that was out of reach, needs the other shards to be up.

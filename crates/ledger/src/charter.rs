@@ -38,9 +38,6 @@ pub(crate) struct Charter {
     /// nor writes this, and its commands date no term.
     #[serde(deserialize_with = "crate::record::or_default")]
     pub(crate) open_losses: Option<Vec<i64>>,
-    /// For each shard that has had one, the version that last accepted a loss. 0.4.0 drops this too.
-    #[serde(deserialize_with = "crate::record::or_default")]
-    pub(crate) accepted_in: BTreeMap<usize, i64>,
 }
 
 /// One shard's place.
@@ -111,7 +108,6 @@ impl Charter {
             per_user: BTreeMap::new(),
             migration: None,
             open_losses: Some(Vec::new()),
-            accepted_in: BTreeMap::new(),
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);
@@ -203,10 +199,9 @@ impl Charter {
         self.open_losses.is_none() && self.version > time && self.has_announced(shard, identity)
     }
 
-    /// Whether a command has announced or accepted a loss at `shard` after `time`.
+    /// Whether a command has announced a loss at `shard` after `time`.
     pub(crate) fn has_announced_since(&self, shard: usize, time: i64) -> bool {
         self.shards.get(shard).is_some_and(|seat| (time + 1..=self.version).contains(&seat.announced_in()))
-            || self.accepted_in.get(&shard).is_some_and(|&version| version > time)
     }
 
     /// How many slots each shard is the home of.

@@ -237,12 +237,14 @@ impl Bid<'_> {
     }
 
     fn hold(&self, driver: &Driver, terms: Terms, key: RecordKey, taken_over: Option<Key>) -> (Draft, Bytes) {
+        let now = clock::unix_time();
         let record = record::write(&ClaimRecord {
             terms: terms.clone(),
             key: taken_over.as_ref().unwrap_or(self.key).clone(),
             summary: self.payment.summary.clone(),
             claimant: Claimant::this_process(),
-            claimed_at: clock::unix_time().as_secs(),
+            claimed_at: now.as_secs(),
+            nanos: Some(now.subsec_nanos()),
             reclaimed: taken_over.is_some(),
             is_deduplicated: self.is_deduplicated,
             owner: terms.owner,

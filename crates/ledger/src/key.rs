@@ -174,6 +174,12 @@ impl KeyId {
         Self(id)
     }
 
+    /// Where it is noted for good that an operator knew of a loss at `shard` at that `time`. The charter has no room
+    /// for this that 0.4.0 would keep.
+    pub(crate) fn of_known_loss(shard: usize, time: i64) -> Self {
+        Self(((shard as u128 + 1) << 64 | u128::from(time.cast_unsigned())).to_be_bytes())
+    }
+
     /// Where it is noted when an operator last freed the key at this address. It is in the same slot, and in no
     /// [text's range](Self::in_any_scope).
     pub(crate) fn of_freeing(mut self) -> Self {

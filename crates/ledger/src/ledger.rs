@@ -193,6 +193,12 @@ impl Ledger {
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|mut layout| async move {
             layout.is_for_a_new_key = origin != Origin::Caller;
+            if let Some(attempt) = readings::presume(&layout, attempt) {
+                match Lookup::new(&self.shards, &layout, &attempt).await?.claim(payment, reclaim).await? {
+                    Decision::Refused(Status::WrongLedger) => {}
+                    decision => return Ok(decision),
+                }
+            }
             let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
             Lookup::new(&self.shards, &layout, &attempt).await?.claim(payment, reclaim).await
         });
@@ -206,6 +212,12 @@ impl Ledger {
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         let status = |layout| async move {
+            if let Some(attempt) = readings::presume(&layout, attempt) {
+                match Lookup::new(&self.shards, &layout, &attempt).await?.status().await? {
+                    Status::WrongLedger => {}
+                    status => return Ok(status),
+                }
+            }
             let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
             Lookup::new(&self.shards, &layout, &attempt).await?.status().await
         };

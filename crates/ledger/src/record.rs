@@ -31,8 +31,11 @@ pub(crate) struct ClaimRecord {
     /// Its request went to a backend that was said to run a key only once.
     #[serde(deserialize_with = "or_default")]
     pub(crate) is_deduplicated: bool,
-    #[serde(deserialize_with = "or_default", skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "or_default")]
     pub(crate) owner: Option<Owner>,
+    /// The nanoseconds that `claimed_at` leaves out.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) nanos: Option<u32>,
 }
 
 impl ClaimRecord {

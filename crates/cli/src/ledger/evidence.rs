@@ -29,6 +29,8 @@ pub(super) struct Evidence {
     did_not_run: bool,
     /// The backend has recorded that since this attempt began.
     has_failed: bool,
+    /// A record has no end, so its attempt may have run.
+    is_open: bool,
     turned_away: bool,
     /// Why a record that may be about it cannot be used.
     unclear: Option<&'static str>,
@@ -111,6 +113,7 @@ impl Evidence {
                 Says::Ran(outcome) => self.ran = Some(outcome.clone()),
                 Says::DidNotRun(failed_at) => {
                     self.did_not_run = true;
+                    self.is_open |= failed_at.is_none();
                     self.has_failed |= failed_at.is_some_and(|time| time >= claim.claimed_at);
                 }
                 Says::TurnedAway => self.turned_away = true,
@@ -136,7 +139,7 @@ impl Evidence {
             Self { turned_away: true, .. } => Finding::Unclear(
                 "its record has a status that asks for another attempt, so it may be of an earlier one",
             ),
-            Self { has_failed: true, .. } => Finding::Failed,
+            Self { has_failed: true, is_open: false, .. } => Finding::Failed,
             Self { did_not_run: true, .. } => Finding::NotFound,
             Self { .. } => Finding::Lacking,
         }

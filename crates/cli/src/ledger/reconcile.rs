@@ -25,8 +25,8 @@ const NAMES_NO_HOST: &str = "its record may be of another host's payment, which 
                              `host` to the records, or give --host if they are all of one host";
 const ADDS_A_USER: &str = "an earlier release claimed its key for no user, so its record may be of a user's payment that \
                            has expired; export `user` only for payments on routes that had one";
-const NOT_FOUND: &str = "its record has no `failed_at` since this attempt began, in seconds since 1970, so it may come from \
-                         a search that missed its run; export the backend's own record of the failure, or look it up \
+const NOT_FOUND: &str = "it may have run, unless each of its records has a past `failed_at`, in seconds since 1970, and one is \
+                         from after this attempt began; export the backend's own record of the failure, or look it up \
                          by hand and use `resolve`";
 
 #[derive(clap::Args)]

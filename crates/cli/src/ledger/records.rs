@@ -18,8 +18,6 @@ use super::export::{self, Extent, Field, KEY_COLUMNS, Row, utf8};
 /// of an attempt before the one that is in doubt.
 const ASKS_AGAIN: [u16; 14] = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
 const READ_AHEAD: usize = 1024;
-/// How far a backend's clock may be ahead. A later time is in another unit, or stands for none.
-const MAX_LEAD: Duration = Duration::from_secs(3600);
 
 pub(super) struct Record {
     /// Without its quotes.
@@ -124,9 +122,10 @@ fn has_run(row: &Row<'_>, sign: SignOfRun) -> Result<bool> {
     }
 }
 
+/// A time that has yet to come is in another unit or zone, or stands for none.
 fn past_time(seconds: &str) -> Option<SystemTime> {
     let time = UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds.parse().ok()?).ok()?)?;
-    (time <= SystemTime::now() + MAX_LEAD).then_some(time)
+    (time <= SystemTime::now()).then_some(time)
 }
 
 fn key(row: &Row<'_>) -> Result<Vec<u8>> {

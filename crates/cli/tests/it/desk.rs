@@ -141,8 +141,8 @@ impl Desk {
     }
 }
 
-pub(crate) fn now() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap().as_secs()
+pub(crate) fn now() -> f64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
 
 /// The backend's record of a payment that has failed for good.

@@ -79,14 +79,26 @@ async fn a_search_that_found_nothing_frees_no_key_of_any_form() {
 
 #[tokio::test]
 async fn only_a_failure_that_was_recorded_since_the_claim_frees_it() {
-    let desk = Desk::with_doubts(&[A]).await;
+    let desk = Desk::with_doubts(&[]).await;
+    let just_before = now().to_string();
+    desk.doubt(&attempt(HOST, A)).await;
+    desk.list("").await;
     let flags = format!("{LISTED} --count 1");
-    let [earlier, in_millis] = [now() - 600, now() * 1000].map(|time| time.to_string());
-    for cell in ["", "NULL", r"\N", "0", "-1", "NaN", "inf", "#N/A", "f", &earlier, &in_millis] {
+    let [earlier, ahead, in_millis] =
+        [now() - 600.0, now() + 600.0, now() * 1000.0].map(|time| time.to_string());
+    for cell in
+        ["", "NULL", r"\N", "0", "-1", "NaN", "inf", "#N/A", "f", &earlier, &just_before, &ahead, &in_millis]
+    {
         desk.refuses(&format!("key,ran,failed_at\n{A},f,{cell}\n"), &flags, "`failed_at`").await;
     }
+    desk.refuses(
+        &format!("key,ran,failed_at\n{A},f,$NOW\n{A},f,\n"),
+        &format!("{LISTED} --count 2"),
+        "`failed_at`",
+    )
+    .await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&format!("key,ran,failedAt\n{A},f,$NOW.250000\n"), &flags).await.unwrap();
+    desk.reconcile(&format!("key,ran,failedAt\n{A},f,$NOW\n"), &flags).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 

@@ -146,7 +146,7 @@ async fn settle_many_doubts(shards: &[String]) {
             "{},rides.example,{},{}\n",
             key(n),
             (100..250).contains(&n),
-            if (100..250).contains(&n) { 0 } else { now() }
+            if (100..250).contains(&n) { 0.0 } else { now() }
         )
     }));
     let records = file(

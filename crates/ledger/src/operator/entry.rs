@@ -40,7 +40,7 @@ pub struct Unsettled {
     pub key: Key,
     /// The request's method and path.
     pub request: String,
-    /// When it was claimed, by the claimant's clock.
+    /// When it was claimed, by the claimant's clock. For 0.4.0 and earlier, it is the end of that second.
     pub claimed_at: SystemTime,
     /// The process that holds it.
     pub claimant: Claimant,
@@ -193,14 +193,15 @@ impl StoredError {
 impl Unsettled {
     fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
+        let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
-            (Heritage::Old(lock), key, summary, claimant, claimed_at, reclaimed)
+            (Heritage::Old(lock), key, summary, claimant, latest(claimed_at, None), reclaimed)
         } else {
-            let ClaimRecord { terms, key, summary, claimant, claimed_at, reclaimed, .. } =
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } =
                 ClaimRecord::read(&row.record)?;
-            (Heritage::Terms(terms), key, summary, claimant, claimed_at, reclaimed)
+            (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
         };
         let state = match (row.abandoned, view.is_silent(row.last_heard)) {
             (true, _) => State::Abandoned,
@@ -210,7 +211,7 @@ impl Unsettled {
         Ok(Self {
             key: key.bare(),
             request,
-            claimed_at: SystemTime::UNIX_EPOCH + Duration::from_secs(claimed_at),
+            claimed_at: SystemTime::UNIX_EPOCH + claimed_at,
             claimant,
             state,
             reclaimed,

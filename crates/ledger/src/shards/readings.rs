@@ -29,23 +29,12 @@ pub(crate) async fn judge<'a>(
     layout: &Layout,
     attempt: &'a Attempt,
 ) -> Result<Judged<'a>, Error> {
-    if attempt.reading.is_empty() {
-        return Ok(Judged { attempt, is_refuted: false });
-    }
-    let marks = attempt.reading.as_chunks().0;
-    let mark_of = |shard: usize| match marks.get(shard) {
-        Some(&[run @ (1..), sequence]) => {
-            Some(Mark { run: run.cast_signed(), sequence: sequence.cast_signed() })
-        }
-        _ => None,
+    let judges = match needs_other_shards(layout, attempt) {
+        true => Vec::from_iter(0..attempt.reading.len() / 2),
+        false => Vec::from_iter(holders(layout, attempt)),
     };
-    let mut judges = Vec::from_iter(layout.route(attempt.key.bare().id().slot()).holders());
-    if judges.iter().any(|&shard| mark_of(shard).is_none()) {
-        // The slot may have been on any shard then.
-        judges = Vec::from_iter(0..marks.len());
-    }
     for shard in judges {
-        let Some(mark) = mark_of(shard) else { continue };
+        let Some(mark) = mark_of(attempt, shard) else { continue };
         // So old a stamp runs only a key that has been freed.
         let is_outdated = attempt
             .stamp
@@ -56,6 +45,26 @@ pub(crate) async fn judge<'a>(
         }
     }
     Ok(Judged { attempt, is_refuted: false })
+}
+
+/// The worst verdict, for an attempt whose true one needs other shards than its key's. Any answer under it but
+/// [`WrongLedger`](crate::Status::WrongLedger) stands without them.
+pub(crate) fn presume<'a>(layout: &Layout, attempt: &'a Attempt) -> Option<Judged<'a>> {
+    needs_other_shards(layout, attempt).then_some(Judged { attempt, is_refuted: true })
+}
+
+/// If a reading says nothing of the key's shard, the slot may have been on any shard then.
+fn needs_other_shards(layout: &Layout, attempt: &Attempt) -> bool {
+    !attempt.reading.is_empty() && holders(layout, attempt).any(|shard| mark_of(attempt, shard).is_none())
+}
+
+fn holders(layout: &Layout, attempt: &Attempt) -> impl Iterator<Item = usize> {
+    layout.route(attempt.key.bare().id().slot()).holders()
+}
+
+fn mark_of(attempt: &Attempt, shard: usize) -> Option<Mark> {
+    let &[run, sequence] = attempt.reading.as_chunks().0.get(shard)?;
+    (run != 0).then(|| Mark { run: run.cast_signed(), sequence: sequence.cast_signed() })
 }
 
 async fn has(drivers: &[Driver], layout: &Layout, shard: usize, mark: Mark) -> Result<bool, Error> {

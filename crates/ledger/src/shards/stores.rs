@@ -7,7 +7,7 @@ use crate::charter::{Charter, Membership, PerUser, Seat, host_name};
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
-use crate::store::{IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
+use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
 use crate::{Error, Stamp, record};
 
 pub(crate) struct Stores {
@@ -180,7 +180,11 @@ impl Stores {
             seat.identity = seen.view.identity;
         }
         let mut open_losses = Vec::new();
-        for (shard, Seen { view, .. }) in self.seen.iter().enumerate() {
+        for shard in self.shards() {
+            let view = self.view(shard);
+            if view.is_lost && charter.has_announced_undated(shard, view.identity, 0) {
+                self.note_known_loss(shard, charter.version).await?;
+            }
             if view.is_lost && charter.has_announced(shard, view.identity) {
                 open_losses.push(view.identity);
             }
@@ -235,17 +239,24 @@ impl Stores {
         self.change_to(version, charter).await
     }
 
-    /// Ends every shard's loss. The charter dates that, for the witnesses that have yet to be heard.
+    /// Ends every shard's loss.
     pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
-        let mut charter = self.charter()?.clone();
-        let views = self.on_all(&[]).await?;
-        let version = self.next_version(&charter);
-        charter
-            .accepted_in
-            .extend(self.shards().filter(|&shard| views[shard].is_lost).map(|shard| (shard, version)));
         // This fails any move that is under way, whose copies may be among the lost commits.
-        self.change_to(version, charter).await?;
+        self.change(self.charter()?.clone()).await?;
+        for shard in self.shards() {
+            let view = self.view(shard);
+            if view.is_lost {
+                self.note_known_loss(shard, view.wall.max(view.version)).await?;
+            }
+        }
         self.on_all(&[Op::AcceptLoss]).await.map(drop)
+    }
+
+    /// This ends the witnesses from before `time`.
+    async fn note_known_loss(&mut self, shard: usize, time: i64) -> Result<(), Error> {
+        self.apply(shard, Op::Key(KeyId::of_known_loss(shard, time), KeyOp::Keep(Day::FOR_GOOD)))
+            .await
+            .map(drop)
     }
 
     /// First the host stops taking keys, on every shard. Only then can the lack of a note show that it never had one.

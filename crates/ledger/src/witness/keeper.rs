@@ -9,7 +9,8 @@ use super::folder::{Found, Own};
 use super::verdict::{Hearing, Verdict};
 use super::{Witness, WitnessFolder};
 use crate::charter::Charter;
-use crate::store::{self, Op, Seen, Session};
+use crate::key::KeyId;
+use crate::store::{self, Op, Page, Seen, Session, Table};
 use crate::{Error, random, record};
 
 pub(crate) struct Keeper {
@@ -95,6 +96,19 @@ impl Keeper {
             }
         }
 
+        let mut excused = Vec::new();
+        for witness in std::mem::take(&mut missing) {
+            let since = KeyId::of_known_loss(witness.shard, witness.last_commit() + 1)
+                ..=KeyId::of_known_loss(witness.shard, i64::MAX);
+            let (_, mut notes) = session.commit(&[Op::Read(Page::new(Table::Kept, since))]).await?;
+            let is_known = !notes.pop().ok_or(Error::Damaged)?.into_rows()?.is_empty();
+            match is_known && witness.ledger == member.charter.name && !witness.knows_seat_in(&member.charter)
+            {
+                true => excused.push(witness),
+                false => missing.push(witness),
+            }
+        }
+
         let view = seen.view;
         let hearing =
             Hearing { place: &self.place, view: &view, member: &member, held: &held, missing: &missing };
@@ -113,7 +127,8 @@ impl Keeper {
                 return Err(self.not_the_ledger(witness, "holds another ledger"));
             }
         }
-        let past = missing.iter().chain(&held).flat_map(|witness| witness.history.iter().copied());
+        let past =
+            missing.iter().chain(&excused).chain(&held).flat_map(|witness| witness.history.iter().copied());
         *self.testimony.witnesses.lock() = Vec::from_iter(Witness::new(&self.place, &seen, past));
         self.note(&seen);
         self.supersede(found);

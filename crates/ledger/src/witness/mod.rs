@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::folder::{WitnessFolder, Witnessed};
 pub(crate) use self::keeper::{Keeper, Testimony};
 pub(crate) use self::pulse::check_in_use;
+use crate::charter::Charter;
 use crate::clock::Mark;
 use crate::store::Seen;
 
@@ -40,6 +41,15 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
+    fn last_commit(&self) -> i64 {
+        self.wall.max(self.version)
+    }
+
+    /// Whether the charter seats its shard under an identity that its machine has seen.
+    fn knows_seat_in(&self, charter: &Charter) -> bool {
+        self.history.iter().any(|&identity| charter.seats(self.shard, identity))
+    }
+
     /// `None` for a store that is no part of a ledger.
     fn new(place: &str, seen: &Seen, past: impl IntoIterator<Item = i64>) -> Option<Self> {
         let member = seen.membership.as_ref()?;

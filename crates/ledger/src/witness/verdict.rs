@@ -52,8 +52,7 @@ impl<'a> Hearing<'a> {
 
     fn has_lapsed(&self, witness: &Witness) -> bool {
         let charter = &self.member.charter;
-        let is_seated_anew = self.is_announced(witness)
-            && !witness.history.iter().any(|&identity| charter.seats(witness.shard, identity));
+        let is_seated_anew = self.is_announced(witness) && !witness.knows_seat_in(charter);
         is_seated_anew || self.view.may_lack_runs_of(witness.heard)
     }
 
@@ -61,7 +60,7 @@ impl<'a> Hearing<'a> {
     /// nothing, since any command that is run on a backup writes one.
     fn is_announced(&self, witness: &Witness) -> bool {
         let charter = &self.member.charter;
-        let last_commit = witness.wall.max(witness.version);
+        let last_commit = witness.last_commit();
         if !self.view.is_lost {
             return charter.has_announced_since(witness.shard, last_commit);
         }

@@ -554,3 +554,56 @@ async fn an_edge_that_strayed_to_a_backup_does_not_shut_out_the_live_ledger() {
     assert!(refutation(&machine.start(&live).await).await.contains(&backup));
     pay(&open(&live).await, &attempt("elsewhere")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handle_from_before_a_spread_gets_its_receipt_while_another_shard_is_down() {
+    let stores = [(); 2].map(|()| Simulated::new(1));
+    let location = larkwire_ledger::join_locations(stores.iter().map(Simulated::location)).unwrap();
+    init(&stores[0].location()).await;
+    let giver = open(&stores[0].location()).await;
+    let mut moving = many("any").into_iter().filter(|it| Slots::of(it.key.text()) >= 512);
+    let [used, unused] = [(); 2].map(|()| Attempt {
+        stamp: giver.stamp(),
+        reading: giver.reading(),
+        ..moving.next().unwrap()
+    });
+    pay(&giver, &used).await;
+    join_shards(&location).await;
+    spread_shards(&location).await;
+
+    let edge = open(&location).await;
+    let _down = stores[0].stall(0).await;
+    assert_eq!(edge.status(&used).await, Ok(paid()));
+    assert_eq!(refusal(&edge, &used).await, paid());
+    assert!(edge.status(&unused).await.is_err());
+    assert!(edge.claim(&unused, &payment(), Reclaim::Never).await.is_err());
+}
+
+fn run_0_4_0(location: &str, words: &str) {
+    let mut old = std::process::Command::new(std::env::var("LARKWIRE_0_4_0").expect("LARKWIRE_0_4_0"));
+    assert!(old.args(["ledger", "--ledger", location]).args(words.split(' ')).status().unwrap().success());
+}
+
+#[tokio::test]
+#[ignore = "needs the program of 0.4.0"]
+async fn a_command_of_one_release_keeps_what_the_other_has_said_of_a_loss() {
+    for is_announced_by_0_4_0 in [true, false] {
+        let store = Store::sqlite();
+        let (machine, location) = ledger_on(&store).await;
+        let other = Machine::new();
+        store.back_up();
+        machine.pay(&location, "lost").await;
+        other.pay(&location, "also lost").await;
+        store.restore();
+        if is_announced_by_0_4_0 {
+            run_0_4_0(&location, "identity --change");
+            Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
+        } else {
+            assert!(other.start(&location).await.has_lost_commits());
+            accept_loss(&location).await;
+            run_0_4_0(&location, "scope --per-user users.example=sub");
+        }
+        let since = stamped("since", &open(&location).await);
+        pay(&machine.start(&location).await, &since).await;
+    }
+}
