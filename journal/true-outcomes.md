@@ -39,6 +39,9 @@ The rest happens between phone and proxy, after the edge has run the write, and 
 We did not make that the default. It would stop every payment of every released phone behind a proxy, 0.4.0 included, to prevent a wrong answer that takes a
 broken connection. It would also miss an HTTP/2 proxy that adds no header, and every write with no key, which looks like any client's.
 
+We then built that refusal, for a payment that shows a proxy and lacks `larkwire-wary`, and ran it behind nginx and HAProxy. Phones of 0.1.0 to 0.3.0 got no wrong result for a
+payment, because none of their six could run, nor any POST of 0.1.0. Phones of 0.2.0 and 0.3.0 still ran a write with no key twice behind HAProxy. So the bug still showed, and we took the refusal out.
+
 ## An older latest value (F909)
 
 No client or edge can fix it. After an edge's crash, a value that died with the edge and one that a backend is still working on look the same from outside, for

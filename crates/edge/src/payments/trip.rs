@@ -1,6 +1,6 @@
 //! Forwards a payment once, and says what is then known. Nothing else decides how a claim ends.
 
-use http::header::LOCATION;
+use http::header::{LOCATION, SERVER, VIA};
 use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::Claim;
@@ -42,11 +42,29 @@ pub(super) async fn forward(
     if is_refused || claim.is_reclaimed() && !may_end_a_doubt(&response) {
         return Trip::NotRun(Ok(response.map(Buffer::new)));
     }
+    if may_be_a_gateways(&response) {
+        return Trip::Unknown(Refusal::GATEWAY_FAILED);
+    }
     match reply.collect(response, ending, &route.rules, lane).await {
         Err(refusal) => Trip::Unknown(refusal),
         Ok(ended) if !claim.is_reclaimed() || ends_a_doubt(&ended) => Trip::Answered(ended),
         Ok(ended) if reply.is_waiting() => Trip::NotRun(Ok(ended.response)),
         Ok(_) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
+    }
+}
+
+/// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
+/// section 15.6). Envoy says 503, which is also a backend's own word, and cannot be told from one that it passes on.
+fn may_be_a_gateways<B>(head: &Response<B>) -> bool {
+    let fields = head.headers();
+    match head.status().as_u16() {
+        502 | 504 => true,
+        503 => {
+            fields.contains_key(VIA)
+                || fields.keys().any(|name| name == "proxy-status" || name.as_str().starts_with("x-envoy-"))
+                || fields.get_all(SERVER).iter().any(|name| name.as_bytes().ends_with(b"envoy"))
+        }
+        _ => false,
     }
 }
 

@@ -161,8 +161,11 @@ async fn by_default_no_status_frees_the_key() {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());
         backend.next().await.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
-        assert_eq!(first.await.unwrap().gist(), (status, None));
-        assert_eq!(site.ask(keyed()).await.gist(), (status, Some(Replayed)));
+        let expected = match status {
+            502 | 504 => [(502, Some(larkwire::payment::Verdict::Unknown)); 2],
+            _ => [(status, None), (status, Some(Replayed))],
+        };
+        assert_eq!([first.await.unwrap().gist(), site.ask(keyed()).await.gist()], expected);
     }
 }
 

@@ -210,7 +210,7 @@ async fn no_payment_leaves_for_a_named_edge_until_that_has_given_its_stamp() {
 
 #[tokio::test]
 async fn a_backends_error_is_still_the_result() {
-    for own in [402, 502] {
+    for own in [402, 500, 503] {
         let (site, mut backend) = Site::with_mock("").await;
         let client = behind(&site, async |write| write.forward().await).await;
         let declined = format!("HTTP/1.1 {own} No\r\ncontent-length: 0\r\n\r\n");
@@ -515,14 +515,88 @@ async fn a_write_that_a_proxy_sent_once_and_the_edge_refused_is_not_processed() 
     assert_eq!(outcome, Outcome::NotProcessed, "known bug J10");
 }
 
-/// The mock stands for a sidecar that has passed the payment on, and lost its connection.
+/// The mock stands for a sidecar that has passed the payment on, lost its connection, and does not name itself.
 #[tokio::test]
 #[should_panic(expected = "known bug F1202")]
 async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
     let (site, mut sidecar) = Site::with_mock("").await;
     let client = behind(&site, async |write| write.forward().await).await;
-    let own = "HTTP/1.1 503 Service Unavailable\r\nserver: envoy\r\ncontent-length: 0\r\n\r\n";
+    let own = "HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n";
     let (result, _) = tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(own).await });
     let result = result.map(|it| it.status()).map_err(|it| it.outcome());
     assert_eq!(result, Err(Outcome::OutcomeUnknown), "known bug F1202");
+}
+
+#[tokio::test]
+async fn a_503_that_shows_a_proxy_leaves_a_doubt_unless_the_route_lists_it() {
+    for sign in ["server: istio-envoy", "x-envoy-overloaded: true", "via: 1.1 mesh", "proxy-status: mesh"] {
+        for (route, expected) in [("", Err(Outcome::OutcomeUnknown)), ("refused_statuses = [503]", Ok(503))] {
+            let (site, mut sidecar) = Site::with_mock(route).await;
+            let client = behind(&site, async |write| {
+                let mut response = write.forward().await;
+                response.headers_mut().insert("larkwire-once", "?1".parse().unwrap());
+                response
+            });
+            let client = client.await;
+            let own = format!("HTTP/1.1 503 \r\n{sign}\r\ncontent-length: 0\r\n\r\n");
+            let (result, _) =
+                tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(own).await });
+            assert_eq!(result.map(|it| it.status().as_u16()).map_err(|it| it.outcome()), expected, "{sign}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_payment_runs_after_the_ledger_behind_a_proxy_has_changed() {
+    let (before, mut first_backend) = Site::with_mock("").await;
+    let (after, mut backend) = Site::with_mock("").await;
+    first_backend.always("paid");
+    backend.always("paid");
+    let edges = [before.phone.clone(), after.phone.clone()];
+    let payments = Arc::new(AtomicUsize::new(0));
+    let address = proxy(&before, move |write| {
+        let edge = edges[payments.fetch_add(usize::from(!write.is_a_question()), Relaxed).min(1)].clone();
+        async move { Write { edge, ..write }.forward().await }
+    });
+    let client = phone(&before).edge(address.await).build().unwrap();
+    assert_eq!(client.send(keyed()).await.unwrap().status(), 200);
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    assert_eq!(client.send(keyed()).await.unwrap().status(), 200);
+    assert_eq!(backend.requests(), 1);
+}
+
+/// The proxy stands for one that passes on each request, and then says in its GOAWAY that it took none.
+#[tokio::test]
+#[should_panic(expected = "known bug J47")]
+async fn a_proxys_goaway_does_not_have_a_write_sent_again() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const HEADERS: u8 = 1;
+    const SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+    const GOAWAY: [u8; 17] = [0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+
+    let (site, _backend) = Site::with_mock("").await;
+    let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+    let client = phone(&site).edge(listener.local_addr().unwrap()).build().unwrap();
+    let tls = acceptor(site.folder.path(), b"h2");
+    let mut taken = Vec::new();
+    let take_two = async {
+        while taken.len() < 2 {
+            let mut stream = tls.accept(listener.accept().await.unwrap().0).await.unwrap();
+            stream.write_all(&SETTINGS).await.unwrap();
+            stream.read_exact(&mut [0; 24]).await.unwrap();
+            let mut frame = [0; 9];
+            while frame[3] != HEADERS {
+                stream.read_exact(&mut frame).await.unwrap();
+                let length = u16::from_be_bytes([frame[1], frame[2]]);
+                stream.read_exact(&mut vec![0; length.into()]).await.unwrap();
+            }
+            stream.write_all(&GOAWAY).await.unwrap();
+            taken.push(stream);
+        }
+    };
+    tokio::select! {
+        _ = client.send(post()) => {}
+        () = take_two => {}
+    }
+    assert!(taken.len() < 2, "known bug J47");
 }

@@ -15,9 +15,13 @@ use crate::{Error, ErrorKind, Outcome};
 impl Call {
     /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
     pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        let stamp = match self.ledger_of(link, false).await? {
+        // A link to a proxy outlives a restore, and a payment that is refused there can take no other stamp.
+        let must_be_new = self.may_restamp() && !link.peer_is_larkwire();
+        let stamp = match self.ledger_of(link, must_be_new).await? {
             Ledger::Kept(stamp) => Some(stamp),
-            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge => return Err(failure),
+            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge || link.has_ledger() => {
+                return Err(failure);
+            }
             // It goes once, with only its key.
             Ledger::NotKnown(_) | Ledger::Absent => None,
         };
@@ -80,7 +84,7 @@ impl Call {
             && failure.error.status() == Some(http::StatusCode::BAD_REQUEST)
     }
 
-    fn is_for_an_edge(&self) -> bool {
+    pub(super) fn is_for_an_edge(&self) -> bool {
         self.route.context.has_edges && !self.route.context.may_name_plain_servers
     }
 
