@@ -194,4 +194,5 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [manual](manual.md) | What left the manual, and why is it no shorter? |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Which runs are behind today's waits? |
 | [edge-figures-of-0.4.0](edge-figures-of-0.4.0.md) | The same, for one edge's CPU, memory and capacity |
+| [records-of-0.4.0](records-of-0.4.0.md) | Which of 0.4.0's recorded faults showed? |
 | [release-0.3.0](release-0.3.0.md) | Which checks did 0.3.0 pass and fail? |
