@@ -38,3 +38,20 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J101 | Each earlier limit | 7 of 36 loads lose over 5% to a policer or buffer (F1286). An offline phone sends 540 and 948 bytes a second, against 480 and 900 (F1288). The directory meets 20 kB at p95 over four fleets, which its test now demands. The purge's count is back, and held in 12 runs. |
 | J108 | The migration under load, 35 times | No payment of 70,000 was left unpaid. The test demands that of today's phones again. Earlier ones may still be refused, since they give up within seconds (F543). |
 | Shedding | The tests of shed bursts and rations, at the default deadline again | The first attempts keep their exact counts, and later ones come one a turn. Under a ration of 25%, about 40 of 100 waiting requests are sent, against a limit of 35 (F1287). |
+
+## Others
+
+| Entry | Tried | Result |
+| --- | --- | --- |
+| J10 | A write that the edge refuses behind a proxy | It ends as unknown, and is listed as J10. A backend's true REFUSED_STREAM has no test. |
+| J12, J51, J53 | Cases of the outside tests | They showed, and were fixed as F1108, F1106 and F1107. |
+| J13 | A request that is slow on its way in a drain | It fails (F369). |
+| J17 | The guard's upgrade of a shard of 2 GB, once | It stopped for 22 s. A fix needs the copies taken before the stop. It has no test. |
+| J20, J27 | Tests with backends that leave a body unread, or ignore GOAWAY | They show (F1210 to F1212). |
+| J21, J23, J56 | Cases of the outside tests | They showed as F1119, which is fixed, F1121 and F1109. |
+| J36, J96 | 77 tests under Patroni, one cluster a core, on a busy machine | It does not show: the worst took 36 s. CI has that load again. Two clusters a core were not tried. |
+| J52 | A take-over whose socket's name was taken | It is refused (F1221). |
+| J55 | `retry-after` of 20 s and of an hour | It does not show. The first is waited out, and the second fails at once. |
+| J59 to J62, J67 to J69 | | The promises are restored, each with a † while its bug is open. |
+| J82, J87 | A guess at a short token, and a new connection at a rate limit, once each | Both show, as the manual says they do. Neither has a case. |
+| J97 | The two election tests with a pause and no cut | They pass, and are back. |
