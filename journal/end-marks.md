@@ -29,8 +29,16 @@ Only the chosen ones were built. The others were weighed by reading.
 - A proxy does not compress a coded response. The backend can.
 - Behind a proxy, a payment with no length leaves only once it has ended, and is refused past 16 MiB or a higher `ReplayLimit`.
 
+## Caches and compression (F1300, F1301, F1304)
+
+The first version relied on `vary` alone, and put the mark over any coding. A 304 replaced the `vary`, and proxies could not undo a gzip that they had asked for.
+The rule now is that a coded response is for one phone: no proxy may store or recode it, and it holds only codings that the phone reads.
+Leaving cacheable responses unmarked would have kept proxies' caches filled, and brought F1122 back for downloads.
+
 ## What is left
 
 - An upload with no length that is no payment can still be ended by a proxy. The client cannot hold it, since its route may be a stream whose writer waits for answers.
   The coding would serve once a client can know that no earlier edge is behind the proxy.
 - Phones up to 0.4.0 and other clients get no mark. Nor does a read with a `range`, or one sent as early data.
+- A proxy that recodes a response with a length drops the length (F1303). Marking those too would end all caching and compression in proxies.
+- A response that its backend compresses unasked has no mark.

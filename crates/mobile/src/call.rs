@@ -162,8 +162,16 @@ impl Call {
     /// Waits until `uploaded` is at least `bytes`, and gives it.
     ///
     /// It gives less if the response comes first, or in a stream once the response or the upload has ended.
+    /// So it does before `finish` if nothing can leave until then, as with a payment with no length behind a proxy.
     pub async fn until_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
-        self.or_cancel(self.watch_uploaded(bytes)).await
+        self.or_cancel(async {
+            tokio::select! {
+                biased;
+                uploaded = self.watch_uploaded(bytes) => uploaded,
+                true = self.is_held_for_its_writer() => Ok(self.uploaded()),
+            }
+        })
+        .await
     }
 
     /// `until_uploaded` for an onlooker, such as a progress bar: giving it up never cancels the request.
@@ -333,6 +341,12 @@ impl Call {
         };
         runtime::for_app(self.upload.until(length.unwrap_or(0))).await;
         Ok(())
+    }
+
+    /// Waits until the client holds the body, and says whether the app has yet to finish it.
+    async fn is_held_for_its_writer(&self) -> bool {
+        runtime::for_app(self.upload.until_held()).await;
+        matches!(self.writer.get(), Some(Some(writer)) if writer.is_open())
     }
 
     /// Keeps a part of the request's body from being finished as if it were the whole.

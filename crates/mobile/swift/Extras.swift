@@ -75,7 +75,7 @@ public struct UploadSteps: AsyncSequence, AsyncIteratorProtocol {
     public mutating func next() async throws -> Int64? {
         let call = call
         let last = seen
-        seen = try await withTaskCancellationHandler { try await call.untilUploaded(bytes: last + 1) } onCancel: { call.cancel() }
+        seen = try await withTaskCancellationHandler { try await call.watchUploaded(bytes: last + 1) } onCancel: { call.cancel() }
         return seen > last ? seen : nil
     }
 }

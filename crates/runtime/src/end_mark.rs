@@ -2,7 +2,7 @@
 //!
 //! Some HTTP proxies turn a broken body into one that ends cleanly, and many drop trailers, so the mark is in the content.
 //! Each piece follows its length, in four bytes, and a length of 0 is the mark. As it is a coding, proxies do not compress
-//! it, and `vary` keeps their caches from giving it to other clients. The reasons are in journal/end-marks.md.
+//! it, and they are told not to store it. The reasons are in journal/end-marks.md.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -16,6 +16,12 @@ use http_body::{Body as _, Frame};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 const NAME: &str = "larkwire-end";
+
+/// What a coded response's `cache-control` ends with. The name tells it from the backend's own words.
+const HANDS_OFF: &str = "no-store, no-transform, larkwire-end";
+
+/// Request header: the client's own `accept-encoding`, which proxies rewrite.
+pub const CODINGS: HeaderName = HeaderName::from_static("larkwire-codings");
 
 /// Request header: this client may be behind a proxy, and reads the coding of the same name.
 pub const WANTED: HeaderName = HeaderName::from_static(NAME);
@@ -31,21 +37,13 @@ pub fn suits(request: &Parts) -> bool {
 
 /// Applies the coding, unless `response` shows its end by a length or by gRPC's status.
 pub fn add(mut response: Response<Body>) -> Response<Body> {
-    let status = response.status();
-    if status.is_informational()
-        || semantics::is_bodiless(false, status)
-        || response.body().size_hint().exact().is_some()
-        || response.headers().contains_key(CONTENT_LENGTH)
-        || semantics::is_grpc(response.headers())
-    {
+    keep_apart(&mut response);
+    if !needs_mark(&response) {
         return response;
     }
     let headers = response.headers_mut();
-    add_name(headers, CONTENT_ENCODING);
-    // Some caches know a `*` only where it stands alone.
-    if !headers.get_all(VARY).iter().any(|line| line == "*") {
-        add_name(headers, VARY);
-    }
+    append(headers, CONTENT_ENCODING, NAME);
+    append(headers, http::header::CACHE_CONTROL, HANDS_OFF);
     response.map(|source| Body::new(Marked { source, data: Bytes::new(), due: None, is_marked: false }))
 }
 
@@ -53,6 +51,10 @@ pub fn add(mut response: Response<Body>) -> Response<Body> {
 pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     let mut codings = response.headers().get_all(CONTENT_ENCODING).iter().flat_map(items);
     if !codings.any(is_ours) {
+        let is_named = response.headers().get_all(VARY).iter().flat_map(items).any(is_ours);
+        if is_named && response.status() == http::StatusCode::NOT_MODIFIED {
+            *response.headers_mut() = without_the_coding(response.headers());
+        }
         return Ok(response);
     }
     if codings.next().is_some() {
@@ -68,15 +70,52 @@ pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
 }
 
 /// It leaves one line, since some proxies read no more.
-fn add_name(headers: &mut HeaderMap, list: HeaderName) {
-    let line = joined(headers.get_all(&list).iter().flat_map(items).chain([NAME.as_bytes()]));
+fn append(headers: &mut HeaderMap, list: HeaderName, words: &str) {
+    let lines = headers.get_all(&list).iter().map(HeaderValue::as_bytes).filter(|line| !line.is_empty());
+    let line = joined(lines.chain([words.as_bytes()]));
     headers.insert(list, line);
+}
+
+/// Has a request ask for the mark.
+pub fn ask(request: &mut HeaderMap) {
+    request.insert(WANTED, crate::whole_writes::FLAG);
+    let codings = joined(request.get_all(http::header::ACCEPT_ENCODING).iter().flat_map(items));
+    if !codings.is_empty() {
+        request.insert(CODINGS, codings);
+    }
+}
+
+/// Tells caches that a response which could have the coding depends on [`WANTED`].
+pub fn keep_apart(response: &mut Response<Body>) {
+    // A 304's `vary` replaces the stored one, so it must neither lose the name nor have only that.
+    let replaces_vary =
+        response.status() == http::StatusCode::NOT_MODIFIED && response.headers().contains_key(VARY);
+    // Some caches know a `*` only where it stands alone.
+    let varies_by_all = response.headers().get_all(VARY).iter().any(|line| line == "*");
+    if (replaces_vary || needs_mark(response)) && !varies_by_all {
+        append(response.headers_mut(), VARY, NAME);
+    }
+}
+
+fn needs_mark(response: &Response<Body>) -> bool {
+    let status = response.status();
+    !(status.is_informational()
+        || semantics::is_bodiless(false, status)
+        || response.body().size_hint().exact().is_some()
+        || response.headers().contains_key(CONTENT_LENGTH)
+        || semantics::is_grpc(response.headers()))
 }
 
 fn without_the_coding(headers: &HeaderMap) -> HeaderMap {
     let mut plain = HeaderMap::new();
     for (name, value) in headers {
-        if (name == CONTENT_ENCODING || name == VARY) && items(value).any(is_ours) {
+        if name == http::header::CACHE_CONTROL
+            && let Some(own) = value.as_bytes().strip_suffix(HANDS_OFF.as_bytes())
+        {
+            if let Some(own) = own.strip_suffix(b", ") {
+                plain.append(name, joined([own].into_iter()));
+            }
+        } else if (name == CONTENT_ENCODING || name == VARY) && items(value).any(is_ours) {
             let others = joined(items(value).filter(|item| !is_ours(item)));
             if !others.is_empty() {
                 plain.append(name, others);

@@ -25,13 +25,13 @@ pub(super) type Decoder = Box<dyn Read + Send>;
 type Source = BufReader<Decoder>;
 
 /// The codings of a message's body, in lower case and in the order in which they were applied.
-pub(super) fn applied(headers: &HeaderMap) -> Vec<Vec<u8>> {
+pub(crate) fn applied(headers: &HeaderMap) -> Vec<Vec<u8>> {
     let codings = headers::list(headers, CONTENT_ENCODING).map(<[u8]>::to_ascii_lowercase);
     codings.filter(|coding| !matches!(&coding[..], b"" | b"identity")).collect()
 }
 
 /// Whether a request says that it can read `coding`. Clients that say nothing decode nothing.
-pub(super) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
+pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
     let weight_of = |wanted: &[u8]| {
         headers::list(request, ACCEPT_ENCODING).find_map(|item| {
             let mut parts = str::from_utf8(item).ok()?.split([';', '=']).map(str::trim);

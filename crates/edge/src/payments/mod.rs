@@ -1,7 +1,7 @@
 //! Runs a keyed request at most once: claim the key, forward, store the response, and only then answer.
 
 mod canonical;
-mod coding;
+pub(crate) mod coding;
 mod credentials;
 mod grpc;
 mod incidental;

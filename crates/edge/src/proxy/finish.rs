@@ -11,9 +11,10 @@ use larkwire::payment::{SLOTS, Slots, Verdict};
 use larkwire::relays::{Hearsay, ONCE};
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
-use larkwire::{Body, Timeouts, end_mark};
+use larkwire::{Body, Timeouts};
 
 use super::access::Line;
+use super::marking::Marking;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::metrics::Metrics;
@@ -34,6 +35,7 @@ pub(super) struct Visit {
     /// Its phone may be behind a proxy, and has not said that it is [wary](larkwire::relays::WARY) of one.
     pub(super) is_credulous: bool,
     pub(super) wants_end_mark: bool,
+    pub(super) marking: Marking,
 }
 
 /// What an HTTP proxy before the edge means for the answer.
@@ -70,12 +72,14 @@ impl Visit {
             relay: Relay::Irrelevant,
             is_credulous: false,
             wants_end_mark: false,
+            marking: Marking::Unasked,
         }
     }
 
     /// Notes how the request will cross the edge.
     pub(super) fn forward(&mut self, head: &mut Head) {
         head.trail = self.line.as_ref().map(|line| line.trail.clone());
+        self.marking.prepare(head);
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
@@ -128,7 +132,7 @@ impl Visit {
             Some(line) => line.follow(response, reason),
             None => response,
         };
-        if self.wants_end_mark { end_mark::add(response) } else { response }
+        self.marking.apply(response)
     }
 }
 

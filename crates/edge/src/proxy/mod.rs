@@ -15,6 +15,7 @@ mod body;
 mod early;
 mod finish;
 mod forwarded;
+mod marking;
 mod route;
 mod upstream;
 
@@ -114,6 +115,7 @@ impl Proxy {
             visit.log(peer, &parts);
         }
         visit.wants_end_mark = route::values(&parts, &end_mark::WANTED).next().is_some();
+        visit.marking = marking::Marking::of(&parts, visit.wants_end_mark);
         visit.is_credulous =
             parts.extensions.get::<Hearsay>().is_some() && route::values(&parts, &WARY).next().is_none();
         let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {

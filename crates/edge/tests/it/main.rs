@@ -35,6 +35,7 @@ mod payment_streams;
 mod payments;
 mod pools;
 mod redirects;
+mod relayed_codings;
 mod relays;
 mod resets;
 mod retries;

@@ -42,6 +42,9 @@ impl Call {
 
     async fn hold_body(&mut self) -> Result<(), Error> {
         self.body.keep_at_least(MAX_HELD_BYTES);
+        if let Some(progress) = self.head.extensions.get::<crate::UploadProgress>() {
+            progress.hold();
+        }
         let Some(mut body) = self.body.replay() else { return Ok(()) };
         let patience = if self.is_timed_by_caller() { Duration::MAX } else { self.timeouts.head };
         while self.body.can_replay() {

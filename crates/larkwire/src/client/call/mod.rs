@@ -443,7 +443,7 @@ impl Call {
         let mut head = self.head.clone();
         let wants_end_mark = self.wants_end_mark(link);
         if wants_end_mark {
-            Arc::make_mut(&mut head).headers.insert(end_mark::WANTED, FLAG);
+            end_mark::ask(&mut Arc::make_mut(&mut head).headers);
         }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);

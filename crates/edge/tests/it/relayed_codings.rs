@@ -1,0 +1,66 @@
+//! What the end mark tells proxies that store responses, or undo their codings.
+
+use http::Response;
+use larkwire::{Body, end_mark};
+
+use crate::support::{Site, request};
+
+/// The backend's `accept-encoding`, and the response as a proxy that always asks for gzip gets it. The body has not ended.
+async fn relay(phone: &[(&'static str, &str)], status: u16, fields: &str) -> (String, Response<Body>) {
+    let (site, mut backend) = Site::with_mock("").await;
+    let mut read = request("GET", "/file", phone, ());
+    end_mark::ask(read.headers_mut());
+    read.headers_mut().insert("accept-encoding", "gzip".parse().unwrap());
+    let response = site.open(read);
+    let mut exchange = backend.next().await;
+    let lines = exchange.lines();
+    let offer = lines.iter().find_map(|line| line.strip_prefix("accept-encoding: ")).unwrap();
+    let rest = if status == 304 { "\r\n" } else { "transfer-encoding: chunked\r\n\r\n1\r\na\r\n" };
+    exchange.write(format!("HTTP/1.1 {status} \r\n{fields}{rest}")).await;
+    (offer.to_owned(), response.await.unwrap().unwrap())
+}
+
+fn field<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
+    response.headers().get(name).map(|value| value.to_str().unwrap())
+}
+
+#[tokio::test]
+async fn no_proxy_may_store_a_coded_response_but_the_app_may() {
+    for own in [None, Some("public,max-age=60"), Some("no-store")] {
+        let line = own.map(|own| format!("cache-control: {own}\r\n")).unwrap_or_default();
+        let (_, response) = relay(&[], 200, &line).await;
+        assert!(field(&response, "cache-control").unwrap().contains("no-store, no-transform"));
+        assert_eq!(field(&end_mark::require(response).unwrap(), "cache-control"), own);
+    }
+}
+
+#[tokio::test]
+async fn a_304_takes_nothing_from_a_stored_vary() {
+    let (_, response) = relay(&[], 304, "vary: origin\r\n").await;
+    assert_eq!(field(&response, "vary"), Some("origin, larkwire-end"));
+    assert_eq!(field(&end_mark::require(response).unwrap(), "vary"), Some("origin"));
+    assert_eq!(field(&relay(&[], 304, "").await.1, "vary"), None);
+}
+
+#[tokio::test]
+async fn only_codings_that_the_phone_reads_are_offered_or_put_under_the_mark() {
+    for (own, reads_gzip) in
+        [(None, false), (Some("br"), false), (Some("*, gzip;q=0"), false), (Some("br, GZIP"), true)]
+    {
+        let phone = own.map(|own| ("accept-encoding", own));
+        let (offer, response) = relay(phone.as_slice(), 200, "content-encoding: gzip\r\n").await;
+        let expected = if reads_gzip { ("gzip", "gzip, larkwire-end") } else { ("identity", "gzip") };
+        assert_eq!((&offer[..], field(&response, "content-encoding").unwrap()), expected);
+    }
+}
+
+#[tokio::test]
+async fn what_a_cache_got_without_framing_is_not_for_phones_that_want_a_mark() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = site.send_http1("GET /file HTTP/1.0\r\nhost: api.test\r\n\r\n");
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n200000\r\n").await;
+    exchange.write(vec![b'x'; 2 << 20]).await;
+    exchange.write("\r\n0\r\n\r\n").await;
+    assert!(response.await.unwrap().contains("vary: larkwire-end\r\n"));
+}
