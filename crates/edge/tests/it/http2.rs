@@ -440,6 +440,20 @@ async fn no_connection_carries_over_a_thousand_payments() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug F1198")]
+async fn no_connection_carries_over_a_thousand_writes_with_no_key() {
+    let (site, mut backend) = Backend::with_site("").await;
+    // On a busy machine a late ping may replace a connection early.
+    for number in 0..5000 {
+        let answer = site.send(request("POST", "/rides", &[], "7"));
+        let stream = backend.next().await;
+        assert!(stream.1.stream_id().as_u32() < 2000, "known bug F1198: write {number}");
+        ok(stream);
+        assert_eq!(answer.await.unwrap().gist(), (200, None));
+    }
+}
+
+#[tokio::test]
 async fn a_payment_that_was_given_up_does_not_arrive_when_the_network_returns() {
     // Classic BPF: load the length, and drop the packet if that is over 900.
     let drops_large = [(0x80, 0, 0, 0), (0x25, 0, 1, 900), (0x06, 0, 0, 0), (0x06, 0, 0, u32::MAX)]

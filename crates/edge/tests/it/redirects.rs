@@ -113,6 +113,32 @@ async fn a_listed_redirect_for_a_final_slash_is_followed_once_under_the_same_cla
     }
 }
 
+/// A payment to a backend that wants a final slash, from a client that follows a redirect.
+async fn pay_without_the_slash(rules: &str) -> Answer {
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let answer = site.send(payment());
+    let first = backend.next().await;
+    backend.always("paid");
+    first.respond(redirect(308, "/pay/")).await;
+    let answer = answer.await.unwrap();
+    if answer.status == 308 { site.ask(at("/pay/")).await } else { answer }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F965")]
+async fn a_payment_that_is_redirected_for_a_final_slash_runs_on_a_route_with_a_cache() {
+    assert_eq!(pay_without_the_slash("refused_statuses = [308]").await.gist(), (200, None));
+    let answer = pay_without_the_slash("refused_statuses = [308]\ncache = true").await;
+    assert_eq!(answer.gist(), (200, None), "known bug F965");
+}
+
+/// A fix must tell this backend from one that acts and then redirects.
+#[tokio::test]
+#[should_panic(expected = "known bug F965")]
+async fn a_payment_that_is_redirected_for_a_final_slash_runs_though_the_status_is_not_listed() {
+    assert_eq!(pay_without_the_slash("").await.gist(), (200, None), "known bug F965");
+}
+
 #[tokio::test]
 async fn any_other_redirect_is_stored_even_if_it_is_listed() {
     for hops in [&["/v2"][..], &["/pay"], &["/pay/?a"], &["https://other.test/pay/"], &["/pay/", "/pay"]] {

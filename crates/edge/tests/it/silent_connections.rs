@@ -65,6 +65,28 @@ async fn no_request_is_lost_to_a_connection_that_went_silent_while_it_rested() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug F1197")]
+async fn nor_is_a_write_that_leaves_just_after_the_silence_began() {
+    let mut backend = Backend::start(None, 100).await;
+    let (url, forget) = nat(&backend.url).await;
+    let site = Site::start(&one_route(&[&url], "head_timeout = '5s'")).await;
+    let mut write = async || {
+        let mut answer = site.send(request("POST", "/rides", &[], "7"));
+        tokio::select! {
+            answer = &mut answer => return answer.unwrap().gist(),
+            stream = backend.next() => ok(stream),
+        }
+        answer.await.unwrap().gist()
+    };
+    assert_eq!(write().await, (200, None));
+    // A busy machine may delay a write until it needs a ping.
+    for _ in 0..5 {
+        forget.notify_waiters();
+        assert_eq!(write().await, (200, None), "known bug F1197");
+    }
+}
+
+#[tokio::test]
 async fn nor_is_a_read_over_http1() {
     let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
     let (answer, exchange) = (site.send(get("/tile")), backend.next().await);

@@ -113,3 +113,25 @@ async fn a_grpc_status_from_an_operator_follows_its_messages() {
     assert!(!replay.headers.contains_key("grpc-status"));
     assert_eq!(replay.trailers.unwrap()["grpc-status"], "0");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1196")]
+async fn a_retry_can_tell_a_decline_from_a_success_when_a_doubt_is_settled_with_no_body() {
+    let retry_after_settling = async |status| {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = site.send(payment());
+        backend.next().await.respond("nonsense\r\n\r\n").await;
+        first.await.unwrap();
+        let mut operator =
+            Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
+        eventually("the doubt is settled", async || {
+            let doubt = operator.list().await.unwrap().remove(0);
+            operator.resolve(&doubt, Resolution::RanUnstored(status)).await.is_ok()
+        })
+        .await;
+        site.ask(payment()).await.gist()
+    };
+    let paid = retry_after_settling(200).await;
+    assert_eq!(paid, (410, Some(larkwire::payment::Verdict::Completed)));
+    assert_ne!(retry_after_settling(402).await, paid, "known bug F1196");
+}
