@@ -29,6 +29,20 @@ Only the chosen ones were built. The others were weighed by reading.
 - A proxy does not compress a coded response. The backend can.
 - Behind a proxy, a payment with no length leaves only once it has ended, and is refused past 16 MiB or a higher `ReplayLimit`.
 
+## Other uploads (F1200)
+
+Holding one would hang a route's stream, whose writer waits for answers, and would not cover a long one. So it gets the coding, in a form that fails safe: every released
+edge refuses an unknown `larkwire-query` before it calls a backend. That refusal alone would fail every such upload at an earlier edge, so the client also asks first, once
+for each connection. The refusal is left for a proxy that mixes releases.
+
+## Ranges and early data (F1201)
+
+A cache can cut a range out of the coded bytes. The edge now flags a 206 that it coded itself, and the client repeats a read whose coded 206 has no flag, without asking for a mark.
+`no-store` is not enough: a proxy can cut a range from one that it does not store.
+
+Early data leaves before the peer has named itself, so a ticket remembers whether its server did. Our first version asked the connection, which knows nothing yet, and would
+have had every direct edge code its answers.
+
 ## Caches and compression (F1300, F1301, F1304)
 
 The first version relied on `vary` alone, and put the mark over any coding. A 304 replaced the `vary`, and proxies could not undo a gzip that they had asked for.
@@ -37,8 +51,7 @@ Leaving cacheable responses unmarked would have kept proxies' caches filled, and
 
 ## What is left
 
-- An upload with no length that is no payment can still be ended by a proxy. The client cannot hold it, since its route may be a stream whose writer waits for answers.
-  The coding would serve once a client can know that no earlier edge is behind the proxy.
-- Phones up to 0.4.0 and other clients get no mark. Nor does a read with a `range`, or one sent as early data.
+- An upload has no mark if its app names no edge and has made no payment on that connection. Asking would send an OPTIONS to every plain server before a stream.
+- Phones and edges up to 0.4.0, and other clients, know no mark. Nor has the repeat of a range that a proxy cut.
 - A proxy that recodes a response with a length drops the length (F1303). Marking those too would end all caching and compression in proxies.
 - A response that its backend compresses unasked has no mark.

@@ -1,4 +1,4 @@
-//! A content coding by which a response with no length shows its own end.
+//! A content coding by which a body with no length shows its own end.
 //!
 //! Some HTTP proxies turn a broken body into one that ends cleanly, and many drop trailers, so the mark is in the content.
 //! Each piece follows its length, in four bytes, and a length of 0 is the mark. As it is a coding, proxies do not compress
@@ -8,11 +8,13 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, RANGE, VARY};
+use http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LENGTH, VARY};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Response};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
+use crate::payment::QUERY;
+use crate::whole_writes::FLAG;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 const NAME: &str = "larkwire-end";
@@ -26,13 +28,47 @@ pub const CODINGS: HeaderName = HeaderName::from_static("larkwire-codings");
 /// Request header: this client may be behind a proxy, and reads the coding of the same name.
 pub const WANTED: HeaderName = HeaderName::from_static(NAME);
 
+/// On the answer to the question for a stamp: this edge reads [marked uploads](add_to_upload).
+pub const READS_UPLOADS: HeaderName = HeaderName::from_static(NAME);
+
+/// On a 206: its range was cut before the coding was applied.
+const CODED_LAST: HeaderName = HeaderName::from_static(NAME);
+
+/// As a request's [`QUERY`], it says that the body has the coding. Edges up to 0.4.0 refuse a query that they do not
+/// know. They would ignore a new header, and give their backends the coded bytes.
+const MARKED: HeaderValue = HeaderValue::from_static("marked");
+
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
 
-/// Whether `request` can ask for the mark. A cache would cut a range out of the coded bytes.
+/// Whether `request` can ask for the mark.
 pub fn suits(request: &Parts) -> bool {
-    !matches!(request.method, Method::HEAD | Method::CONNECT) && !request.headers.contains_key(RANGE)
+    !matches!(request.method, Method::HEAD | Method::CONNECT)
+}
+
+/// Whether a proxy has answered a `range` from the coded bytes, which makes the answer useless.
+pub fn is_range_of_coded_bytes<B>(response: &Response<B>) -> bool {
+    let headers = response.headers();
+    response.status() == StatusCode::PARTIAL_CONTENT
+        && !headers.contains_key(CODED_LAST)
+        && headers.get_all(CONTENT_ENCODING).iter().flat_map(items).any(is_ours)
+}
+
+/// Applies the coding to a request's body.
+pub fn add_to_upload(request: &mut HeaderMap, body: Body) -> Body {
+    request.insert(QUERY, MARKED);
+    marked(body)
+}
+
+/// Undoes [`add_to_upload`], if it was done. The body then fails if it ends before its mark.
+pub fn require_of_upload(request: &mut HeaderMap, body: Body) -> Body {
+    if request.get(QUERY) != Some(&MARKED) {
+        return body;
+    }
+    // A proxy that holds a body gives the length of its coded bytes.
+    semantics::remove_in_order(request, |name| name == QUERY || name == CONTENT_LENGTH);
+    checked(body)
 }
 
 /// Applies the coding, unless `response` shows its end by a length or by gRPC's status.
@@ -43,8 +79,11 @@ pub fn add(mut response: Response<Body>) -> Response<Body> {
     }
     let headers = response.headers_mut();
     append(headers, CONTENT_ENCODING, NAME);
-    append(headers, http::header::CACHE_CONTROL, HANDS_OFF);
-    response.map(|source| Body::new(Marked { source, data: Bytes::new(), due: None, is_marked: false }))
+    append(headers, CACHE_CONTROL, HANDS_OFF);
+    if response.status() == StatusCode::PARTIAL_CONTENT {
+        response.headers_mut().insert(CODED_LAST, FLAG);
+    }
+    response.map(marked)
 }
 
 /// Undoes [`add`], if it was done. The body then fails if it ends before its mark.
@@ -52,7 +91,7 @@ pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     let mut codings = response.headers().get_all(CONTENT_ENCODING).iter().flat_map(items);
     if !codings.any(is_ours) {
         let is_named = response.headers().get_all(VARY).iter().flat_map(items).any(is_ours);
-        if is_named && response.status() == http::StatusCode::NOT_MODIFIED {
+        if is_named && response.status() == StatusCode::NOT_MODIFIED {
             *response.headers_mut() = without_the_coding(response.headers());
         }
         return Ok(response);
@@ -66,7 +105,15 @@ pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     if semantics::is_bodiless(false, response.status()) {
         return Ok(response);
     }
-    Ok(response.map(|source| Body::new(Checked { source, data: Bytes::new(), place: Place::START })))
+    Ok(response.map(checked))
+}
+
+fn marked(source: Body) -> Body {
+    Body::new(Marked { source, data: Bytes::new(), due: None, is_marked: false })
+}
+
+fn checked(source: Body) -> Body {
+    Body::new(Checked { source, data: Bytes::new(), place: Place::START })
 }
 
 /// It leaves one line, since some proxies read no more.
@@ -78,8 +125,8 @@ fn append(headers: &mut HeaderMap, list: HeaderName, words: &str) {
 
 /// Has a request ask for the mark.
 pub fn ask(request: &mut HeaderMap) {
-    request.insert(WANTED, crate::whole_writes::FLAG);
-    let codings = joined(request.get_all(http::header::ACCEPT_ENCODING).iter().flat_map(items));
+    request.insert(WANTED, FLAG);
+    let codings = joined(request.get_all(ACCEPT_ENCODING).iter().flat_map(items));
     if !codings.is_empty() {
         request.insert(CODINGS, codings);
     }
@@ -89,7 +136,7 @@ pub fn ask(request: &mut HeaderMap) {
 pub fn keep_apart(response: &mut Response<Body>) {
     // A 304's `vary` replaces the stored one, so it must neither lose the name nor have only that.
     let replaces_vary =
-        response.status() == http::StatusCode::NOT_MODIFIED && response.headers().contains_key(VARY);
+        response.status() == StatusCode::NOT_MODIFIED && response.headers().contains_key(VARY);
     // Some caches know a `*` only where it stands alone.
     let varies_by_all = response.headers().get_all(VARY).iter().any(|line| line == "*");
     if (replaces_vary || needs_mark(response)) && !varies_by_all {
@@ -109,7 +156,7 @@ fn needs_mark(response: &Response<Body>) -> bool {
 fn without_the_coding(headers: &HeaderMap) -> HeaderMap {
     let mut plain = HeaderMap::new();
     for (name, value) in headers {
-        if name == http::header::CACHE_CONTROL
+        if name == CACHE_CONTROL
             && let Some(own) = value.as_bytes().strip_suffix(HANDS_OFF.as_bytes())
         {
             if let Some(own) = own.strip_suffix(b", ") {
@@ -120,7 +167,7 @@ fn without_the_coding(headers: &HeaderMap) -> HeaderMap {
             if !others.is_empty() {
                 plain.append(name, others);
             }
-        } else if name != CONTENT_LENGTH {
+        } else if name != CONTENT_LENGTH && name != CODED_LAST {
             plain.append(name, value.clone());
         }
     }
@@ -208,7 +255,7 @@ impl http_body::Body for Checked {
                 match ready!(Pin::new(&mut *source).poll_frame(cx)?).map(Frame::into_data) {
                     Some(Ok(more)) => *data = more,
                     _ if *place != Place::PastMark => {
-                        return Poll::Ready(Some(Err(broken("the response was cut short behind a proxy"))));
+                        return Poll::Ready(Some(Err(broken("the body was cut short behind a proxy"))));
                     }
                     Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
                     None => return Poll::Ready(None),

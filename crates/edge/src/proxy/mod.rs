@@ -30,6 +30,7 @@ use http::request::Parts;
 use http::{Request, Response, StatusCode};
 use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
+use larkwire::whole_writes::FLAG;
 use larkwire::{Body, end_mark};
 use parking_lot::Mutex;
 
@@ -128,6 +129,7 @@ impl Proxy {
             })
         };
         drop(live);
+        let body = end_mark::require_of_upload(&mut parts.headers, body);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
@@ -143,7 +145,14 @@ impl Proxy {
         }
         match job {
             Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
-            Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
+            Ok(Job::Stamp) => {
+                let knows_marks = visit.wants_end_mark;
+                let Ok(mut response) = worker.finish(visit, worker.stamp());
+                if knows_marks {
+                    response.headers_mut().insert(end_mark::READS_UPLOADS, FLAG);
+                }
+                Box::pin(ready(Ok(response)))
+            }
             Ok(Job::Padding) => Box::pin(ready(worker.finish(visit, Ok(padding())))),
             Ok(Job::Directory(question)) => {
                 Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))

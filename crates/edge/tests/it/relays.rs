@@ -453,16 +453,111 @@ async fn a_proxy_gets_no_payment_without_its_length() {
     assert_eq!(backend.requests(), 1);
 }
 
+fn upload() -> Request<Body> {
+    post().map(|_| trickle(vec!["cents=12".into(), "50".into()]))
+}
+
+/// Passes on a write's first `bytes`, with a clean end.
+async fn end_after(bytes: usize, write: Write) -> Response<Body> {
+    if write.is_a_question() {
+        return write.forward().await;
+    }
+    write.edge.send(write.request.map(|body| trickle(vec![body.slice(..bytes)]))).await.unwrap_or(status(502))
+}
+
 #[tokio::test]
-#[should_panic(expected = "known bug F1200")]
 async fn a_proxys_clean_end_does_not_make_a_cut_upload_whole() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("stored");
-    let client = behind(&site, async |Write { request, edge }| {
-        edge.send(request.map(|body| trickle(vec![body.slice(..8)]))).await.unwrap_or(status(502))
-    });
-    _ = client.await.send(post().map(|_| trickle(vec!["cents=12".into(), "50".into()]))).await;
+    for bytes in [8, 0, 12, 18, 21] {
+        _ = behind(&site, move |write| end_after(bytes, write)).await.send(upload()).await;
+        assert_eq!(backend.requests(), 0, "{bytes}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1200")]
+async fn nor_does_it_for_an_app_that_names_no_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("stored");
+    let address = proxy(&site, |write| end_after(8, write)).await;
+    let mut upload = upload();
+    *upload.uri_mut() = format!("https://{address}/pay").parse().unwrap();
+    _ = phone(&site).build().unwrap().send(upload).await;
     assert_eq!(backend.requests(), 0, "known bug F1200");
+}
+
+#[tokio::test]
+async fn a_whole_upload_reaches_its_backend_as_it_was_also_from_a_proxy_that_measures_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let client = behind(&site, async |mut write| {
+        let length = write.request.body().len();
+        write.request.headers_mut().remove("transfer-encoding");
+        write.request.headers_mut().insert("content-length", length.into());
+        write.forward().await
+    });
+    let client = client.await;
+    for fields in [&[][..], &[("larkwire-stream", "?1")]] {
+        let store = async {
+            let mut exchange = backend.next().await;
+            assert_eq!(exchange.body().await, "cents=1250".as_bytes());
+            exchange.write("HTTP/1.1 201 \r\ncontent-length: 0\r\nconnection: close\r\n\r\n").await;
+        };
+        let (response, ()) = tokio::join!(client.send(with(upload(), fields)), store);
+        assert_eq!(response.unwrap().status(), 201);
+    }
+}
+
+/// The proxy makes today's edge act as the earlier ones do, which know neither the header nor the query.
+#[tokio::test]
+async fn after_a_rollback_one_marked_upload_is_refused_and_the_next_has_no_mark() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("stored");
+    let seen = Arc::new(AtomicUsize::new(0));
+    let address = proxy(&site, move |mut write| {
+        if seen.fetch_add(1, Relaxed) > 0 {
+            let headers = write.request.headers_mut();
+            headers.remove("larkwire-end");
+            if headers.get("larkwire-query").is_some_and(|query| query == "marked") {
+                headers.insert("larkwire-query", "unheard-of".parse().unwrap());
+            }
+        }
+        async move { write.forward().await }
+    });
+    let client = phone(&site).edge(address.await).build().unwrap();
+    assert_eq!(client.send(upload()).await.unwrap_err().status().unwrap(), 400);
+    assert_eq!(client.send(upload()).await.unwrap().status(), 200);
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_range_is_right_whether_the_backend_or_a_proxy_cuts_it() {
+    for is_the_proxys in [false, true] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let mut exchanges = backend.take_exchanges();
+        tokio::spawn(async move {
+            let (status, chunk) = if is_the_proxys { (200, "6\r\nabcdef") } else { (206, "2\r\ncd") };
+            let answer = format!(
+                "HTTP/1.1 {status} \r\ntransfer-encoding: chunked\r\nconnection: close\r\n\r\n{chunk}\r\n"
+            );
+            while let Some(mut exchange) = exchanges.recv().await {
+                exchange.write(&answer).await;
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                exchange.write("0\r\n\r\n").await;
+            }
+        });
+        let address = proxy(&site, move |write| async move {
+            let (mut head, body) = write.forward().await.into_parts();
+            let all = body.bytes(99).await.unwrap();
+            head.status = http::StatusCode::PARTIAL_CONTENT;
+            head.headers.remove("content-length");
+            Response::from_parts(head, if is_the_proxys { all.slice(2..4) } else { all }.into())
+        });
+        let client = phone(&site).edge(address.await).build().unwrap();
+        let response = client.send(request("GET", "/file", &[("range", "bytes=2-3")], ())).await.unwrap();
+        assert!(!response.headers().contains_key("larkwire-end"));
+        assert_eq!(response.into_body().bytes(99).await.unwrap(), "cd");
+    }
 }
 
 /// Its app must know that it can still run after a newer one.
@@ -486,21 +581,23 @@ async fn a_gateways_error_leaves_a_latest_value_unknown() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1201")]
 async fn a_proxys_clean_end_does_not_make_a_cut_range_whole() {
     let (site, mut backend) = Site::with_mock("").await;
     let client = phone(&site).edge(proxy(&site, hide_a_cut).await).build().unwrap();
+    assert!(sees_the_cut(&client, &mut backend, &[("range", "bytes=0-")]).await);
+}
+
+async fn sees_the_cut(client: &Client, backend: &mut Mock, fields: &[(&'static str, &str)]) -> bool {
     let cut = async {
         let mut exchange = backend.next().await;
         exchange.write("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n200000\r\n").await;
         exchange.write(vec![b'x'; 1 << 20]).await;
         exchange.shut_down().await;
     };
-    let (response, ()) =
-        tokio::join!(client.send(request("GET", "/file", &[("range", "bytes=0-")], ())), cut);
+    let (response, ()) = tokio::join!(client.send(request("GET", "/file", fields, ())), cut);
     let response = response.unwrap();
     assert_eq!(response.status(), 200);
-    assert!(response.into_body().bytes(usize::MAX).await.is_err(), "known bug F1201");
+    response.into_body().bytes(usize::MAX).await.is_err()
 }
 
 #[tokio::test]
@@ -563,6 +660,19 @@ async fn a_new_payment_runs_after_the_ledger_behind_a_proxy_has_changed() {
     tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
     assert_eq!(client.send(keyed()).await.unwrap().status(), 200);
     assert_eq!(backend.requests(), 1);
+}
+
+/// Without the header, today's phone and edge act as those up to 0.4.0 do.
+#[tokio::test]
+#[should_panic(expected = "known bug F1201")]
+async fn a_proxys_clean_end_does_not_make_an_unmarked_response_whole() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let address = proxy(&site, |mut write| {
+        write.request.headers_mut().remove("larkwire-end");
+        hide_a_cut(write)
+    });
+    let client = phone(&site).edge(address.await).build().unwrap();
+    assert!(sees_the_cut(&client, &mut backend, &[]).await, "known bug F1201");
 }
 
 /// The proxy stands for one that passes on each request, and then says in its GOAWAY that it took none.

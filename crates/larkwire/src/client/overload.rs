@@ -14,7 +14,7 @@ use larkwire_h3::{Profile, ShedOrder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::payment::{QUERY, Verdict};
+use crate::payment::{Query, Verdict};
 use crate::shedding::SHEDDING;
 use crate::{Error, ErrorKind, Outcome, semantics};
 
@@ -119,7 +119,7 @@ impl Overload {
         let is_sent = match profile.shed_order() {
             ShedOrder::Last => true,
             // A payment waits for its answer.
-            _ if headers.contains_key(QUERY) => true,
+            _ if Query::from_headers(headers).is_some() => true,
             ShedOrder::Later => ration.takes_one(),
             ShedOrder::First => false,
         };

@@ -112,6 +112,16 @@ pub(super) fn hear(link: &Link, answer: &Response<Body>) {
     }
 }
 
+/// Notes an answer to the question for a stamp, if it has one.
+pub(super) fn hear_stamp(link: &Link, answer: &Response<Body>) -> Option<Stamp> {
+    if answer.status() != StatusCode::NO_CONTENT {
+        return None;
+    }
+    let stamp = Stamp::from_headers(answer.headers())?;
+    link.announcement.lock().get_or_insert_with(|| Announcement::new(None)).hear(answer.headers());
+    Some(stamp)
+}
+
 /// What the question for a stamp has shown.
 pub(super) enum Ledger {
     Kept(Stamp),
@@ -170,10 +180,7 @@ impl Question {
             None => {}
         }
         let status = answer.status();
-        if status == StatusCode::NO_CONTENT
-            && let Some(stamp) = Stamp::from_headers(answer.headers())
-        {
-            link.announcement.lock().get_or_insert_with(|| Announcement::new(None)).hear(answer.headers());
+        if let Some(stamp) = hear_stamp(&link, &answer) {
             return Ok(Ledger::Kept(stamp));
         }
         let is_for_an_edge = self.is_for_an_edge || link.has_ledger();

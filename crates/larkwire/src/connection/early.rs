@@ -19,6 +19,8 @@ pub(crate) struct EarlyConnection {
     shared: Weak<Shared>,
     /// Those of the server that gave the ticket. The handshake may show others, but that server then reads nothing.
     pub(crate) certificates: Arc<[CertificateDer<'static>]>,
+    /// That server named itself as Larkwire.
+    pub(crate) peer_is_larkwire: bool,
 }
 
 /// A read that has left as early data. Dropping it cancels the read.
@@ -47,8 +49,12 @@ impl EarlyConnection {
 
 impl Connection {
     pub(crate) fn early(&self) -> Option<EarlyConnection> {
-        let certificates = self.0.control.resumption.as_ref()?.early.as_ref()?.certificates.clone();
-        Some(EarlyConnection { shared: Arc::downgrade(&self.0), certificates })
+        let server = self.0.control.resumption.as_ref()?.early.as_ref()?;
+        Some(EarlyConnection {
+            shared: Arc::downgrade(&self.0),
+            certificates: server.certificates.clone(),
+            peer_is_larkwire: server.is_larkwire,
+        })
     }
 }
 

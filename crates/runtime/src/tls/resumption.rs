@@ -57,6 +57,7 @@ struct Issuer {
 #[doc(hidden)]
 pub struct KnownServer {
     pub settings: EarlySettings,
+    pub is_larkwire: bool,
     pub certificates: Arc<[CertificateDer<'static>]>,
 }
 
@@ -158,9 +159,11 @@ impl Resumption {
     /// Call it when the connection opens, is told to go away, or ends.
     pub fn follow(&self, h3: &larkwire_h3::Connection) {
         let mut issuer = self.issuer.lock();
-        issuer.server = h3
-            .early_settings()
-            .map(|settings| KnownServer { settings, certificates: h3.quic().peer_certificates().into() });
+        issuer.server = h3.early_settings().map(|settings| KnownServer {
+            settings,
+            is_larkwire: h3.quic().peer_is_larkwire(),
+            certificates: h3.quic().peer_certificates().into(),
+        });
         if h3.quic().early_data() == EarlyData::Accepted {
             issuer.misses = 0;
         }

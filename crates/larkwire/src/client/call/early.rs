@@ -7,7 +7,7 @@ use std::future::pending;
 
 use tokio::time::Instant;
 
-use super::Call;
+use super::{Call, ends};
 use crate::client::authority;
 use crate::client::link::Link;
 use crate::client::oversight::{self, Peer};
@@ -57,6 +57,7 @@ impl Call {
         let head = self.head.clone();
         let deadline = self.deadline;
         let timeouts = self.timeouts;
+        let may_ask_for_end_mark = self.may_ask_for_end_mark();
         let mut early = None;
         let send = async {
             let (target, connection) = route.early_dial().invitation().await;
@@ -67,6 +68,11 @@ impl Call {
             {
                 let now = Instant::now();
                 let timeouts = Timeouts { head: deadline.saturating_duration_since(now), ..timeouts };
+                let head = if may_ask_for_end_mark && !connection.peer_is_larkwire {
+                    ends::asking_for_end_mark(&head)
+                } else {
+                    head.clone()
+                };
                 early = connection.send(&head, timeouts).map(|request| (request, now));
             }
             pending().await

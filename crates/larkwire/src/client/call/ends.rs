@@ -1,36 +1,87 @@
 //! A proxy's framing cannot show that a body with no length is whole, so something else must.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use http::Request;
 use http::header::CONTENT_LENGTH;
+use http::request::Parts;
 use http_body_util::BodyExt;
 use tokio::time::Instant;
 
 use super::Call;
 use crate::client::link::Link;
-use crate::client::retry::{Failure, Remedy};
+use crate::client::payments;
+use crate::client::retry::{Failure, Remedy, left_behind, retry_after};
 use crate::deadline::{Deadline, after};
-use crate::payment::Handle;
-use crate::{Error, ErrorKind, Outcome, end_mark};
+use crate::payment::{Handle, QUERY, Query, VERDICT};
+use crate::whole_writes::FLAG;
+use crate::{Body, Error, ErrorKind, Outcome, end_mark, semantics};
 
 /// How much of a payment is held to learn its length, unless its `ReplayLimit` is higher.
 const MAX_HELD_BYTES: usize = 16 << 20;
 
 impl Call {
     /// An app that asks for the mark itself, as a gateway does for its own client, gets the coded body.
-    pub(super) fn wants_end_mark(&self, link: &Link) -> bool {
-        !link.peer_is_larkwire()
-            && !self.route.context.may_name_plain_servers
+    pub(super) fn may_ask_for_end_mark(&self) -> bool {
+        !self.route.context.may_name_plain_servers
             && end_mark::suits(&self.head)
             && !self.head.headers.contains_key(end_mark::WANTED)
+    }
+
+    fn may_be_ended_by_proxy(&self, link: &Link) -> bool {
+        self.has_body
+            && !self.body.has_length()
+            && !self.head.headers.contains_key(CONTENT_LENGTH)
+            && !link.peer_is_larkwire()
+    }
+
+    /// Whether the upload needs an end mark, and an edge is there to read it. No other server is asked.
+    pub(super) async fn marks_upload(&mut self, link: &Link) -> Result<bool, Failure> {
+        if !self.may_be_ended_by_proxy(link)
+            || !(self.is_for_an_edge() || link.has_ledger())
+            || self.head.headers.contains_key(QUERY)
+        {
+            return Ok(false);
+        }
+        if let Some(known) = link.announcement.lock().as_ref().and_then(|it| it.reads_end_marks) {
+            return Ok(known);
+        }
+        tokio::select! {
+            biased;
+            answer = self.ask_about_marks(link) => answer,
+            () = link.abandoned() => Err(Failure::on(link, left_behind().with_outcome(Outcome::NotProcessed))),
+        }
+    }
+
+    /// Edges of every release answer the question for a stamp themselves. Whether they have a stamp does not matter here.
+    async fn ask_about_marks(&mut self, link: &Link) -> Result<bool, Failure> {
+        let (mut head, body) = Request::new(Body::empty()).into_parts();
+        head.method = Query::METHOD;
+        head.uri = self.head.uri.clone();
+        head.headers.insert(QUERY, Query::Stamp.into());
+        head.headers.insert(end_mark::WANTED, FLAG);
+        payments::say_wary(link, &mut head.headers);
+        let profile = semantics::profile(&head.method, &head.headers);
+        let answer = link.send(&head, profile, body, self.remaining()).await;
+        let answer = answer.map_err(|error| Failure::on(link, error.with_outcome(Outcome::NotProcessed)))?;
+        let status = answer.status();
+        if matches!(status.as_u16(), 408 | 429 | 500 | 502..=504) && !answer.headers().contains_key(VERDICT) {
+            let cause = format!("a proxy answered {status} in the edge's place, so the upload was not sent");
+            let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause).with_status(status);
+            return Err(Failure { error, remedy: Remedy::BackOff(retry_after(answer.headers())) });
+        }
+        let reads_marks = answer.headers().contains_key(end_mark::READS_UPLOADS);
+        payments::hear_stamp(link, &answer);
+        remember(link, Some(reads_marks));
+        Ok(reads_marks)
     }
 
     /// Reads a payment's body to its end before a proxy gets any, since some pass a cancellation on as the end.
     /// An edge of any release checks a length, and answers no payment before it has all of it.
     pub(super) async fn give_a_payment_its_length(&mut self, link: &Link) -> Result<(), Failure> {
         let meets_ledger = self.handle.as_ref().and_then(Handle::stamp).is_some();
-        let has_length = self.body.has_length() || self.head.headers.contains_key(CONTENT_LENGTH);
-        if !meets_ledger || has_length || link.peer_is_larkwire() {
+        if !meets_ledger || !self.may_be_ended_by_proxy(link) {
             return Ok(());
         }
         let held = self.hold_body().await;
@@ -66,4 +117,16 @@ impl Call {
         );
         Err(Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause))
     }
+}
+
+pub(super) fn remember(link: &Link, reads_end_marks: Option<bool>) {
+    if let Some(announcement) = &mut *link.announcement.lock() {
+        announcement.reads_end_marks = reads_end_marks;
+    }
+}
+
+pub(super) fn asking_for_end_mark(head: &Parts) -> Arc<Parts> {
+    let mut head = head.clone();
+    end_mark::ask(&mut head.headers);
+    Arc::new(head)
 }

@@ -428,7 +428,8 @@ impl Call {
             Box::pin(self.check_ledger(link)).await?;
             Box::pin(self.give_a_payment_its_length(link)).await?;
         }
-        let body = self.body.replay().ok_or_else(|| Failure {
+        let marks_upload = !self.body.has_length() && Box::pin(self.marks_upload(link)).await?;
+        let mut body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
                 Outcome::NotProcessed,
                 ErrorKind::TooLarge,
@@ -441,9 +442,8 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
-        let wants_end_mark = self.wants_end_mark(link);
-        if wants_end_mark {
-            end_mark::ask(&mut Arc::make_mut(&mut head).headers);
+        if marks_upload {
+            body = end_mark::add_to_upload(&mut Arc::make_mut(&mut head).headers, body);
         }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
@@ -472,11 +472,24 @@ impl Call {
             timeouts.head = Duration::MAX;
         }
         let profile = self.profile;
+        let wants_end_mark = !link.peer_is_larkwire() && self.may_ask_for_end_mark();
+        let may_ask_again = !self.has_body && self.may_repeat();
+        let deadline = self.deadline;
         let mut attempt = Box::pin(async move {
+            let sent_head = if wants_end_mark { ends::asking_for_end_mark(&head) } else { head.clone() };
             let mut response = match early {
-                Some(early) => Box::pin(own_link.see_out(early, &head, timeouts)).await?,
-                None => own_link.send(&head, profile, body, timeouts).await?,
+                Some(early) => Box::pin(own_link.see_out(early, &sent_head, timeouts)).await?,
+                None => own_link.send(&sent_head, profile, body, timeouts).await?,
             };
+            if wants_end_mark && may_ask_again && end_mark::is_range_of_coded_bytes(&response) {
+                drop(response);
+                timeouts.head = deadline.saturating_duration_since(Instant::now());
+                response = Box::pin(own_link.send(&head, profile, Body::empty(), timeouts)).await?;
+            }
+            if marks_upload && response.status() == StatusCode::BAD_REQUEST {
+                // The proxy may now lead to an earlier edge.
+                ends::remember(&own_link, None);
+            }
             untimed::lift_limit(&mut response);
             if wants_end_mark { end_mark::require(response) } else { Ok(response) }
         });
