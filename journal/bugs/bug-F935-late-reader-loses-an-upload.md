@@ -14,10 +14,8 @@ The journal suspected it, and an outside test showed it. It got 124,750 of 140,0
 
 There the cancellation is a reset, at which a server discards what its handler has not read.
 
-**Fix.** The stream now stays open for as long as its backend is silent (`backend/unread.rs`).
+This form is still open: `late_readers::an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2` is expected to fail.
 
-**Test.** `late_readers::an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2`.
+**A failed attempt.** The edge kept the stream open for as long as its backend was silent, up to a quarter of `max_open`. Abandoned event streams then used up nginx's connections, and every payment got 503 ([F1213](bug-F1213-held-answers-use-up-a-backend.md)). It was undone.
 
-**Cost.** Handlers that hang after a success's head can hold a quarter of `max_open`, and a drain until its limit.
-
-**What is left.** The stream is still reset if its backend writes on without ending, if places or descriptors run short, or when the edge stops. HTTP/2 does not show that a handler has read a body. So one that writes before it reads looks like an endless event stream, and never to reset it would leave every abandoned event stream running.
+**Why no rule at the edge serves both.** HTTP/2 does not show that a handler has read a body: a server may send WINDOW_UPDATE when it buffers one, or send none for a small one. So a handler that has yet to read sends the same frames as one that has read and will never end. Any limit of time cuts some late reader, and with none the others pile up. A limit by count would have to be below the backend's own, which the edge does not know.

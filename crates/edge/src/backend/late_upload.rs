@@ -36,10 +36,6 @@ impl Link {
         act(&mut self.0.0.lock())
     }
 
-    pub(super) fn slot(&self) -> &Slot {
-        &self.0.1
-    }
-
     /// One direction has ended well. The second to do so gives the connection back.
     pub(super) fn finish(self) {
         if let Some((connection, slot, afterwards)) = Arc::into_inner(self.0) {
@@ -52,7 +48,7 @@ impl LateUpload {
     /// Once the response has ended, the upload may stall for `limit`.
     pub(super) fn start(link: Link, progress: Progress, limit: Duration) -> Self {
         let (go_on, told) = oneshot::channel();
-        let tasks = link.slot().backend().closing.tasks.clone();
+        let tasks = link.0.1.backend().closing.tasks.clone();
         let task = tasks.spawn(async move {
             {
                 let mut sent =

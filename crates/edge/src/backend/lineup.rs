@@ -37,6 +37,7 @@ struct Rank {
     is_down: bool,
     has_failed: bool,
     health: Health,
+    /// It would refuse this request, though it may take others.
     is_full: bool,
     is_unproven: bool,
     priority: u16,
@@ -78,6 +79,7 @@ impl Lineup {
         turn: usize,
         is_usable: impl Fn(&Upstream) -> bool,
         has_failed: impl Fn(&Upstream) -> bool,
+        is_full: impl Fn(&Upstream) -> bool,
     ) -> Option<&Arc<Upstream>> {
         let mut luck = (turn as u64).wrapping_mul(STEP);
         let start = match self.tickets.last() {
@@ -96,7 +98,7 @@ impl Lineup {
                 is_down: health > Health::Ejected,
                 has_failed: has_failed(upstream),
                 health,
-                is_full: upstream.is_filled_to(self.limits, 4),
+                is_full: is_full(upstream),
                 is_unproven: *weight == 0,
                 priority: *priority,
                 sits_out: place > 0 && part(luck, self.heaviest) >= *weight,

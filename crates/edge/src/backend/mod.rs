@@ -37,7 +37,6 @@ mod strain;
 mod transport;
 mod tunnel;
 mod unattended;
-mod unread;
 mod upload;
 mod upstream;
 mod usage;

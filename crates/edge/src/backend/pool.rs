@@ -1,5 +1,6 @@
 //! Picks a backend for a request, and says truly why if there is none.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -163,17 +164,23 @@ impl Pool {
         let lineup = self.lineup.load();
         let is_harmless = delivery.harmless().is_some();
         let streamer = if is_stream { head.peer.map(|peer| peer.addr) } else { None };
-        let admit = |upstream: &Arc<Upstream>| {
-            // A backend with plenty of room costs no bookkeeping.
-            let is_crowded = upstream.is_filled_to(lineup.limits, 1);
+        let can_wait = is_harmless && head.profile.is_background();
+        let is_within_share = self.share_check(&lineup, usage);
+        // A backend with plenty of room costs no bookkeeping.
+        let is_crowded = |upstream: &Upstream| upstream.is_filled_to(lineup.limits, 1);
+        let is_heavy = LazyCell::new(|| usage.is_heavy(head));
+        let check = |upstream: &Upstream| {
             let limits =
-                if is_crowded && usage.is_heavy(head) { lineup.limits.for_heavy() } else { lineup.limits };
-            if !self.is_within_share(&lineup, limits, upstream, usage) {
+                if is_crowded(upstream) && *is_heavy { lineup.limits.for_heavy() } else { lineup.limits };
+            if !is_within_share(limits, upstream) {
                 return Err(Refusal::ROUTE_BUSY);
             }
-            let can_wait = is_harmless && head.profile.is_background();
-            let slot = upstream.admit(limits, usage, can_wait, streamer).ok_or(Refusal::BACKEND_BUSY)?;
-            Ok(if is_crowded { slot.with_tally(usage.tally(head)) } else { slot })
+            upstream.has_place(limits, can_wait, streamer).then_some(()).ok_or(Refusal::BACKEND_BUSY)
+        };
+        let admit = |upstream: &Arc<Upstream>| {
+            check(upstream)?;
+            let tally = if is_crowded(upstream) { usage.tally(head) } else { None };
+            Ok(upstream.admit(usage, streamer).with_tally(tally))
         };
         let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -191,7 +198,7 @@ impl Pool {
         {
             return Ok(slot.into_trial());
         }
-        match lineup.best(self.turn.fetch_add(1, Relaxed), is_usable, has_failed) {
+        match lineup.best(self.turn.fetch_add(1, Relaxed), is_usable, has_failed, |it| check(it).is_err()) {
             Some(best) => admit(best)
                 .map_err(|refusal| if strain::is_strained() { Refusal::EDGE_BUSY } else { refusal }),
             None if lineup.upstreams().len() == 0 => Err(Refusal::NO_BACKENDS),
@@ -210,27 +217,35 @@ impl Pool {
     ) -> Option<Slot> {
         let lineup = self.lineup.load();
         let is_other = |upstream: &Upstream| !Arc::ptr_eq(first, &upstream.backend);
-        let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false)?;
-        if !self.is_within_share(&lineup, lineup.limits, best, usage) {
-            return None;
-        }
-        best.admit(lineup.limits, usage, head.profile.is_background(), None)
+        let is_within_share = self.share_check(&lineup, usage);
+        let has_place = |upstream: &Upstream| {
+            is_within_share(lineup.limits, upstream)
+                && upstream.has_place(lineup.limits, head.profile.is_background(), None)
+        };
+        let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false, |it| !has_place(it))?;
+        has_place(best).then(|| best.admit(usage, None))
     }
 
-    /// The route is taken to have as large a part of this backend's places as of the pool's.
-    fn is_within_share(&self, lineup: &Lineup, limits: Limits, upstream: &Upstream, usage: &Usage) -> bool {
-        if !upstream.is_filled_to(limits, 2) {
-            return true;
+    /// Tells whether a route is within its share of a backend. It is taken to have as large a part of that backend's
+    /// places as of the pool's.
+    fn share_check(&self, lineup: &Lineup, usage: &Usage) -> impl Fn(Limits, &Upstream) -> bool {
+        let totals = LazyCell::new(|| {
+            let routes = self.usages.lock().values().filter(|usage| usage.strong_count() > 0).count();
+            let sum = |count: fn(&Upstream) -> usize| lineup.upstreams().map(|it| count(it)).sum::<usize>();
+            (routes, sum(Upstream::waiting), sum(Upstream::open))
+        });
+        move |limits, upstream| {
+            if !upstream.is_filled_to(limits, 2) {
+                return true;
+            }
+            let (routes, waiting, open) = *totals;
+            let fits = |limit, own: &AtomicUsize, taken: usize, all: usize| {
+                Places { limit, taken, own: own.load(Relaxed).min(all) * taken / all.max(1) }
+                    .are_within_share(routes)
+            };
+            fits(limits.waiting, &usage.waiting, upstream.waiting(), waiting)
+                && fits(limits.open, &usage.open, upstream.open(), open)
         }
-        let routes = self.usages.lock().values().filter(|usage| usage.strong_count() > 0).count();
-        let fits = |limit, own: &AtomicUsize, count: fn(&Upstream) -> usize| {
-            let all: usize = lineup.upstreams().map(|it| count(it)).sum();
-            let taken = count(upstream);
-            Places { limit, taken, own: own.load(Relaxed).min(all) * taken / all.max(1) }
-                .are_within_share(routes)
-        };
-        fits(limits.waiting, &usage.waiting, Upstream::waiting)
-            && fits(limits.open, &usage.open, Upstream::open)
     }
 }
 

@@ -22,9 +22,9 @@ use super::late_upload::{LateUpload, Link, stalled};
 use super::transport::{Ending, piece_bytes};
 use super::upload::Content;
 use super::upstream::{Afterwards, Slot};
-use super::{early, tunnel, unread};
+use super::{early, tunnel};
 use crate::config::RouteSettings;
-use crate::head::{Flow, Head, Reservation};
+use crate::head::{Head, Reservation};
 use crate::headers::{self, Removed};
 use crate::progress::{Progress, unless_stalled};
 use crate::refusal::Refusal;
@@ -73,8 +73,6 @@ struct Relay {
     progress: Progress,
     rest: Rest,
     late_upload: Option<LateUpload>,
-    /// Whether a reset could discard an upload that the response's head has confirmed.
-    guards_upload: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -170,11 +168,6 @@ impl Answered<'_> {
         } else {
             Length::Stated
         };
-        let guards_upload =
-            matches!((&connection, afterwards), (Connection::Http2(..), Afterwards::MayReadBody(_)))
-                && self.head.flow == Flow::Whole
-                && self.delivery != Delivery::Keyed
-                && !self.head.is_read();
         let is_uploading = connection.is_uploading();
         let read_ahead = connection.read_ahead();
         let link = Link::new(connection, slot, afterwards);
@@ -195,7 +188,6 @@ impl Answered<'_> {
             stall: None,
             progress,
             rest,
-            guards_upload,
         };
         // Most bodies arrive with their head. Those free the connection now, whatever the client does.
         let first = relay.poll_backend(&mut Context::from_waker(Waker::noop()));
@@ -269,16 +261,6 @@ impl Relay {
             return Poll::Ready(outcome);
         }
         Poll::Ready(Ok(()))
-    }
-}
-
-impl Drop for Relay {
-    fn drop(&mut self) {
-        if self.guards_upload
-            && let Some(link) = self.source.take()
-        {
-            unread::keep_open(link);
-        }
     }
 }
 

@@ -216,12 +216,16 @@ impl Roster {
                 }
                 _ => {
                     let back = roll.left.iter().position(|(it, _)| identity(it) == wanted && is_trusted(it));
-                    let member = match back {
-                        Some(index) => roll.left.swap_remove(index).0,
-                        None => self.recruit(endpoint, &config, others),
+                    let (member, is_judged) = match back {
+                        Some(index) => (roll.left.swap_remove(index).0, false),
+                        None => {
+                            let twin = twin_among(others, &endpoint, &config);
+                            (self.recruit(endpoint, &config, twin), twin.is_some())
+                        }
                     };
                     // A whole pool must not depend on `OPTIONS`, which some servers drop.
-                    if first_warmth == Warmth::Unproven || config.settings.has_health_check() {
+                    if first_warmth == Warmth::Unproven || (config.settings.has_health_check() && !is_judged)
+                    {
                         member.backend.set_unproven();
                     }
                     if !earlier.is_empty() || first_warmth == Warmth::Unproven {
@@ -248,12 +252,13 @@ impl Roster {
         self.publish(roll);
     }
 
-    fn recruit(&self, endpoint: Endpoint, config: &Arc<PoolConfig>, others: &[Arc<Member>]) -> Arc<Member> {
+    fn recruit(
+        &self,
+        endpoint: Endpoint,
+        config: &Arc<PoolConfig>,
+        earlier: Option<&Backend>,
+    ) -> Arc<Member> {
         let url = endpoint.url();
-        // The pool may have been renamed. One that has another health check judges for itself.
-        let mut backends = others.iter().map(|member| &*member.backend);
-        let earlier = backends
-            .find(|it| it.name == url && it.config().settings.has_same_health_check(&config.settings));
         let dialer = Dialer::new(endpoint, config, self.minds_resets.clone());
         let meter = self.meters.of(&self.name, &url);
         let backend = Arc::new(Backend::new(dialer, config.clone(), meter, self.closing.clone(), earlier));
@@ -293,6 +298,17 @@ impl Idle for Member {
     fn close_idle(&self) {
         self.upstreams.iter().for_each(|upstream| upstream.close_idle());
     }
+}
+
+/// The same backend under the same health check, as when its pool has been renamed.
+fn twin_among<'a>(
+    others: &'a [Arc<Member>],
+    endpoint: &Endpoint,
+    config: &PoolConfig,
+) -> Option<&'a Backend> {
+    let url = endpoint.url();
+    let mut backends = others.iter().map(|member| &*member.backend);
+    backends.find(|it| it.name == url && it.config().settings.has_same_health_check(&config.settings))
 }
 
 /// A backend that is listed twice has both weights.

@@ -134,22 +134,16 @@ impl Upstream {
     ///
     /// A stream may never end. So it gets no place in that quarter, and its client's connection, the `streamer`, no
     /// more places than it leaves to the others.
-    pub(super) fn admit(
-        self: &Arc<Self>,
-        limits: Limits,
-        usage: &Arc<Usage>,
-        can_wait: bool,
-        streamer: Option<SocketAddr>,
-    ) -> Option<Slot> {
-        if self.is_filled_to(limits, if can_wait { 3 } else { 4 }) {
-            return None;
-        }
+    pub(super) fn has_place(&self, limits: Limits, can_wait: bool, streamer: Option<SocketAddr>) -> bool {
+        !self.is_filled_to(limits, if can_wait { 3 } else { 4 })
+            && streamer.is_none_or(|streamer| {
+                self.streams.lock().get(&streamer).unwrap_or(&0) + self.open() < limits.open - limits.open / 4
+            })
+    }
+
+    pub(super) fn admit(self: &Arc<Self>, usage: &Arc<Usage>, streamer: Option<SocketAddr>) -> Slot {
         if let Some(streamer) = streamer {
-            let mut streams = self.streams.lock();
-            if streams.get(&streamer).unwrap_or(&0) + self.open() >= limits.open - limits.open / 4 {
-                return None;
-            }
-            *streams.entry(streamer).or_default() += 1;
+            *self.streams.lock().entry(streamer).or_default() += 1;
         }
         self.unanswered.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
@@ -166,7 +160,7 @@ impl Upstream {
         };
         slot.set_waiting(true);
         strain::observe(slot.started);
-        Some(slot)
+        slot
     }
 
     /// Sends no more requests on the HTTP/2 connections that are open, so that each closes once it is unused.
@@ -322,11 +316,6 @@ impl Slot {
     /// Whether the request is to find out how an ejected backend is doing.
     pub(super) fn is_trial(&self) -> bool {
         self.is_trial
-    }
-
-    /// Whether a quarter of its backend's `max_open` is taken.
-    pub(super) fn is_crowded(&self) -> bool {
-        self.upstream.open() > self.backend().config().settings.max_open.get() / 4
     }
 
     pub(super) fn started(&self) -> Instant {

@@ -268,6 +268,7 @@ async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug F935")]
 async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2() {
     let (site, mut backend) = Backend::with_site("body_timeout = '5s'").await;
     let opened = site.open(request("PUT", "/", &[], "a photo"));
@@ -275,7 +276,7 @@ async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http
     let mut response = respond.send_response(Response::new(()), false).unwrap();
     assert_eq!(opened.await.unwrap().unwrap().status(), 200);
     let reset = timeout(Duration::from_secs(40), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
-    assert!(reset.is_err());
+    assert!(reset.is_err(), "known bug F935");
 }
 
 #[tokio::test]
@@ -290,4 +291,16 @@ async fn nor_is_one_whose_backend_writes_on_after_its_client_has_left() {
         response.send_data(".".into(), false).expect("known bug F935");
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+#[tokio::test]
+async fn a_quiet_answer_to_a_write_is_cancelled_over_http2_once_its_client_has_left() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
+    let opened = site.open(request("POST", "/", &[], "a question"));
+    let (mut request, mut respond) = backend.next().await;
+    read_slowly(request.body_mut()).await;
+    let mut response = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(opened.await.unwrap().unwrap().status(), 200);
+    let reset = timeout(Duration::from_secs(20), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
+    assert!(reset.is_ok(), "the stream still has its place at the backend");
 }

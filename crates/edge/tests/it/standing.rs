@@ -18,6 +18,23 @@ fn frozen() -> (std::net::TcpListener, String) {
     (listener, url)
 }
 
+/// A URL for `backend` at which each connection begins with a wait.
+async fn slowed(backend: &Mock) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let slow = format!("http://{}", listener.local_addr().unwrap());
+    let behind = backend.url.replace("http://", "");
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&behind).await.unwrap();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(300)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    slow
+}
+
 /// The status of a payment that comes just after a reload has added a frozen canary.
 async fn pay_beside_a_new_canary(check: &str) -> u16 {
     let stable = saying("stable");
@@ -49,24 +66,29 @@ async fn nor_does_a_frozen_one_that_has_no_health_check() {
 async fn writes_to_a_wholly_new_list_wait_for_the_backend_that_passes_its_health_check() {
     let old = saying("old");
     let (_listener, frozen) = frozen();
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let slow = format!("http://{}", listener.local_addr().unwrap());
-    let behind = old.url.replace("http://", "");
-    tokio::spawn(async move {
-        while let Ok((mut near, _)) = listener.accept().await {
-            let mut far = TcpStream::connect(&behind).await.unwrap();
-            tokio::spawn(async move {
-                sleep(Duration::from_millis(300)).await;
-                tokio::io::copy_bidirectional(&mut near, &mut far).await
-            });
-        }
-    });
+    let slow = slowed(&old).await;
     let rules = "pool.health_path = '/health'\nhead_timeout = '20s'";
     let site = Site::start(&one_route(&[&old.url], rules)).await;
     site.edge.reload(&config(site.folder.path(), &one_route(&[&frozen, &slow], rules))).unwrap();
     for answer in [(); 4].map(|()| site.send(request("POST", "/", &[], "here"))) {
         assert_eq!(answer.await.unwrap().status, 200);
     }
+}
+
+#[tokio::test]
+async fn a_renamed_canary_keeps_its_users() {
+    let (stable, canary) = (saying("stable"), saying("canary"));
+    let settings = format!(
+        "[pool.main]\nbackends = ['{}']\n[pool.next]\nbackends = ['{}']\nhealth_path = '/health'\n\
+         [[route]]\npool = 'main'\n[[route.canary]]\npool = 'next'\npercent = 100",
+        stable.url,
+        slowed(&canary).await
+    );
+    let site = Site::start(&settings).await;
+    let write = || site.ask(request("POST", "/", &[], "here"));
+    eventually("its first probe", async || write().await.body == "canary").await;
+    site.edge.reload(&config(site.folder.path(), &settings.replace("next", "beta"))).unwrap();
+    assert_eq!(write().await.body, "canary");
 }
 
 /// How many of four payments end as unknown just after a take-over.
@@ -121,6 +143,27 @@ async fn event_streams_leave_a_place_for_a_payment() {
     }
     assert_eq!(streams.iter().filter(|it| it.status() == 200).count(), 3);
     assert_eq!(site.ask(payment()).await.body, "paid");
+}
+
+#[tokio::test]
+async fn a_stream_goes_to_the_backend_that_has_a_place_for_it() {
+    let (mut one, mut other) = (Mock::start(), Mock::start());
+    let site = Site::start(&one_route(&[&one.url, &other.url], "pool.max_open = 8")).await;
+    // A long poll makes its backend the second choice.
+    let _poll = site.open(request("POST", "/", &[], "any news?"));
+    let _polled = tokio::select! { it = one.next() => it, it = other.next() => it };
+    let mut open = Vec::new();
+    // One connection may have three at each.
+    for _ in 0..6 {
+        let mut opened = site.open(request("GET", "/", &[("accept", "text/event-stream")], ()));
+        let mut exchange = tokio::select! {
+            it = one.next() => it,
+            it = other.next() => it,
+            _ = &mut opened => panic!("refused with {} open", open.len()),
+        };
+        exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n").await;
+        open.push((exchange, opened.await.unwrap().unwrap()));
+    }
 }
 
 #[tokio::test]
