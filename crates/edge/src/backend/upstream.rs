@@ -197,10 +197,12 @@ impl Upstream {
             || takes.allows(rested) && (takes != Takes::Trusted || self.patience.lock().covers(rested));
         if !is_allowed() && takes != Takes::New {
             // A new one takes the place of the oldest, or rare writes would each leave one behind. While that is young,
-            // it is left to show the backend's patience.
+            // it is left to show the backend's patience, and the next gives way.
             let (oldest, used) = &mut idle[0];
             if !self.is_kept_open(oldest, *used) || !takes.allows(used.elapsed()) {
                 idle.remove(0);
+            } else if idle.len() > 1 && !is_allowed() {
+                idle.remove(1);
             }
         }
         let (mut connection, _) = idle.pop_if(|_| is_allowed())?;

@@ -113,8 +113,8 @@ async fn no_number_of_later_writes_closes_the_connection_of_a_backend_that_has_y
     }
 }
 
-#[tokio::test]
-async fn writes_in_turn_hold_few_of_a_backends_connections_at_once() {
+/// How many connections a backend has after each write, from the fewest. One of the `pauses` follows each.
+async fn connections_after_writes(pauses: &[u64]) -> Vec<usize> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let site = Site::start(&one_route(&[&format!("http://{}", listener.local_addr().unwrap())], "")).await;
     let open = Arc::new(());
@@ -132,11 +132,26 @@ async fn writes_in_turn_hold_few_of_a_backends_connections_at_once() {
         }
     });
     let mut counts = Vec::new();
-    for _ in 0..60 {
+    for &pause in pauses {
         assert_eq!(site.ask(request("POST", "/", &[], "10 EUR")).await.status, 200);
         counts.push(Arc::strong_count(&open) - 2);
+        if pause > 0 {
+            sleep(Duration::from_millis(pause)).await;
+        }
     }
     counts.sort_unstable();
+    counts
+}
+
+#[tokio::test]
+async fn writes_in_turn_hold_few_of_a_backends_connections_at_once() {
+    let counts = connections_after_writes(&[0; 60]).await;
+    assert!(counts[30] <= 4, "{counts:?}");
+}
+
+#[tokio::test]
+async fn writes_with_growing_pauses_hold_few_connections_too() {
+    let counts = connections_after_writes(&[&[1, 3, 9, 27, 81, 243][..], &[0; 54]].concat()).await;
     assert!(counts[30] <= 4, "{counts:?}");
 }
 
