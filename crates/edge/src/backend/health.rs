@@ -251,6 +251,20 @@ impl Backend {
         }
     }
 
+    /// The host that its `OPTIONS` names, if it is out for failing that. It is empty if it knows none.
+    pub(super) fn failing_host(&self) -> Option<String> {
+        let is_out = self.liveness() == Health::Failing && !self.config().settings.has_health_check();
+        is_out.then(|| self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default())
+    }
+
+    /// Takes on an elder's verdict, until it passes a probe. A health check judges for itself.
+    pub(super) fn inherit_failure(&self, host: &str) {
+        if !self.config().settings.has_health_check() {
+            *self.served_host.lock() = host.parse().ok();
+            self.set_health(Health::Failing, &"the edge before this one had taken it out");
+        }
+    }
+
     /// Probes a whole `pool` that has had no requests.
     ///
     /// Some servers drop `OPTIONS`. So with no health check only silence counts, and only beside a peer that answers.
@@ -263,9 +277,9 @@ impl Backend {
         }
     }
 
-    /// Returns whether it has passed a probe. Only a health check changes its health.
+    /// Returns whether it has passed a probe. Only a health check can take it out.
     async fn sound(self: &Arc<Self>) -> bool {
-        if self.config().settings.has_health_check() {
+        if self.config().settings.has_health_check() || self.liveness() == Health::Failing {
             self.clone().probe().await;
             return self.liveness() == Health::Up;
         }

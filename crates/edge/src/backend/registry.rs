@@ -1,5 +1,6 @@
 //! An edge's pools, from one config to the next.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join_all;
@@ -55,9 +56,23 @@ impl Backends {
         rosters.iter().filter_map(Weak::upgrade).filter(|roster| roster.is_in_use()).collect()
     }
 
+    /// What an heir's probes could not find out: the URLs that fail `OPTIONS`, each with the host that it names.
+    pub(crate) fn failing(&self) -> BTreeMap<String, String> {
+        /// They travel in one note, with all else that an edge offers its heir.
+        const MOST_BYTES: usize = 32 << 10;
+        let mut bytes = 0;
+        (self.rosters().iter().flat_map(|roster| roster.members()))
+            .filter_map(|member| Some((member.backend.name.clone(), member.backend.failing_host()?)))
+            .take_while(|(url, host)| {
+                bytes += url.len() + host.len();
+                bytes <= MOST_BYTES
+            })
+            .collect()
+    }
+
     /// Probes every backend, so that an heir sends nothing to one that its elder has taken out.
-    pub(crate) async fn survey(&self) {
-        join_all(self.rosters().iter().map(|roster| roster.survey())).await;
+    pub(crate) async fn survey(&self, failing: &BTreeMap<String, String>) {
+        join_all(self.rosters().iter().map(|roster| roster.survey(failing))).await;
     }
 
     /// Ends a drain. It waits until every backend has read the bodies that it has answered, or until `deadline`.

@@ -3,8 +3,8 @@
 //! A newcomer gets requests once it has passed a probe, and its share then rises over `slow_start`. One that leaves
 //! gets no more, and finishes those that it has.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -117,11 +117,16 @@ impl Roster {
     }
 
     /// Waits for its first lookups, and probes what they give.
-    pub(super) async fn survey(&self) {
+    pub(super) async fn survey(&self, failing: &BTreeMap<String, String>) {
         if let Some(pool) = self.pools.first().and_then(Weak::upgrade) {
             let _ = timeout(SURVEY_LIMIT, pool.is_filled()).await;
         }
         let backends: Vec<_> = self.members().iter().map(|member| member.backend.clone()).collect();
+        for backend in &backends {
+            if let Some(host) = failing.get(&backend.name) {
+                backend.inherit_failure(host);
+            }
+        }
         Backend::survey(&backends).await;
     }
 

@@ -165,6 +165,7 @@ impl Elder {
             is_unnamed: payments.ledger.is_unnamed(),
             shards_up: payments.ledger.shards_available(),
             is_paying: payments.terms.is_paying(),
+            failing_backends: backends.failing(),
             staffed_pools: backends
                 .rosters()
                 .iter()

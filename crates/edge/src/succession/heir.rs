@@ -85,7 +85,7 @@ impl Claim {
 
     /// Waits until this edge can do all that its elder can.
     pub(crate) async fn check(&mut self, payments: &Payments, backends: &Backends) -> io::Result<()> {
-        backends.survey().await;
+        backends.survey(&self.offer.failing_backends).await;
         let limit = Instant::now() + READY_LIMIT;
         while let Some(lack) = self.lack(payments, backends) {
             let ledger = &payments.ledger;

@@ -3,6 +3,8 @@
 //! A later release may add fields and kinds of note, which this one skips. Any other change, also to the server's feeds
 //! or the cache's bequest, needs a new version, and the release must go on speaking the old one.
 
+use std::collections::BTreeMap;
+
 use prost::{Message, Oneof};
 
 use crate::listed_name::ListedName;
@@ -115,6 +117,9 @@ pub(crate) struct Offer {
     /// What it has found for the names in its directory.
     #[prost(message, repeated, tag = "30")]
     pub(crate) listed_names: Vec<ListedName>,
+    /// The URLs of backends that have no health check and fail their probe, each with the host that the probe names.
+    #[prost(btree_map = "string, string", tag = "40")]
+    pub(crate) failing_backends: BTreeMap<String, String>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -91,19 +91,22 @@ async fn a_renamed_canary_keeps_its_users() {
     assert_eq!(write().await.body, "canary");
 }
 
-/// How many of four payments end as unknown just after a take-over.
-async fn doubts_after_a_take_over(backends: &[&str]) -> usize {
+/// How many of four payments end as unknown just after a take-over. The old edge has had `earlier` ones.
+async fn doubts_after_a_take_over(backends: &[&str], earlier: usize) -> usize {
     let settings = one_route(backends, "head_timeout = '5s'");
     let folder = folder();
     let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
     let address = elder.local_addr();
+    let numbered = |number| with(payment(), &[("idempotency-key", &format!("the-key-of-payment-{number}"))]);
+    for number in 4..4 + earlier {
+        connect(address, folder.path()).await.unwrap().send(numbered(number)).await.unwrap();
+    }
     let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
     let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
     let phone = connect(address, folder.path()).await.unwrap();
     let mut doubts = 0;
     for number in 0..4 {
-        let sent = with(payment(), &[("idempotency-key", &format!("the-key-of-payment-{number}"))]);
-        doubts += usize::from(phone.send(sent).await.unwrap().status() == 504);
+        doubts += usize::from(phone.send(numbered(number)).await.unwrap().status() == 504);
     }
     doubts
 }
@@ -112,14 +115,20 @@ async fn doubts_after_a_take_over(backends: &[&str]) -> usize {
 async fn an_heir_sends_no_payment_to_a_frozen_backend() {
     let healthy = saying("paid");
     let (_listener, frozen) = frozen();
-    assert_eq!(doubts_after_a_take_over(&[&frozen, &healthy.url]).await, 0);
+    assert_eq!(doubts_after_a_take_over(&[&frozen, &healthy.url], 0).await, 0);
 }
 
 #[tokio::test]
 #[should_panic(expected = "known bug F1042")]
 async fn nor_to_one_with_no_peer_and_no_health_check() {
     let (_listener, frozen) = frozen();
-    assert_eq!(doubts_after_a_take_over(&[&frozen]).await, 0, "known bug F1042");
+    assert_eq!(doubts_after_a_take_over(&[&frozen], 0).await, 0, "known bug F1042");
+}
+
+#[tokio::test]
+async fn an_heir_sends_no_payment_to_a_lone_backend_that_its_elder_had_taken_out() {
+    let (_listener, frozen) = frozen();
+    assert_eq!(doubts_after_a_take_over(&[&frozen], 2).await, 0);
 }
 
 #[tokio::test]
