@@ -6,6 +6,6 @@
 
 **Fix.** The oldest still stays, to show how long the backend keeps it. The next is closed in its place.
 
-**Test.** `late_readers::writes_with_growing_pauses_hold_few_connections_too`.
+**Test.** `late_readers::writes_with_growing_pauses_hold_few_connections_too`. On a busy machine the older test failed 52 of about 300 runs before the fix, and none of 297 after it.
 
 **Cost.** A burst that follows finds fewer idle connections.
