@@ -4,7 +4,7 @@ The outside test of take-overs found it. The old edge exited after 65 s, the ret
 
 **Cause.** An edge with an heir waited for the ledger no longer than one that is stopped.
 
-**Fix.** It waits until the ledger has every outcome, or until a signal starts the 60 s of a stop. A payment that is running or unstored at an exit is logged with its key.
+**Fix.** It waits until the ledger has every outcome, or until a signal starts the 60 s of a stop. So does [an outage that the heir does not share](bug-F1223-old-edge-outlives-a-ledgers-move.md). A payment that is running or unstored at an exit is logged with its key.
 
 **Cost.** The old process stays for the whole outage, and passes the new one's packets on.
 

@@ -262,7 +262,7 @@ impl Edge {
                     }
                 };
                 tokio::select! {
-                    () = kin.attend_to_elders(&edge.server) => edge.server.forget_elders(),
+                    () = kin.attend_to_elders(&edge.server, &edge.payments.ledger) => edge.server.forget_elders(),
                     never = stand_in => match never {},
                 }
                 while connections.join_next().await.is_some() {}

@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::kin::{Heir, Kin, Parting};
 use super::line::{Door, Line, unexpected};
@@ -22,6 +23,8 @@ use crate::running::Running;
 const HEIR_LIMIT: Duration = Duration::from_secs(30);
 /// How often an heir that is not yet ready may be told that a shard has come or gone.
 const NEWS_GAP: Duration = Duration::from_millis(500);
+/// Two edges notice an outage, or its end, within this time of each other.
+const NOTICE_LIMIT: Duration = Duration::from_secs(10);
 const STOPPING: &str = "it is stopping. Start this one when it has exited";
 
 /// What the program that runs an edge is asked to do. See [`Edge::next_call`](crate::Edge::next_call).
@@ -71,22 +74,29 @@ impl Elder {
         _ = self.calls.send(Call::Leave);
         drop(self);
         // Writes that are still running can remove more from the cache.
-        while let Parting::Stopping = heir.attend().await {}
+        while let Parting::Stopping = heir.attend(|| false).await {}
     }
 
     /// Breaks unless this edge is to take charge again. It can for as long as it has work, since it keeps the ports.
     async fn retire_for(&self, heir: &Heir) -> ControlFlow<()> {
         let Running { server, draining, payments, .. } = &*self.edge;
-        // Nobody waits for this edge's exit, so only a signal limits its wait for the ledger.
+        let is_retired = AtomicBool::new(false);
+        // In charge it would refuse payments for good, and keep a supervisor from starting an edge that takes them.
+        let is_useless = || is_retired.load(Relaxed) && self.is_cut_off(heir);
+        let can_replace = || !draining.is_cancelled() && !is_useless();
         let work = async {
             server.retired().await;
+            is_retired.store(true, Relaxed);
             tracing::info!("draining: this edge exits once the ledger has its payments");
-            payments.finish(Duration::MAX).await;
+            tokio::select! {
+                () = payments.finish(Duration::MAX) => {}
+                () = self.stays_cut_off(heir) => tracing::warn!("this edge cannot reach the ledger, and the new one reports no outage, so this one stops"),
+            }
         };
         tokio::select! {
             biased;
-            parting = heir.attend() => match parting {
-                Parting::Died if !draining.is_cancelled() => return ControlFlow::Continue(()),
+            parting = heir.attend(can_replace) => match parting {
+                Parting::Died if can_replace() => return ControlFlow::Continue(()),
                 Parting::Died | Parting::Stopping => return ControlFlow::Break(()),
                 Parting::Deposed => tracing::warn!("this edge hung for so long that the new one has gone on without it"),
             },
@@ -94,6 +104,22 @@ impl Elder {
         }
         server.leave().await;
         ControlFlow::Break(())
+    }
+
+    /// Whether this edge has an outage that its heir does not share, as when the ledger's address or password has changed.
+    fn is_cut_off(&self, heir: &Heir) -> bool {
+        let up = self.edge.payments.ledger.shards_available();
+        up.contains(&false) && (0..up.len()).all(|shard| up[shard] || !heir.lacks(shard))
+    }
+
+    async fn stays_cut_off(&self, heir: &Heir) {
+        let mut since = Instant::now();
+        while since.elapsed() < NOTICE_LIMIT {
+            sleep(NEWS_GAP).await;
+            if !self.is_cut_off(heir) {
+                since = Instant::now();
+            }
+        }
     }
 
     /// Returns the tie to the first caller that takes over. Others wait in the door's queue, for whoever attends to it next.

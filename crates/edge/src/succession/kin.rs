@@ -3,20 +3,23 @@
 //! A write or a purge is answered only once no cache of theirs has what it removed. Each edge passes a removal on to the
 //! next in line, and confirms it when that one has.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use larkwire::Server;
+use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
+use rustix::event::PollFlags;
 use rustix::process::{Signal, pidfd_send_signal};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::line::Line;
-use super::message::{Note, Removal};
+use super::line::{Line, is_ready};
+use super::message::{Note, Removal, Shards};
 use crate::cache::Cache;
 
 const PULSE_GAP: Duration = Duration::from_millis(500);
@@ -38,6 +41,8 @@ pub(crate) struct Kin {
 struct Tie {
     line: Line,
     ended: CancellationToken,
+    /// An heir's last word on which shards the youngest edge can use. One of 0.4.0 gives none.
+    shards_up: Mutex<Vec<bool>>,
 }
 
 enum Standing {
@@ -69,9 +74,9 @@ enum Toward {
 
 impl Kin {
     pub(crate) fn new(elders: Vec<Line>, cache: &Cache) -> Arc<Self> {
-        if let Some(elder) = elders.first() {
-            // This edge may hang as soon as that one has yielded.
-            elder.introduce();
+        for elder in &elders {
+            // This edge may hang before its turn to read the tie.
+            elder.introduce(&Note::Socket(()));
         }
         let kin = Arc::new(Self {
             cache: cache.clone(),
@@ -99,9 +104,9 @@ impl Kin {
         self.elders().for_each(|line| line.send_at_once(&Note::Stopping(())));
     }
 
-    pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server) {
+    pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server, ledger: &Ledger) {
         for (elder, tie) in self.elders.iter().enumerate() {
-            tie.line.introduce();
+            tie.line.introduce(&Note::Pulse(()));
             let mut silent_gaps = 0;
             loop {
                 match timeout(PULSE_GAP, tie.line.receive()).await {
@@ -116,7 +121,7 @@ impl Kin {
                     Ok(Ok(note)) => {
                         silent_gaps = 0;
                         match note {
-                            Note::Pulse(()) => tie.line.send_at_once(&note),
+                            Note::Pulse(()) => tie.line.try_send(&self.youngests_shards(ledger)),
                             note => self.on_note(note, tie, Toward::Heirs),
                         }
                     }
@@ -124,6 +129,14 @@ impl Kin {
             }
             tie.ended.cancel();
         }
+    }
+
+    fn youngests_shards(&self, ledger: &Ledger) -> Note {
+        let up = match &*self.heir.lock() {
+            Standing::Serving(tie) => tie.shards_up.lock().clone(),
+            Standing::NoHeir | Standing::Starting(_) => ledger.shards_available(),
+        };
+        Note::Shards(Shards { up, ..Shards::default() })
     }
 
     pub(super) fn elders(&self) -> impl Iterator<Item = &Line> {
@@ -190,7 +203,7 @@ impl Kin {
 
 impl Tie {
     fn new(line: Line) -> Arc<Self> {
-        Arc::new(Self { line, ended: CancellationToken::new() })
+        Arc::new(Self { line, ended: CancellationToken::new(), shards_up: Mutex::default() })
     }
 }
 
@@ -208,19 +221,28 @@ impl Heir {
         None
     }
 
+    /// Whether the youngest edge has said that it cannot use this shard of the ledger.
+    pub(super) fn lacks(&self, shard: usize) -> bool {
+        self.tie.shards_up.lock().get(shard) == Some(&false)
+    }
+
     /// An heir passes the tie to its own, so it has died only if all of them have.
     ///
-    /// One that hangs is killed. If it were only left behind, it could wake and serve what has been purged since.
-    pub(super) async fn attend(&self) -> Parting {
+    /// One that hangs is killed, if this edge can replace it. If it were only left behind, it could wake and serve what
+    /// has been purged since.
+    pub(super) async fn attend(&self, can_replace: impl Fn() -> bool) -> Parting {
         let listen = async {
-            let mut process = None;
+            // The heirs, in the order in which they read the tie.
+            let mut processes = VecDeque::new();
             let mut silent_gaps = 0;
             loop {
                 let Ok(received) = timeout(PULSE_GAP, self.tie.line.receive_any()).await else {
                     silent_gaps += 1;
-                    if silent_gaps == HEIRS_SILENT_GAPS
-                        && let Some(process) = &process
+                    if silent_gaps >= HEIRS_SILENT_GAPS
+                        && can_replace()
+                        && let Some(process) = processes.iter().find(|process| lives(process))
                     {
+                        silent_gaps = 0;
                         let outcome = pidfd_send_signal(process, Signal::KILL);
                         tracing::warn!(?outcome, "the edge that took over hangs, so this one kills it");
                     }
@@ -228,8 +250,15 @@ impl Heir {
                 };
                 let Ok((note, handle)) = received else { return Parting::Died };
                 silent_gaps = 0;
-                process = handle.or(process);
+                if let Some(process) = handle {
+                    processes.retain(lives);
+                    match note {
+                        Note::Pulse(()) => processes.push_front(process),
+                        _ => processes.push_back(process),
+                    }
+                }
                 match note {
+                    Note::Shards(shards) => *self.tie.shards_up.lock() = shards.up,
                     Note::Stopping(()) => return Parting::Stopping,
                     Note::Deposed(()) => return Parting::Deposed,
                     note => self.kin.on_note(note, &self.tie, Toward::Elders),
@@ -258,4 +287,9 @@ impl Drop for Heir {
         self.kin.cache.set_has_heir(false);
         *self.kin.heir.lock() = Standing::NoHeir;
     }
+}
+
+/// A pidfd becomes readable when its process exits.
+fn lives(process: &OwnedFd) -> bool {
+    !matches!(is_ready(process, PollFlags::IN), Ok(true))
 }

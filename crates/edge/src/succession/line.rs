@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
@@ -82,23 +83,29 @@ impl Line {
 
     pub(crate) async fn send(&self, note: &Note) -> io::Result<()> {
         let bytes = note.to_bytes();
-        self.0.async_io(Interest::WRITABLE, || self.write(&bytes, &[])).await
+        self.0.async_io(Interest::WRITABLE, || self.write_leaving_room(&bytes, &[])).await
     }
 
-    /// Sends a last note, if there is room for it.
+    /// Sends a note that may be dropped while the other end has many to read.
+    pub(crate) fn try_send(&self, note: &Note) {
+        _ = self.write_leaving_room(&note.to_bytes(), &[]);
+    }
+
+    /// Sends a last note, in the room that others leave. So it is not lost if the other end is paused.
     pub(crate) fn send_at_once(&self, note: &Note) {
         _ = self.write(&note.to_bytes(), &[]);
     }
 
     /// Gives the other end a handle on this process, by which it can end it. Linux has those since 5.3.
-    pub(crate) fn introduce(&self) {
+    pub(crate) fn introduce(&self, note: &Note) {
         if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
-            _ = self.write(&Note::Pulse(()).to_bytes(), &[process.as_fd()]);
+            _ = self.write(&note.to_bytes(), &[process.as_fd()]);
         }
     }
 
     pub(crate) async fn send_socket(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
-        self.0.async_io(Interest::WRITABLE, || self.write(&Note::Socket(()).to_bytes(), &[socket])).await
+        let bytes = Note::Socket(()).to_bytes();
+        self.0.async_io(Interest::WRITABLE, || self.write_leaving_room(&bytes, &[socket])).await
     }
 
     pub(crate) async fn receive(&self) -> io::Result<Note> {
@@ -131,6 +138,14 @@ impl Line {
                 return Ok((note, socket));
             }
         }
+    }
+
+    /// Linux calls a local socket writable until a quarter of its buffer is used, but takes messages until all is.
+    fn write_leaving_room(&self, bytes: &[u8], sockets: &[BorrowedFd<'_>]) -> io::Result<()> {
+        if !is_ready(self, PollFlags::OUT)? {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.write(bytes, sockets)
     }
 
     fn write(&self, bytes: &[u8], sockets: &[BorrowedFd<'_>]) -> io::Result<()> {
@@ -190,6 +205,11 @@ pub(crate) fn unexpected(note: Note) -> io::Error {
         Note::Refused(cause) => io::Error::other(cause),
         other => io::Error::other(format!("the other edge spoke out of turn: {other:?}")),
     }
+}
+
+pub(super) fn is_ready(fd: &impl AsFd, event: PollFlags) -> io::Result<bool> {
+    let ask = || poll(&mut [PollFd::new(fd, event)], Some(&Timespec::default()));
+    Ok(rustix::io::retry_on_intr(ask)? > 0)
 }
 
 fn address(name: impl Display) -> io::Result<SockAddr> {

@@ -27,7 +27,7 @@ pub(crate) enum Note {
     /// The elder goes on, for this reason.
     #[prost(string, tag = "3")]
     Refused(String),
-    /// It carries one socket.
+    /// It carries one socket or, on a tie, a handle on an heir that may come to read it.
     #[prost(message, tag = "4")]
     Socket(()),
     /// The heir's workers have started.
@@ -39,7 +39,7 @@ pub(crate) enum Note {
     /// The youngest edge is stopping, so no elder is to take its place.
     #[prost(message, tag = "7")]
     Stopping(()),
-    /// The sender still runs. An heir answers each of its elder's, and its first carries a handle on its process. One of
+    /// The sender still runs. An heir sends one, with a handle on its process, when it begins to read the tie. One of
     /// 0.4.0 sends none.
     #[prost(message, tag = "8")]
     Pulse(()),
@@ -55,7 +55,8 @@ pub(crate) enum Note {
     /// In place of an offer: whether a reload was enough.
     #[prost(bool, tag = "11")]
     Reloaded(bool),
-    /// Replaces what the offer said of the ledger, until the heir is ready.
+    /// Replaces what the offer said of the ledger, until the heir is ready. On a tie it answers a pulse, with only the
+    /// youngest edge's `up`.
     #[prost(message, tag = "13")]
     Shards(Shards),
 }

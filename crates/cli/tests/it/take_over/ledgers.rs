@@ -7,6 +7,7 @@ use larkwire_ledger::operator::Operator;
 use tokio::process::Command;
 
 use super::copies::{back_up, client, drawn};
+use super::open_work::SOON;
 use super::site::{Site, payment};
 use crate::postgres::Postgres;
 use crate::{ANY_PORT, databases, text};
@@ -241,4 +242,34 @@ async fn an_edge_of_0_4_0_is_taken_over_under_load() {
     };
     tokio::join!(releases, payments, backend);
     assert_eq!(held.await.unwrap(), "1");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn an_old_edge_whose_ledger_has_moved_exits_and_does_not_replace_its_heir() {
+    let server = Postgres::start(&[]);
+    let admin = server.admin().await;
+    let play = async |name: &str, url: String, heir_dies: bool| {
+        larkwire_ledger::init(&url, &[]).await.unwrap();
+        let (site, mut first) = Site::new(&format!("ledger = '{url}'")).await;
+        assert_eq!(pay(&site, "/before").await, 200);
+        for sql in [
+            format!("ALTER DATABASE {name} ALLOW_CONNECTIONS false"),
+            format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{name}'"),
+            format!("ALTER DATABASE {name} RENAME TO {name}_moved"),
+            format!("ALTER DATABASE {name}_moved ALLOW_CONNECTIONS true"),
+        ] {
+            admin.batch_execute(&sql).await.unwrap();
+        }
+        assert_eq!(pay(&site, "/refused").await, 503);
+        let mut heir = site.take_over("heir", &format!("ledger = '{url}_moved'")).await.unwrap();
+        assert_eq!(pay(&site, "/after").await, 200);
+        if heir_dies {
+            site.logged("first", "draining").await;
+            heir.kill().await.unwrap();
+        }
+        assert!(tokio::time::timeout(3 * SOON, first.wait()).await.expect(name).unwrap().success());
+    };
+    let [lives, dies] = databases(&server, ["lives", "dies"]).await;
+    tokio::join!(play("lives", lives, false), play("dies", dies, true));
 }

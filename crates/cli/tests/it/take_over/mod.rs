@@ -1,6 +1,7 @@
 //! `larkwire edge --take-over` and `--reload`.
 
 mod copies;
+mod hangs;
 mod ledgers;
 mod open_work;
 mod reloads;

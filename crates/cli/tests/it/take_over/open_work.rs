@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::assert_serves;
 use super::site::{Site, fetch, payment, request, until};
 
-const SOON: Duration = Duration::from_secs(40);
+pub(super) const SOON: Duration = Duration::from_secs(40);
 
 /// The ledger commits nothing until this is dropped.
 fn stall_ledger(site: &Site) -> rusqlite::Connection {
@@ -21,7 +21,7 @@ fn stall_ledger(site: &Site) -> rusqlite::Connection {
 }
 
 /// Starts a payment that the backend holds. The task ends when that is answered or cut.
-async fn begin_payment(site: &Site) -> tokio::task::JoinHandle<Option<u16>> {
+pub(super) async fn begin_payment(site: &Site) -> tokio::task::JoinHandle<Option<u16>> {
     let connection = site.connect().await;
     let call =
         tokio::spawn(async move { Some(connection.send(payment("/held")).await.ok()?.status().as_u16()) });
