@@ -55,3 +55,5 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J59 to J62, J67 to J69 | | The promises are restored, each with a † while its bug is open. |
 | J82, J87 | A guess at a short token, and a new connection at a rate limit, once each | Both show, as the manual says they do. Neither has a case. |
 | J97 | The two election tests with a pause and no cut | They pass, and are back. |
+| J47 | A mock proxy whose GOAWAY leaves out a request that it passed on | The write runs twice, and is listed as J47. The false reset was fixed as F901. |
+| J19, J86 | Tests with mock backends | They show (F1197, F1198). |
