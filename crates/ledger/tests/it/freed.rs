@@ -1,7 +1,7 @@
 //! A freed doubt runs once, whatever became of the ledger before it was freed.
 
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Ledger, Status};
+use larkwire_ledger::{Attempt, Decision, Ledger, Reclaim, Status};
 
 use crate::support::*;
 
@@ -89,4 +89,38 @@ async fn a_doubt_that_is_freed_after_a_move_runs_once() {
     assert_ne!(ids[0], ids[1], "a command for the original would free it at a copy");
     assert!(Operator::open(&moved.location()).await.unwrap().has_gaps().await.unwrap());
     assert_eq!(refusal(&open(&copy.location()).await, &handle).await, Status::WrongLedger);
+}
+
+/// The operator frees whatever is listed again, and the handle is then retried.
+async fn assert_can_run(store: &Store, handle: &Attempt) {
+    if !Operator::open(&store.location()).await.unwrap().list().await.unwrap().is_empty() {
+        free(store).await;
+    }
+    let edge = open(&store.location()).await;
+    if let Decision::Refused(status) = edge.claim(handle, &payment(), Reclaim::Never).await.unwrap() {
+        assert_eq!(status, Status::WrongLedger);
+        panic!("known bug F1195");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1195")]
+async fn a_doubt_that_was_freed_before_a_restore_can_run() {
+    let store = Store::sqlite();
+    let (edge, handle) = with_a_doubt(&store).await;
+    edge.close().await.unwrap();
+    free(&store).await;
+    store.back_up();
+    restore(&store).await;
+    assert_can_run(&store, &handle).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1195")]
+async fn a_doubt_that_was_freed_before_a_move_can_run() {
+    let [original, moved] = [(); 2].map(|()| Store::sqlite());
+    let (_edge, handle) = with_a_doubt(&original).await;
+    free(&original).await;
+    original.execute(&format!("VACUUM INTO '{}'", moved.location())).await.unwrap();
+    assert_can_run(&moved, &handle).await;
 }
