@@ -12,6 +12,8 @@ mod changing_networks;
 mod chaos;
 #[path = "client/city.rs"]
 mod city;
+#[path = "client/closed_ports.rs"]
+mod closed_ports;
 #[path = "client/detection.rs"]
 mod detection;
 #[path = "client/directory.rs"]

@@ -199,3 +199,36 @@ async fn the_last_tiles_of_a_burst_that_outlasts_their_limits_arrive() {
         assert_eq!(whole.count(), tiles);
     }
 }
+
+/// Sends 60 requests at once on a link of 240 kbit/s, and counts those that fail. The first few fit any limit.
+async fn failures_in_a_burst(request: impl Fn() -> Request<Body>, response_bytes: usize) -> usize {
+    let mut world = World::new(1, move |visit, request| async move {
+        swallow(visit, request).await.map(|_| vec![7; response_bytes].into())
+    });
+    world.link.rates.down_kbit = 240;
+    world.link.rates.up_kbit = 240;
+    let phone = world.connected_phone().await;
+    let ended = join_all((0..60).map(|_| phone.fetch(request()))).await;
+    assert!(ended[..3].iter().all(|end| matches!(end, Ok(Ok(_)))));
+    ended.into_iter().filter_map(|end| end.unwrap().err()).count()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1080")]
+async fn the_last_tiles_of_a_burst_arrive_under_a_short_limit() {
+    let tile = |seconds| {
+        let limit = Duration::from_secs(seconds);
+        let mut request = get();
+        request.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
+        request
+    };
+    assert_eq!(failures_in_a_burst(|| tile(30), 50_000).await, 0);
+    assert_eq!(failures_in_a_burst(|| tile(15), 50_000).await, 0, "known bug F1080");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1080")]
+async fn the_last_uploads_of_a_burst_that_outlasts_their_limits_arrive() {
+    assert_eq!(failures_in_a_burst(|| upload(5000), 2).await, 0);
+    assert_eq!(failures_in_a_burst(|| upload(50_000), 2).await, 0, "known bug F1080");
+}

@@ -1,10 +1,14 @@
 //! What the kernel knows of a silent server: that its port is closed, or that it still takes an upload.
 
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::BoxFuture;
 use http::Request;
 use larkwire::Outcome;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use larkwire::net::{Network, Socket, Stream, Transmit, Udp};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -54,13 +58,38 @@ async fn a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open() {
 
 #[tokio::test]
 async fn a_server_is_suspected_only_once_its_tcp_stops_taking_an_upload() {
+    take_an_upload_slowly(Firewall::blocking(), "it dialled again while its upload moved").await;
+}
+
+/// Blocks UDP, and hides its TCP sockets, whose backlog then reads as 0, as on Apple's systems.
+#[derive(Debug)]
+struct Opaque;
+
+impl Network for Opaque {
+    fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        Firewall::blocking().open(remote)
+    }
+
+    fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move { Ok(Box::new(BufReader::new(Udp.connect(remote).await?)) as _) })
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1074")]
+async fn nor_is_it_suspected_sooner_where_a_socket_cannot_report_its_backlog() {
+    take_an_upload_slowly(Opaque, "known bug F1074").await;
+}
+
+async fn take_an_upload_slowly(network: impl Network, if_suspected: &str) {
     let site = Site::new();
     let server = site.serve(false);
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(1).unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let listener = socket.listen(8).unwrap();
-    let client = site.client_behind(&Firewall::blocking(), &[listener.local_addr().unwrap()]);
+    let builder = site.client().network(Arc::new(network)).tcp_fallback(true);
+    let client = builder.edge(listener.local_addr().unwrap()).build().unwrap();
     let (connected, mut is_connected) = watch::channel(false);
     tokio::spawn(async move {
         client.connect().await.unwrap();
@@ -92,14 +121,13 @@ async fn a_server_is_suspected_only_once_its_tcp_stops_taking_an_upload() {
     };
     tokio::select! {
         () = trickle => {}
-        _ = listener.accept() => panic!("it dialled again while its upload moved"),
+        _ = listener.accept() => panic!("{if_suspected}"),
     }
     timeout(Duration::from_secs(8), listener.accept()).await.expect("it never dials again").unwrap();
 }
 
 #[tokio::test]
 async fn no_hello_joins_those_that_have_yet_to_leave_the_device() {
-    use larkwire::net::{Socket, Transmit};
     use nix::{libc, setsockopt_impl, sockopt_impl};
     sockopt_impl!(Cork, SetOnly, libc::IPPROTO_UDP, libc::UDP_CORK, bool);
 
