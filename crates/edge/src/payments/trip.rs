@@ -87,21 +87,24 @@ async fn send(claim: &Claim, head: &mut Head, body: Whole, route: &Route) -> Res
 }
 
 /// Where a redirect leads, if that is the request's own URL but for a final slash, and so on the same route.
-/// A backend may not know the scheme and port that the client used.
+/// A backend may not know the scheme and port that the client used, and may spell escapes otherwise.
 fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<Uri> {
     let to = Uri::try_from(redirect.headers().get(LOCATION)?.as_bytes()).ok()?;
     let from = Uri::try_from(head.target()).ok()?;
-    let adds_one = |short: &Uri, long: &Uri| long.path().strip_suffix('/') == Some(short.path());
+    let mut other = from.path().strip_suffix('/').map_or_else(|| format!("{}/", from.path()), str::to_owned);
+    if let Some(query) = from.query() {
+        other = format!("{other}?{query}");
+    }
+    let other = Uri::try_from(other).ok()?;
     if !redirect.status().is_redirection()
         || from.path_and_query() != head.uri.path_and_query()
         || !to.host().or(head.uri.host())?.eq_ignore_ascii_case(head.uri.host()?)
-        || to.query() != from.query()
-        || !(adds_one(&from, &to) || adds_one(&to, &from))
+        || super::target::target(&to) != super::target::target(&other)
     {
         return None;
     }
     let mut parts = head.uri.clone().into_parts();
-    parts.path_and_query = to.into_parts().path_and_query;
+    parts.path_and_query = other.into_parts().path_and_query;
     Uri::from_parts(parts).ok()
 }
 

@@ -113,6 +113,23 @@ async fn a_listed_redirect_for_a_final_slash_is_followed_once_under_the_same_cla
     }
 }
 
+#[tokio::test]
+async fn it_is_followed_in_the_clients_spelling_if_the_backend_has_another() {
+    for (from, to, sent) in [
+        ("/u/ann%40x.test/pay", "/u/ann@x.test/pay/", "/u/ann%40x.test/pay/"),
+        ("/caf%c3%a9/", "/caf%C3%A9", "/caf%c3%a9"),
+        ("/pay?a[]=1", "/pay/?a%5B%5D=1", "/pay/?a[]=1"),
+    ] {
+        let (site, mut backend) = Site::with_mock("refused_statuses = [308]").await;
+        let answer = site.send(at(from));
+        backend.next().await.respond(redirect(308, to)).await;
+        let second = backend.next().await;
+        assert_eq!(second.lines()[0], format!("POST {sent} HTTP/1.1"));
+        second.respond("HTTP/1.1 201 \r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(answer.await.unwrap().gist(), (201, None));
+    }
+}
+
 /// A payment to a backend that wants a final slash, from a client that follows a redirect.
 async fn pay_without_the_slash(rules: &str) -> Answer {
     let (site, mut backend) = Site::with_mock(rules).await;
