@@ -1,18 +1,15 @@
-# F1079: With its only edge dead, a write waited 75 s
+# F1079: With its only edge dead, a write waits 75 s (open)
 
 The outside test of the phone found it. The edge's machine was up, and its ports were closed.
 
-**Cause.** A link was given up only if some edge answered, since silence looks like a tunnel.
+**Cause.** A link is given up only if some edge answers, since silence looks like a tunnel.
 
-**Fix.** The sockets of probes ask for ICMP errors. A link is given up once it has been silent for 20 s, and two probes that are 10 s apart have met a closed port.
-Reads and payments go on waiting for a new link.
+**Tried, and undone.**
 
-**What failed.** Refused TCP dials are no evidence: behind a relay that carries only UDP, a tunnel of 15 s then failed a write.
-Demanding an unbroken run of ICMP passed on loopback and failed between namespaces. We put that down to Linux's ration of one error a second, which pings can take.
-So probes now fall out of step with pings, and pings slow down after a refusal.
+- Giving the link up after 10 s of refused TCP dials. Behind a relay that carries only UDP, TCP is refused all along, so a tunnel of 15 s failed a write.
+- Giving it up after 20 s of silence, once ICMP had reported a closed port for two probes 10 s apart. A firewall on the way sends the same reports, so writes ended at a live edge ([F1254](bug-F1254-rejecting-network-ended-a-write.md)).
+  It also took Linux or Android and one network, and pings had to slow down, probably because a host sends only one such error a second.
 
-**Test.** `evidence::a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open`.
+**Next.** Count only reports that come from the edge's own address. A firewall on the edge's machine would still pass for a dead edge.
 
-**Cost.** A firewall that rejects UDP for 20 s and then relents ends an open write as unknown.
-
-**Limits.** It takes Linux or Android, and one network. One of two may reject UDP while the other is in a tunnel.
+**Tests.** Expected to fail: `evidence::a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open` and `closed_ports`.

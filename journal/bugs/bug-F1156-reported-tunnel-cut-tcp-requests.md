@@ -6,6 +6,6 @@ The outside test of the client's fixes found it. Open writes and downloads faile
 
 **Fix.** That fix is undone.
 
-**Cost.** F1115 was open again, until it had another fix.
+**Cost.** F1115 is open again.
 
 **Test.** `changing_links::a_write_over_tcp_outlasts_a_tunnel_that_the_app_reports`.

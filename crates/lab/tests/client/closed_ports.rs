@@ -1,6 +1,5 @@
 //! A dead edge whose machine says that its port is closed.
 
-use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,7 +26,6 @@ struct Reporting {
 struct ReportingSocket {
     socket: Box<dyn Socket>,
     is_closed: Arc<AtomicBool>,
-    is_asked: Cell<bool>,
     has_error: bool,
 }
 
@@ -36,7 +34,6 @@ impl Network for Reporting {
         Ok(Box::new(ReportingSocket {
             socket: self.radio.open(remote)?,
             is_closed: self.is_closed.clone(),
-            is_asked: Cell::new(false),
             has_error: false,
         }))
     }
@@ -55,12 +52,8 @@ impl Socket for ReportingSocket {
         if std::mem::take(&mut self.has_error) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionRefused.into()));
         }
-        self.has_error = self.is_asked.get() && self.is_closed.load(Ordering::Relaxed);
+        self.has_error = self.is_closed.load(Ordering::Relaxed);
         self.socket.poll_send(cx, transmit)
-    }
-
-    fn report_refusals(&self) {
-        self.is_asked.set(true);
     }
 }
 
@@ -89,7 +82,7 @@ async fn wait_of_a_write(networks: &[(&str, Metering)]) -> Duration {
 async fn a_port_that_both_networks_find_closed_ends_a_write_early() {
     let networks = [("wi-fi", Metering::Unmetered), ("cellular", Metering::Metered)];
     let with_one = wait_of_a_write(&networks[..1]).await;
-    assert!(with_one < Duration::from_secs(30), "{with_one:?}");
+    assert!(with_one < Duration::from_secs(30), "known bug F1079: {with_one:?}");
     let with_two = wait_of_a_write(&networks).await;
     assert!(with_two < Duration::from_secs(30), "known bug F1079: {with_two:?}, against {with_one:?}");
 }

@@ -184,10 +184,6 @@ impl Socket for Sockets {
         self.0.lock().open.iter().map(|port| port.socket.max_segments()).min().unwrap_or(NonZeroUsize::MIN)
     }
 
-    fn report_refusals(&self) {
-        self.0.lock().open.iter().for_each(|port| port.socket.report_refusals());
-    }
-
     fn tag(&self) -> Option<u32> {
         self.0.lock().open.first()?.socket.tag()
     }

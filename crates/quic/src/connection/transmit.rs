@@ -147,9 +147,6 @@ impl Quic {
         if self.quick_probe_at().is_some_and(|at| at <= now) {
             self.path.contact.nudge();
         }
-        if self.side.is_server() {
-            self.streams.hand_out_crumbs(now);
-        }
         let can_coalesce = self.path.contact.pings || self.are_copies_due();
         let has_lingered = self.streams.linger_until().is_some_and(|until| until <= now);
         let has_work = can_coalesce || has_lingered || self.has_control() || self.streams.has_waiting();

@@ -5,7 +5,6 @@
 
 mod assembler;
 mod control;
-mod crumbs;
 mod event;
 mod memory;
 mod receive;

@@ -58,16 +58,6 @@ impl Writers {
         self.deficit.end_payment();
     }
 
-    /// Some writer may have gained room, though bulk data has none.
-    pub(super) fn on_crumb(&mut self) {
-        self.room_grew = true;
-        self.urgent_blocked = true;
-    }
-
-    pub(super) fn blocked(&self) -> &[StreamId] {
-        &self.blocked
-    }
-
     pub(super) fn block(&mut self, id: StreamId, stream: &SendStream) {
         self.blocked.push(id);
         if wants_shared_room(stream) {
@@ -159,13 +149,6 @@ impl Writers {
         }
     }
 
-    fn crumb_room(&self, stream: &SendStream) -> u64 {
-        match u64::from(stream.crumb).saturating_sub(stream.buffer.queued()) {
-            0 => 0,
-            lacking => lacking.min(self.shared_room()).min(self.credit(stream)),
-        }
-    }
-
     fn bulk_room(&self) -> u64 {
         let own = (self.buffer() - self.express_reserve()).saturating_sub(self.held[Lane::Bulk as usize]);
         own.min(self.shared_room())
@@ -243,9 +226,8 @@ impl Streams {
 
     /// How many bytes a write would take.
     pub(crate) fn room(&self, id: StreamId) -> u64 {
-        let Some(stream) = self.table.send(id) else { return 0 };
-        let buffer = if self.is_early(id, stream) { 0 } else { self.writers.buffer_room(stream) };
-        buffer.min(self.writers.credit(stream)).max(self.writers.crumb_room(stream))
+        let stream = self.table.send(id).filter(|stream| !self.is_early(id, stream));
+        stream.map_or(0, |stream| self.writers.buffer_room(stream).min(self.writers.credit(stream)))
     }
 
     /// The blocked stream that is first in line, of those that have room again.
@@ -298,11 +280,6 @@ impl Streams {
         });
         woken.extend(rest.into_iter().take_while(|(id, stream)| !self.is_early(*id, stream)));
         self.writers.woken = woken.iter().rev().map(|(id, _)| *id).collect();
-        for (id, stream) in streams() {
-            if self.writers.crumb_room(stream) > 0 && !self.writers.woken.contains(&id) {
-                self.writers.woken.push(id);
-            }
-        }
         let mut sorted = self.writers.woken.clone();
         sorted.sort_unstable();
         blocked.retain(|id| sorted.binary_search(id).is_err());

@@ -57,11 +57,7 @@ pub(super) struct SendStream {
     /// Its writer's place in line for room, once it has written a turn's worth.
     pub(super) writing_place: Option<Place>,
     /// The length of the first write that was offered, which is a message's head.
-    pub(super) head: u64,
-    /// It has sent nothing since the last round of [crumbs](super::crumbs).
-    pub(super) has_waited: bool,
-    /// What it may still send out of turn.
-    pub(super) crumb: u16,
+    head: u64,
     series: Series,
     /// The peer's flow control limit.
     pub(super) limit: u64,
@@ -83,8 +79,6 @@ impl SendStream {
             served_at: 0,
             writing_place: None,
             head: 0,
-            has_waited: false,
-            crumb: 0,
             series: Series::default(),
             limit,
             reset_code: None,

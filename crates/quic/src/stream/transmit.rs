@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use super::Streams;
-use super::crumbs::Crumbs;
 use super::send::SendStream;
 use crate::frame::{Content, Role, StreamControl, StreamRange};
 use crate::packet_builder::PacketBuilder;
@@ -29,7 +28,6 @@ pub(super) struct Schedule {
     lingering: Vec<StreamId>,
     linger_until: Option<Time>,
     pub(super) waves: Waves,
-    pub(super) crumbs: Crumbs,
 }
 
 impl Schedule {
@@ -93,18 +91,11 @@ impl Streams {
             if !bulk && !next.owed && stream.rank.lane == Lane::Bulk {
                 return;
             }
-            if bulk
-                && stream.rank.lane == Lane::Bulk
-                && let Some(&id) = self.schedule.crumbs.ready.last()
-            {
-                let Some(()) = self.put_crumb(id, packet) else { return };
-                continue;
-            }
             let level = stream.rank.level;
             let sent = if next.is_retransmission {
                 self.put_lost(next.id, packet)
             } else {
-                self.put_new(next.id, u64::MAX, packet)
+                self.put_new(next.id, packet)
             };
             let Some(bytes) = sent else { return };
             self.schedule.queue.on_served(level, bytes.into(), next.owed);
@@ -148,9 +139,6 @@ impl Streams {
             let place = (stream.buffer.sent < bytes).then(|| stream.first_place());
             stream.turn = Some(queue.push(id, stream.rank.level, place, bytes));
         }
-        if stream.crumb > 0 && stream.turn.is_some() && !self.schedule.crumbs.ready.contains(&id) {
-            self.schedule.crumbs.ready.push(id);
-        }
     }
 
     /// Returns the bytes of data written, or `None` if the packet is full.
@@ -171,14 +159,12 @@ impl Streams {
 
     /// Returns the bytes of data written, or `None` if the packet is full.
     #[inline]
-    pub(super) fn put_new(&mut self, id: StreamId, most: u64, packet: &mut PacketBuilder<'_>) -> Option<u16> {
+    fn put_new(&mut self, id: StreamId, packet: &mut PacketBuilder<'_>) -> Option<u16> {
         let stream = self.table.send_mut(id)?;
         let (mut turn, mut span) = (stream.turn?, stream.buffer.unsent());
-        span.end = span.end.min(span.start + turn.bytes.max(packet.room() as u64).min(most));
+        span.end = span.end.min(span.start + turn.bytes.max(packet.room() as u64));
         let sent = put_frame(packet, id, stream, span, Role::First)?;
         stream.buffer.sent = sent.span().end;
-        stream.has_waited = false;
-        stream.crumb = stream.crumb.saturating_sub(sent.len);
         turn.bytes = turn.bytes.saturating_sub(sent.len.into());
         self.writers.on_room();
         let is_sent = stream.buffer.unsent().is_empty();

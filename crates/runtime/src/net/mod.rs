@@ -1,8 +1,6 @@
 //! Where packets go: real UDP and TCP by default, or whatever a test or an emulator puts in its place.
 
 #[cfg(any(target_os = "android", target_os = "linux"))]
-mod icmp;
-#[cfg(any(target_os = "android", target_os = "linux"))]
 #[doc(hidden)]
 pub mod retransmissions;
 mod tcp;
@@ -72,9 +70,6 @@ pub trait Socket: Send + 'static {
     fn max_segments(&self) -> NonZeroUsize {
         NonZeroUsize::MIN
     }
-
-    /// Asks that a send fail with [`io::ErrorKind::ConnectionRefused`] if an earlier datagram has met a closed port.
-    fn report_refusals(&self) {}
 
     /// A number to put in every connection ID that the client issues, so that many clients can share one
     /// real socket and be told apart by [`tag_of`].

@@ -129,16 +129,7 @@ impl Socket for UdpSocket {
             ready!(self.io.poll_send_ready(cx))?;
             result = self.io.try_io(Interest::WRITABLE, send);
         }
-        #[cfg(any(target_os = "android", target_os = "linux"))]
-        if result.is_err() {
-            super::icmp::discard_reports(&self.io);
-        }
         Poll::Ready(result)
-    }
-
-    #[cfg(any(target_os = "android", target_os = "linux"))]
-    fn report_refusals(&self) {
-        super::icmp::ask_for_reports(&self.io);
     }
 
     fn max_segments(&self) -> NonZeroUsize {

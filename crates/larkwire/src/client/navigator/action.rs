@@ -56,8 +56,6 @@ pub(in crate::client) enum Action {
     /// Ask a link for an excerpt of the directory.
     Ask(LinkId, Question),
     Ping(LinkId),
-    /// Have its edge answer once, over TCP too, though no request is open.
-    AskForProof(LinkId),
     /// Move a QUIC link to a new socket.
     Rebind(LinkId, LastId),
     /// Find out how fast a TCP link would carry what `beside` is carrying.

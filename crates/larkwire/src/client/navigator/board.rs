@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -23,9 +22,6 @@ use crate::directory::{Edition, Excerpt};
 
 /// A request that a link has been given shows in its vitals by then.
 const REQUEST_DELAY: Duration = Duration::from_millis(25);
-/// A link is lost once it has been silent for this long, and its port closed for half as long. A firewall or a relay may
-/// close it for a moment.
-const CLOSED_FOR_GOOD: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(in crate::client) struct Settings {
@@ -76,8 +72,6 @@ struct Known {
     stage: Stage,
     measured: Option<Measurement>,
     directory: Option<DirectoryNews>,
-    /// From the first to the last probe that met a closed port. Hosts ration ICMP, so few between may have.
-    refused: Option<Range<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -174,29 +168,6 @@ impl Board {
         self.edges.on_echo(&echo);
         self.heard_at = Some(self.now);
         self.news.echoes.push(echo);
-        self.quic_links_to(echo.edge).for_each(|known| known.refused = None);
-    }
-
-    pub(super) fn on_port_closed(&mut self, edge: SocketAddr) {
-        let now = self.now;
-        for known in self.quic_links_to(edge) {
-            let Stage::Open(vitals) = known.stage else { continue };
-            known.refused.take_if(|run| run.start < vitals.hearing.answered_at);
-            known.refused.get_or_insert(now..now).end = now;
-        }
-    }
-
-    /// Whether an open link's port has long been closed, with no word from the link. A tunnel gives no such answers.
-    pub(super) fn is_port_closed(&self, link: LinkId) -> bool {
-        let hearing = self.vitals(link).hearing;
-        self.refusals(link).is_some_and(|run| {
-            run.end - run.start >= CLOSED_FOR_GOOD / 2 && hearing.silent_for(run.end) >= CLOSED_FOR_GOOD
-        })
-    }
-
-    /// When an open link's port was first and last found closed, since its edge last answered.
-    pub(super) fn refusals(&self, link: LinkId) -> Option<&Range<Instant>> {
-        self.links[&link].refused.as_ref().filter(|run| run.start >= self.vitals(link).hearing.answered_at)
     }
 
     pub(super) fn on_measured(&mut self, link: LinkId, measured: Measurement) {
@@ -315,10 +286,8 @@ impl Board {
         let link = LinkId(self.links_begun);
         let candidate = Candidate { target, network: self.network.id, transport };
         let stage = Stage::Dialling { since: self.now };
-        self.links.insert(
-            link,
-            Known { candidate: candidate.clone(), stage, measured: None, directory: None, refused: None },
-        );
+        self.links
+            .insert(link, Known { candidate: candidate.clone(), stage, measured: None, directory: None });
         self.act(Action::Dial { link, candidate, haste });
         link
     }
@@ -390,12 +359,6 @@ impl Board {
     /// Whether it has been given a request since the last turn.
     pub(super) fn was_used(&self, link: LinkId) -> bool {
         self.news.used.contains(&link)
-    }
-
-    fn quic_links_to(&mut self, edge: SocketAddr) -> impl Iterator<Item = &mut Known> {
-        self.links.values_mut().filter(move |known| {
-            known.candidate.transport == Transport::Quic && known.candidate.target.address == edge
-        })
     }
 
     fn known_mut(&mut self, link: LinkId) -> &mut Known {

@@ -193,10 +193,6 @@ impl Lane {
             self.farewell = Farewell::begin(board, link);
             return Some(leave(board, link, None, Cause::Ended));
         }
-        if board.is_port_closed(link) {
-            self.phase = Phase::Resting;
-            return Some(leave(board, link, None, Cause::Silence));
-        }
         let is_busy = self.is_wanted || vitals.open_requests > 0;
         let is_deserted = !is_busy && !vitals.is_delivering;
         if is_deserted

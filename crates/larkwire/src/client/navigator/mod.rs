@@ -75,9 +75,6 @@ pub(super) struct Navigator {
     main: Lane,
     detour: Option<Detour>,
     parting: Vec<Parting>,
-    /// Some request waits for the main link.
-    is_wanted: bool,
-    has_ended: bool,
 }
 
 struct Detour {
@@ -95,8 +92,6 @@ impl Navigator {
             main: Lane::new(now, None),
             detour: None,
             parting: Vec::new(),
-            is_wanted: false,
-            has_ended: false,
         }
     }
 
@@ -108,7 +103,7 @@ impl Navigator {
     /// Says whether any request waits for a link.
     pub(super) fn set_wanted(&mut self, way: Way, is_wanted: bool) {
         match (way, &mut self.detour) {
-            (Way::Main, _) => self.is_wanted = is_wanted,
+            (Way::Main, _) => self.main.is_wanted = is_wanted,
             (Way::Detour, Some(detour)) => detour.lane.is_wanted = is_wanted,
             (Way::Detour, None) => {}
         }
@@ -121,7 +116,6 @@ impl Navigator {
             Event::Dialled(link, result) => self.board.on_dialled(link, result),
             Event::LookedUp(host, found) => self.board.on_lookup(host, found),
             Event::Echo(echo) => self.board.on_echo(echo),
-            Event::PortClosed(edge) => self.board.on_port_closed(edge),
             Event::Measured(link, measured) => self.board.on_measured(link, measured),
             Event::Answered(link, answer) => self.board.on_answer(link, answer),
             Event::NewList(list) => self.board.on_new_list(list),
@@ -147,8 +141,6 @@ impl Navigator {
                 }
             }
             Event::Ended => {
-                self.is_wanted = false;
-                self.has_ended = true;
                 self.board.forget_lookups();
                 self.end_detour();
                 let left = std::mem::replace(&mut self.main, Lane::new(now, None));
@@ -186,8 +178,6 @@ impl Navigator {
         if self.detour.as_ref().and_then(|detour| detour.ends).is_some_and(|ends| self.board.is_due(ends)) {
             self.end_detour();
         }
-        let needs_a_witness = self.parting.iter().any(|parting| parting.needs_a_witness(&self.board));
-        self.main.is_wanted = self.is_wanted || (needs_a_witness && !self.has_ended);
         self.parting.extend(self.main.advance(&mut self.board, Way::Main));
         if let Some(detour) = &mut self.detour {
             self.parting.extend(detour.lane.advance(&mut self.board, Way::Detour));

@@ -86,13 +86,6 @@ impl Parting {
         board.now >= quiet_since + OFFLINE_AFTER
     }
 
-    /// Whether it is a silent TCP link of an earlier network. Only another link can tell a new address from a tunnel.
-    pub(super) fn needs_a_witness(&self, board: &Board) -> bool {
-        board.transport(self.link) == Transport::Tcp
-            && !board.is_on_this_network(self.link)
-            && self.silence.as_ref().is_some_and(|silence| !silence.has_failed)
-    }
-
     /// The link's edge has answered another socket.
     pub(super) fn on_edge_alive(&mut self, board: &mut Board) {
         if std::mem::take(&mut self.may_be_cut) {
@@ -116,21 +109,8 @@ impl Parting {
         if self.silence.is_none() && vitals.hearing.silent_at().is_some_and(|time| board.is_due(time)) {
             board.abandon(link);
             self.silence = Some(Silence::new(board, link, false));
-            if let Some(main) = main
-                && self.needs_a_witness(board)
-            {
-                board.act(Action::AskForProof(main));
-            }
         }
-        let witness = if self.needs_a_witness(board) { main } else { None };
         let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
-        if witness.is_some_and(|witness| board.vitals(witness).hearing.answered_at > silence.began) {
-            *silence = Silence::new(board, link, true);
-        }
-        if board.is_port_closed(link) {
-            board.act(Action::GiveUp(link));
-            return ControlFlow::Break(());
-        }
         let own = board.target(link).address;
         for echo in &board.news.echoes {
             *(if echo.edge == own {

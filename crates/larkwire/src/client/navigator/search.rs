@@ -51,9 +51,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Where pings on a silent link will show that, probes only matter if its edge has died too. Then this many gaps between
 /// them make up the silence so far.
 const PROBE_THRIFT: u32 = 75;
-/// A host refuses about one packet a second. In step with the pings, that might never be a probe.
-const OFFBEAT_PROBE_INTERVAL: Duration = Duration::from_millis(215);
-const OFFBEAT_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a request's usual deadline. After that it is no tunnel, and a fleet must not swamp its edges.
 const LONG_OUTAGE: Duration = Duration::from_secs(80);
 /// What every wait then becomes.
@@ -362,9 +359,7 @@ impl Search {
         let hasty_rounds = if self.follows_a_silence { HASTY_ROUNDS } else { 1 };
         let is_hasty = self.probe_rounds < hasty_rounds && self.is_late && !self.is_cautious;
         let interval = if self.is_beside_pings {
-            let age = board.now - self.began;
-            let least = if age < OFFBEAT_AFTER { PROBE_INTERVAL } else { OFFBEAT_PROBE_INTERVAL };
-            least.max(age / PROBE_THRIFT)
+            PROBE_INTERVAL.max((board.now - self.began) / PROBE_THRIFT)
         } else {
             PROBE_INTERVAL
         };

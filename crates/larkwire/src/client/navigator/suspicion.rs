@@ -18,8 +18,6 @@ use crate::probe::Load;
 
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
-/// The same at a closed port, which leaves its ration of ICMP to the probes.
-const REFUSED_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// The gap after the first ping. The first few are close, to outlast a run of lost packets.
 const FIRST_PING_GAP: Duration = Duration::from_millis(2);
 /// Gaps double up to this, or to a quarter of the suspicion's age, and at most to [`PING_INTERVAL`].
@@ -204,13 +202,8 @@ impl Suspicion {
         if burst.pings == UNANSWERED_PINGS {
             burst.pinged_at = Some(board.now);
         }
-        burst.next_ping = if !is_offline {
-            board.now + burst.gap
-        } else if board.refusals(self.link).is_some() {
-            board.after_about(self.search.slowed(board, REFUSED_PING_INTERVAL))
-        } else {
-            board.now + self.search.slowed(board, PING_INTERVAL)
-        };
+        burst.next_ping =
+            board.now + if is_offline { self.search.slowed(board, PING_INTERVAL) } else { burst.gap };
         board.wake(burst.next_ping);
         burst.gap = (burst.gap * 2).min(((board.now - self.began) / 4).clamp(EARLY_PING_GAP, PING_INTERVAL));
     }

@@ -73,7 +73,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 Some(done) = self.work.next() => done.into_iter().for_each(|done| self.finish(done)),
-                event = self.prober.hear() => self.tell(event),
+                echo = self.prober.echo() => self.tell(Event::Echo(echo)),
                 Some(()) = changes.next() => {}
                 () = shared.activity.notified() => {}
                 () = at(timeout) => {}

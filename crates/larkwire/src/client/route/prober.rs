@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -11,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::ConnectOptions;
-use crate::client::navigator::{Echo, Event};
+use crate::client::navigator::Echo;
 use crate::net::{Network, Socket, Transmit};
 use crate::networks::{Networks, Sockets};
 use crate::probe::{self, Ids};
@@ -32,7 +31,7 @@ pub(super) struct Prober {
     ports: VecDeque<Port>,
     unsent: VecDeque<SocketAddr>,
     began: Instant,
-    news: VecDeque<Event>,
+    echoes: VecDeque<Echo>,
 }
 
 struct Port {
@@ -56,11 +55,11 @@ impl Prober {
             ports: VecDeque::new(),
             unsent: VecDeque::new(),
             began: Instant::now(),
-            news: VecDeque::new(),
+            echoes: VecDeque::new(),
         }
     }
 
-    /// The probe leaves while [`hear`](Self::hear) is awaited. One that cannot be sent is lost.
+    /// The probe leaves while [`echo`](Self::echo) is awaited. One that cannot be sent is lost.
     pub(super) fn send(&mut self, edge: SocketAddr) {
         if self.unsent.len() < MAX_PORTS {
             self.unsent.push_back(edge);
@@ -72,11 +71,11 @@ impl Prober {
         self.unanswered_since = None;
         self.ports = VecDeque::new();
         self.unsent = VecDeque::new();
-        self.news = VecDeque::new();
+        self.echoes = VecDeque::new();
     }
 
-    /// Waits for the next answer or refusal. It is safe to cancel.
-    pub(super) async fn hear(&mut self) -> Event {
+    /// Waits for the next answer. It is safe to cancel.
+    pub(super) async fn echo(&mut self) -> Echo {
         poll_fn(|cx| {
             while let Some(edge) = self.unsent.front().copied()
                 && self.poll_send(cx, edge).is_ready()
@@ -84,7 +83,7 @@ impl Prober {
                 self.unsent.pop_front();
             }
             self.read(cx);
-            self.news.pop_front().map_or(Poll::Pending, Poll::Ready)
+            self.echoes.pop_front().map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }
@@ -99,20 +98,12 @@ impl Prober {
         if port.version != version {
             port.version = version;
             port.labels = port.sockets.refresh(|_| {}).unwrap_or_default();
-            port.sockets.report_refusals();
         }
         // The answer brings back the time of sending, so nothing is kept for each probe.
         let sent = (self.began.elapsed().as_micros() as u64).to_be_bytes();
         let contents = &probe::request(Ids { client: port.id, server: sent });
         let mut send = |src_ip| {
             let transmit = Transmit { destination: edge, ecn: None, contents, segment_size: None, src_ip };
-            let polled = port.sockets.poll_send(cx, &transmit);
-            let Poll::Ready(Err(error)) = &polled else { return polled };
-            // One of two networks may refuse UDP while the other is in a tunnel.
-            if error.kind() == io::ErrorKind::ConnectionRefused && port.labels.len() == 1 {
-                self.news.push_back(Event::PortClosed(edge));
-            }
-            // The error may be that of an earlier probe.
             port.sockets.poll_send(cx, &transmit)
         };
         let mut polled = send(port.labels.first().copied());
@@ -137,7 +128,6 @@ impl Prober {
         let version = self.networks.version();
         let sockets = Sockets::new(edge, self.networks.clone(), self.system.clone());
         let labels = sockets.refresh(|_| {}).ok()?;
-        sockets.report_refusals();
         Some(Port { edge, id: sockets.draw_probe_id(), sockets, labels, version })
     }
 
@@ -146,7 +136,7 @@ impl Prober {
         let age = self.began.elapsed();
         for port in &mut self.ports {
             while let Poll::Ready(Ok(())) = port.sockets.poll_recv(cx, &mut datagrams) {}
-            self.news.extend(datagrams.drain(..).filter_map(|datagram| {
+            self.echoes.extend(datagrams.drain(..).filter_map(|datagram| {
                 let (ids, load) =
                     probe::read_answer(&datagram.payload).filter(|(ids, _)| ids.client == port.id)?;
                 if datagram.local_ip == port.labels.first().copied() {
@@ -154,7 +144,7 @@ impl Prober {
                 }
                 let sent = Duration::from_micros(u64::from_be_bytes(ids.server));
                 let rtt = age.checked_sub(sent)?;
-                Some(Event::Echo(Echo { edge: port.edge, rtt, sent: (self.began + sent).into_std(), load }))
+                Some(Echo { edge: port.edge, rtt, sent: (self.began + sent).into_std(), load })
             }));
         }
     }
