@@ -32,8 +32,8 @@ pub(crate) struct Lookup<'a> {
     route: Slot,
     /// The attempt's, under the ledger's own identity if a run of this SQLite ledger gave it out.
     stamp: Option<Stamp>,
-    /// The identity that it had, if its reading has made it a stamp of no ledger.
-    refuted: Option<u64>,
+    /// Its reading is from after this copy of the ledger was made, so it is a stamp of no ledger.
+    is_refuted: bool,
     /// The time in the key's own text, unless the stamp dates it.
     drawn_at: Option<u64>,
 }
@@ -70,13 +70,10 @@ impl<'a> Lookup<'a> {
         let route = layout.route(id.slot());
         let drawn_at = if attempt.is_dated() { None } else { drawn_at(key.bare().text()) };
         let mut lookup =
-            Self { shards, layout, attempt, scope, key, id, route, stamp: None, refuted: None, drawn_at };
+            Self { shards, layout, attempt, scope, key, id, route, stamp: None, is_refuted, drawn_at };
         if let Some(stamp) = attempt.stamp {
-            let mut stamp = lookup.vouch_for(stamp).await?;
-            if is_refuted {
-                lookup.refuted = Some(std::mem::take(&mut stamp.ledger));
-            }
-            lookup.stamp = Some(stamp);
+            lookup.stamp =
+                Some(if is_refuted { Stamp { ledger: 0, ..stamp } } else { lookup.vouch_for(stamp).await? });
         }
         Ok(lookup)
     }
@@ -229,7 +226,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// An operator who frees a key states that it had not run by then, and notes a stamp of that moment. That stands in for
-    /// one that is older, or that `is_void`. Returns whether anything has changed.
+    /// an earlier one, even if that `is_void`. Returns whether anything has changed.
     async fn take_stamp_of_freeing(&mut self, is_void: bool) -> Result<bool, Halt> {
         let before = (self.stamp, self.drawn_at);
         for shard in self.holders(self.route) {
@@ -239,12 +236,14 @@ impl<'a> Lookup<'a> {
             for own in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
                 *own = time.max(*own);
             }
-            if is_void {
+            // A later stamp shows a loss that may have come after the note. Shards' clocks differ, so a reading knows best.
+            let is_earlier = match self.attempt.reading.iter().any(|&number| number != 0) {
+                true => !self.is_refuted,
+                false => self.attempt.stamp.is_some_and(|own| own.time <= time),
+            };
+            if is_void && is_earlier {
                 let Stamp { ledger, .. } = self.vouch_for(Stamp { ledger, time }).await?;
-                // Otherwise the reading shows a loss that may have come after the note.
-                if self.refuted != Some(ledger) {
-                    self.stamp = self.stamp.map(|own| Stamp { ledger, ..own });
-                }
+                self.stamp = self.stamp.map(|own| Stamp { ledger, ..own });
             }
         }
         Ok((self.stamp, self.drawn_at) != before)

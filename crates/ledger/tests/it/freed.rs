@@ -124,3 +124,25 @@ async fn a_doubt_that_was_freed_before_a_move_can_run() {
     original.execute(&format!("VACUUM INTO '{}'", moved.location())).await.unwrap();
     assert_can_run(&moved, &handle).await;
 }
+
+#[tokio::test]
+async fn freeing_excuses_no_stamp_from_after_the_backup() {
+    for has_reading in [true, false] {
+        let store = Store::sqlite();
+        let (edge, _) = with_a_doubt(&store).await;
+        edge.close().await.unwrap();
+        free(&store).await;
+        store.back_up();
+        let edge = open(&store.location()).await;
+        // Only a reading tells two moments of one second apart.
+        if !has_reading {
+            store.upkeep().await;
+        }
+        let handle = stamped("doubt", &edge);
+        let handle = Attempt { reading: if has_reading { edge.reading() } else { Vec::new() }, ..handle };
+        pay(&edge, &handle).await;
+        edge.close().await.unwrap();
+        store.restore();
+        assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
+    }
+}
