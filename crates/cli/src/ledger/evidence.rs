@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Result;
+use larkwire_ledger::Key;
 use larkwire_ledger::operator::{Operator, Resolution, Unsettled};
 
 use super::doubts::printable;
@@ -41,6 +42,8 @@ pub(super) struct Evidence {
     /// Such a record names a user, and the doubt is an earlier release's that has none.
     pub(super) adds_a_user: bool,
     other_scope: bool,
+    /// Its key may have run for another user, and the ledger lacks that. So nothing ties its handle to that run.
+    has_lost_run: bool,
 }
 
 pub(super) enum Finding {
@@ -76,8 +79,16 @@ pub(super) async fn gather(
         record.host = record.host.or_else(|| host.map(String::from));
         let same_key = by_key.get(&record.key).map_or(&[][..], Vec::as_slice);
         let fitting = same_key.iter().filter(|&&index| record.fits(&doubts[index].key)).count();
+        let mut is_lost = HashMap::new();
         for &index in same_key {
             evidence[index].add(&record, &doubts[index], fitting);
+            let key = &doubts[index].key;
+            if may_free && is_run_of_another_user(&record, key) {
+                if !is_lost.contains_key(key.host()) {
+                    is_lost.insert(key.host(), !is_held_for(record.user.as_deref(), key, operator).await?);
+                }
+                evidence[index].has_lost_run |= is_lost[key.host()];
+            }
         }
         if may_free && stray.is_none() && same_key.is_empty() && matches!(record.says, Says::Ran(_)) {
             unchecked.push(record.key);
@@ -89,6 +100,20 @@ pub(super) async fn gather(
     let extent = records.finish()?;
     let stray = stray.or(operator.not_held(unchecked).await?.pop());
     Ok(Gathered { evidence, extent, stray })
+}
+
+/// Whether `record` says that `key` may have run for another user of its host.
+fn is_run_of_another_user(record: &Record, key: &Key) -> bool {
+    matches!(record.says, Says::Ran(_) | Says::DidNotRun(None))
+        && record.host.as_ref().is_none_or(|host| host == key.host())
+        && !record.fits(key)
+}
+
+async fn is_held_for(user: Option<&[u8]>, key: &Key, operator: &mut Operator) -> Result<bool> {
+    Ok(match Key::new(key.host(), user, key.text()) {
+        Ok(other) => operator.get(&other).await?.is_some(),
+        Err(_) => false,
+    })
 }
 
 impl Evidence {
@@ -130,11 +155,16 @@ impl Evidence {
         match self {
             Self { unclear: Some(why), .. } => Finding::Unclear(why),
             Self { ran: Some(_), did_not_run: true, .. } => Finding::Unclear(
-                "its records say both that it ran and that it did not, so one may be of another key; export one for each key",
+                "its records say both that it ran and that it did not, so one may be of another key; look it up by \
+                 hand and use `resolve`",
             ),
             Self { ran: Some(outcome), .. } => Finding::Ran(outcome),
             Self { other_scope: true, names_scope: false, .. } => Finding::Unclear(
                 "a record has its key with another `host` or `user`; if that column means something else, leave it out",
+            ),
+            Self { has_lost_run: true, .. } => Finding::Unclear(
+                "its key may have run for another user, which the ledger does not hold; if that was this payment under \
+                 another login, use `resolve --ran`",
             ),
             Self { turned_away: true, .. } => Finding::Unclear(
                 "its record has a status that asks for another attempt, so it may be of an earlier one",

@@ -151,6 +151,7 @@ async fn records_that_contradict_each_other_settle_nothing() {
     for (ran, flags) in [(true, ""), (false, LISTED)] {
         let export = json!([{"key": A, "ran": ran}, {"key": A, "ran": !ran}]).to_string();
         desk.refuses(&export, flags, "say both").await;
+        desk.refuses(&export, flags, "use `resolve`").await;
     }
     assert_eq!(desk.status(A).await, Status::InDoubt);
 }
@@ -319,4 +320,23 @@ async fn expire_responses(desk: &Desk) {
 async fn forget_all(desk: &Desk) {
     let tomorrow = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(86_400)).to_string();
     desk.run(&format!("kept --forget-before {}", &tomorrow[..10])).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_key_is_not_freed_if_the_ledger_lacks_its_run_for_another_user() {
+    for key in [A, "17"] {
+        let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("guest", key));
+        desk.doubt(&doubt).await;
+        desk.pay(&of_user("ann", key)).await;
+        desk.list("").await;
+        let flags = format!("{LISTED} --count 3 --host {USERS_HOST}");
+        let export =
+            |end| format!("key,user,ran,failed_at\n{key},guest,f,$NOW\n{key},ann,t,\n{key},member,{end}\n");
+        for end in ["t,", "f,"] {
+            desk.refuses(&export(end), &flags, "another login").await;
+        }
+        assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
+        desk.reconcile(&export("f,$NOW"), &flags).await.unwrap();
+        assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
+    }
 }
