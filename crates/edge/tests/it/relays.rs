@@ -161,6 +161,32 @@ async fn a_proxys_own_error_is_not_taken_for_a_payments_result() {
     }
 }
 
+/// How often a payment is sent to a proxy that has it answered with `own` by a server with no ledger.
+async fn runs_past_the_edge(own: u16) -> usize {
+    let (site, _backend) = Site::with_mock("").await;
+    let runs = Arc::new(AtomicUsize::new(0));
+    let counted = runs.clone();
+    let client = behind(&site, move |_| {
+        counted.fetch_add(1, Relaxed);
+        ready(status(own))
+    });
+    assert_eq!(client.await.send(keyed()).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    runs.load(Relaxed)
+}
+
+#[tokio::test]
+async fn a_payment_that_has_succeeded_past_the_edge_is_not_sent_again() {
+    for own in [200, 201, 303] {
+        assert_eq!(runs_past_the_edge(own).await, 1, "{own}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1306")]
+async fn nor_is_one_that_has_failed_there() {
+    assert_eq!(runs_past_the_edge(409).await, 1, "known bug F1306");
+}
+
 #[tokio::test]
 async fn a_gateways_error_settles_no_keyed_request_even_at_a_server_with_no_ledger() {
     for own in [502, 503, 504, 201, 402, 500] {

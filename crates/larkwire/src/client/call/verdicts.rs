@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use http::{Response, StatusCode};
+use http::{Request, Response, StatusCode};
 
 use super::Call;
 use super::head::is_query;
@@ -29,7 +29,9 @@ impl Call {
             Worth::Verdict(verdict, hop) => (verdict, hop),
             Worth::Result => return Ok(response),
             Worth::MayHideARun | Worth::Nothing if is_query(&self.head) => return Ok(response),
-            worth @ (Worth::MayHideARun | Worth::Nothing) => return Err(self.doubt(worth, &response)),
+            worth @ (Worth::MayHideARun | Worth::Nothing) => {
+                return Err(Box::pin(self.doubt(link, worth, response)).await);
+            }
         };
         // A refusal speaks for one copy, and a proxy may have sent another.
         if hop == Hop::Relayed {
@@ -108,13 +110,34 @@ impl Call {
         Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
     }
 
+    async fn is_in_the_ledger(&mut self, link: &Link) -> bool {
+        let Some(handle) = &self.handle else { return false };
+        let mut request = Request::new(());
+        *request.uri_mut() = self.head.uri.clone();
+        *request.headers_mut() = self.head.headers.clone();
+        let (mut query, _) = payments::status_query(handle, request).into_parts();
+        handle.apply(&mut query.headers);
+        payments::say_wary(link, &mut query.headers);
+        let profile = crate::semantics::profile(&query.method, &query.headers);
+        let answer = link.send(&query, profile, Body::empty(), self.remaining()).await;
+        matches!(
+            answer.ok().and_then(|answer| Verdict::from_headers(answer.headers())),
+            Some(Verdict::Replayed | Verdict::Running | Verdict::Completed)
+        )
+    }
+
     /// For a response with no verdict that is not the result.
-    fn doubt(&mut self, worth: Worth, response: &Response<Body>) -> Failure {
+    async fn doubt(&mut self, link: &Link, worth: Worth, response: Response<Body>) -> Failure {
         let status = response.status();
         let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
         {
-            // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
-            Remedy::Resend
+            // If the backend gave it through an edge, the ledger now has it, and the next attempt gets it as a replay.
+            let may_have_passed_the_edge_by = worth == Worth::Nothing && status.as_u16() < 400;
+            if may_have_passed_the_edge_by && !self.is_in_the_ledger(link).await {
+                Remedy::None
+            } else {
+                Remedy::Resend
+            }
         } else if worth == Worth::Nothing && status.is_server_error() {
             Remedy::BackOff(retry_after(response.headers()))
         } else {
