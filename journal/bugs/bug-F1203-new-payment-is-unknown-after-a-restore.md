@@ -1,11 +1,10 @@
-# F1203: Behind nginx, a new payment after a restore ended as unknown
+# F1203: Behind nginx, a new payment after a restore ends as unknown
 
-The outside record of requests under faults showed four that never ran.
+The outside record of requests under faults showed four that never ran. This is not fixed.
 
-**Cause.** The connection to the proxy outlived the ledger's identity, and kept its stamp. A relayed refusal cannot show that no copy ran, so the payment could take no other.
+**Cause.** The connection to the proxy outlives the ledger's identity, and keeps its stamp. A relayed refusal cannot show that no copy ran, so the payment can take no other.
 
-**Fix.** Behind a proxy, a new payment asks for a stamp as `prepare` does. If that question fails, it waits.
+**Tried.** Behind a proxy, a new payment asked for a stamp as `prepare` does, unless it had one under a second old. That passed the test, but made nearly every payment
+two requests, which a proxy's rate limit refused ([F1308](bug-F1308-each-payment-trips-a-rate-limit.md)). That took no fault, while this bug takes a restore, so we undid it.
 
-**Test.** `relays::a_new_payment_runs_after_the_ledger_behind_a_proxy_has_changed`.
-
-**Cost.** A round trip before a relayed payment, unless the ledger has one shard and its stamp is under a second old. A payment that meets the change itself still ends as unknown.
+**Test.** `relays::a_new_payment_runs_after_the_ledger_behind_a_proxy_has_changed` is expected to fail.

@@ -15,13 +15,9 @@ use crate::{Error, ErrorKind, Outcome};
 impl Call {
     /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
     pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        // A link to a proxy outlives a restore, and a payment that is refused there can take no other stamp.
-        let must_be_new = self.may_restamp() && !link.peer_is_larkwire();
-        let stamp = match self.ledger_of(link, must_be_new).await? {
+        let stamp = match self.ledger_of(link, false).await? {
             Ledger::Kept(stamp) => Some(stamp),
-            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge || link.has_ledger() => {
-                return Err(failure);
-            }
+            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge => return Err(failure),
             // It goes once, with only its key.
             Ledger::NotKnown(_) | Ledger::Absent => None,
         };
