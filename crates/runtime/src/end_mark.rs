@@ -80,6 +80,7 @@ pub fn add(mut response: Response<Body>) -> Response<Body> {
     let headers = response.headers_mut();
     append(headers, CONTENT_ENCODING, NAME);
     append(headers, CACHE_CONTROL, HANDS_OFF);
+    overrule_fields_for_proxies(headers);
     if response.status() == StatusCode::PARTIAL_CONTENT {
         response.headers_mut().insert(CODED_LAST, FLAG);
     }
@@ -108,6 +109,19 @@ pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     Ok(response.map(checked))
 }
 
+/// Some caches heed a field of their own in place of `cache-control`. Removing it could lift a backend's ban on storing.
+fn overrule_fields_for_proxies(headers: &mut HeaderMap) {
+    let bans = headers.keys().filter_map(|name| match name.as_str() {
+        "x-accel-expires" => Some((name.clone(), "0")),
+        "surrogate-control" | "edge-control" => Some((name.clone(), "no-store")),
+        // RFC 9213 names its fields so.
+        other => other.ends_with("-cache-control").then(|| (name.clone(), "no-store")),
+    });
+    for (name, ban) in bans.collect::<Vec<_>>() {
+        headers.insert(name, HeaderValue::from_static(ban));
+    }
+}
+
 fn marked(source: Body) -> Body {
     Body::new(Marked { source, data: Bytes::new(), due: None, is_marked: false })
 }
@@ -132,15 +146,16 @@ pub fn ask(request: &mut HeaderMap) {
     }
 }
 
-/// Tells caches that a response which could have the coding depends on [`WANTED`].
+/// Tells caches that a response which could have the coding depends on [`WANTED`] and [`CODINGS`].
 pub fn keep_apart(response: &mut Response<Body>) {
-    // A 304's `vary` replaces the stored one, so it must neither lose the name nor have only that.
+    // A 304's `vary` replaces the stored one, so it must neither lose the names nor have only those.
     let replaces_vary =
         response.status() == StatusCode::NOT_MODIFIED && response.headers().contains_key(VARY);
     // Some caches know a `*` only where it stands alone.
     let varies_by_all = response.headers().get_all(VARY).iter().any(|line| line == "*");
     if (replaces_vary || needs_mark(response)) && !varies_by_all {
         append(response.headers_mut(), VARY, NAME);
+        append(response.headers_mut(), VARY, CODINGS.as_str());
     }
 }
 
@@ -163,7 +178,8 @@ fn without_the_coding(headers: &HeaderMap) -> HeaderMap {
                 plain.append(name, joined([own].into_iter()));
             }
         } else if (name == CONTENT_ENCODING || name == VARY) && items(value).any(is_ours) {
-            let others = joined(items(value).filter(|item| !is_ours(item)));
+            let is_added = |item: &[u8]| is_ours(item) || item.eq_ignore_ascii_case(CODINGS.as_ref());
+            let others = joined(items(value).filter(|item| !is_added(item)));
             if !others.is_empty() {
                 plain.append(name, others);
             }

@@ -35,9 +35,33 @@ async fn no_proxy_may_store_a_coded_response_but_the_app_may() {
 }
 
 #[tokio::test]
+async fn no_field_for_proxies_lets_them_store_a_coded_response() {
+    for (name, own, expected) in [
+        ("surrogate-control", "max-age=60", "no-store"),
+        ("edge-control", "cache-maxage=60s", "no-store"),
+        ("cdn-cache-control", "max-age=60", "no-store"),
+        ("example-cache-control", "max-age=60", "no-store"),
+        ("x-accel-expires", "60", "0"),
+    ] {
+        let (_, coded) = relay(&[], 200, &format!("{name}: {own}\r\n").repeat(2)).await;
+        assert_eq!(Vec::from_iter(coded.headers().get_all(name)), [expected], "{name}");
+        let (_, plain) = relay(&[], 304, &format!("{name}: {own}\r\n")).await;
+        assert_eq!(field(&plain, name), Some(own));
+    }
+}
+
+#[tokio::test]
+async fn a_coded_response_varies_by_the_phones_codings() {
+    let fields = "content-encoding: gzip\r\nvary: accept-encoding\r\n";
+    let (_, response) = relay(&[("accept-encoding", "gzip")], 200, fields).await;
+    assert_eq!(field(&response, "vary"), Some("accept-encoding, larkwire-end, larkwire-codings"));
+    assert_eq!(field(&end_mark::require(response).unwrap(), "vary"), Some("accept-encoding"));
+}
+
+#[tokio::test]
 async fn a_304_takes_nothing_from_a_stored_vary() {
     let (_, response) = relay(&[], 304, "vary: origin\r\n").await;
-    assert_eq!(field(&response, "vary"), Some("origin, larkwire-end"));
+    assert_eq!(field(&response, "vary"), Some("origin, larkwire-end, larkwire-codings"));
     assert_eq!(field(&end_mark::require(response).unwrap(), "vary"), Some("origin"));
     assert_eq!(field(&relay(&[], 304, "").await.1, "vary"), None);
 }
@@ -62,5 +86,5 @@ async fn what_a_cache_got_without_framing_is_not_for_phones_that_want_a_mark() {
     exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n200000\r\n").await;
     exchange.write(vec![b'x'; 2 << 20]).await;
     exchange.write("\r\n0\r\n\r\n").await;
-    assert!(response.await.unwrap().contains("vary: larkwire-end\r\n"));
+    assert!(response.await.unwrap().contains("vary: larkwire-end, larkwire-codings\r\n"));
 }
