@@ -137,4 +137,7 @@ def test_the_edge_does_what_nginx_does(run: tuple[int, str], runs: dict[tuple[in
         assert edge != nginx, "the rule is no longer a difference"
     else:
         assert nginx["request"] is not None, "two refusals would compare nothing"
+        if case.added:
+            assert isinstance(nginx["fields"], list)
+            nginx = nginx | {"fields": [*nginx["fields"], *case.added]}
         assert edge == nginx

@@ -48,6 +48,8 @@ class Case:
     reads_body: bool = True
     versions: tuple[str, ...] = VERSIONS
     rule: Rule | None = None
+    # Response fields that only the edge gives, where all else is as with nginx. docs/edge.md states each one.
+    added: tuple[tuple[str, str], ...] = ()
 
 
 CHUNKED = "transfer-encoding: chunked"
@@ -74,7 +76,13 @@ CASES = [
     *[Case(f"{method} with a body", method=method, body=b"{}") for method in ["GET", "DELETE", "PATCH", "POST"]],
     Case("HEAD", method="HEAD", script=[head(200, "content-length: 5000")]),
     Case("HEAD of a chunked body", method="HEAD", script=[head(200, CHUNKED)]),
-    Case("HTTP/1.0", curl=["--http1.0"], versions=("1.1",), script=[head(200, CHUNKED), chunk(b"old"), chunk(b"")]),
+    Case(
+        "HTTP/1.0",
+        curl=["--http1.0"],
+        versions=("1.1",),
+        script=[head(200, CHUNKED), chunk(b"old"), chunk(b"")],
+        added=(("vary", "larkwire-end, larkwire-codings"),),
+    ),
     Case(
         "HTTP/1.0 with no host",
         curl=["--http1.0"],
