@@ -5,6 +5,8 @@ An edge notices a restore, 0.4.0's program accepts the loss, and a machine retur
 --control uses this release's program. Rig: twice/common.py, unchanged.
 """
 
+import sqlite3
+
 from common import *
 
 

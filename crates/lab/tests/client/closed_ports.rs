@@ -82,7 +82,7 @@ async fn wait_of_a_write(networks: &[(&str, Metering)]) -> Duration {
 async fn a_port_that_both_networks_find_closed_ends_a_write_early() {
     let networks = [("wi-fi", Metering::Unmetered), ("cellular", Metering::Metered)];
     let with_one = wait_of_a_write(&networks[..1]).await;
-    assert!(with_one < Duration::from_secs(30), "known bug F1079: {with_one:?}");
     let with_two = wait_of_a_write(&networks).await;
+    assert!(with_one < Duration::from_secs(30), "known bug F1079: {with_one:?}");
     assert!(with_two < Duration::from_secs(30), "known bug F1079: {with_two:?}, against {with_one:?}");
 }
