@@ -268,6 +268,7 @@ impl Edge {
                 while connections.join_next().await.is_some() {}
             }
         });
+        tasks.spawn(kin.clone().attend_to_deposed());
         tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {
             running,

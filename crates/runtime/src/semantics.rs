@@ -28,8 +28,15 @@ pub fn overrides_method(name: &[u8]) -> bool {
 
 /// The methods that a query names for a backend to run in place of the request's own.
 pub fn methods_in_query(uri: &Uri) -> impl Iterator<Item = Cow<'_, str>> {
-    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    parameters.filter(|(name, _)| name == "_method").map(|(_, method)| method)
+    // Some parsers split at a semicolon too.
+    let pieces = uri.query().unwrap_or_default().split(';');
+    let parameters = pieces.flat_map(|piece| form_urlencoded::parse(piece.as_bytes()));
+    parameters.filter(|(name, _)| may_name_method(name)).map(|(_, method)| method)
+}
+
+/// PHP skips the spaces before a name, ends it at a NUL or an index, and reads a dot as an underscore.
+fn may_name_method(parameter: &str) -> bool {
+    matches!(parameter.trim_start_matches(' ').split(['\0', '[']).next(), Some("_method" | ".method"))
 }
 
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).

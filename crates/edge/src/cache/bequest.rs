@@ -54,8 +54,19 @@ impl Cache {
     }
 
     /// While an heir serves, writes on routes with no cache are reported too, since its routes may differ.
-    pub(crate) fn set_has_heir(&self, has_heir: bool) {
-        self.store.set_has_heir(has_heir);
+    ///
+    /// Nothing is served after `until`, when the heir may have stopped waiting for this edge to repeat its removals.
+    pub(crate) fn begin_lease(&self, until: Instant) {
+        self.store.lease().begin(until);
+    }
+
+    pub(crate) fn renew_lease(&self, until: Instant) {
+        self.store.lease().renew(until);
+    }
+
+    /// The heir has gone. If the lease had lapsed, the cache starts empty.
+    pub(crate) fn end_lease(&self) {
+        self.store.forget_heir();
     }
 
     /// Removes what another edge has. If it cannot tell what that was, it removes everything.

@@ -16,6 +16,7 @@ mod fetch;
 mod fill;
 mod index;
 mod key;
+mod lease;
 mod narrow;
 mod outcome;
 mod policy;

@@ -3,8 +3,6 @@
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
 use std::hash::RandomState;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -16,6 +14,7 @@ use tokio::task::JoinHandle;
 use super::entry::Entry;
 use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
+use super::lease::Lease;
 use super::record::Removal;
 use super::rights::{Purge, Rights};
 use super::room::Room;
@@ -36,7 +35,7 @@ pub(super) struct Store {
     rights: Mutex<Rights>,
     room: Arc<Room>,
     watcher: OnceLock<Watcher>,
-    has_heir: AtomicBool,
+    lease: Lease,
 }
 
 pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
@@ -117,7 +116,7 @@ impl Store {
             rights: Mutex::default(),
             room: Room::new(budget),
             watcher: OnceLock::new(),
-            has_heir: false.into(),
+            lease: Lease::new(),
         })
     }
 
@@ -136,6 +135,9 @@ impl Store {
 
     pub(super) fn find(&self, head: &Head, pool: &str) -> (Key, Found) {
         let mut key = Key::new(head, pool);
+        if self.lease.has_lapsed() {
+            return (key, Found::Unshared);
+        }
         loop {
             match self.slots.get(&key).map(|listed| listed.slot) {
                 Some(Slot::Varies(vary)) => key = key.variant(&vary, head),
@@ -201,12 +203,15 @@ impl Store {
         debug_assert!(is_first);
     }
 
-    pub(super) fn has_heir(&self) -> bool {
-        self.has_heir.load(SeqCst)
+    pub(super) fn lease(&self) -> &Lease {
+        &self.lease
     }
 
-    pub(super) fn set_has_heir(&self, has_heir: bool) {
-        self.has_heir.store(has_heir, SeqCst);
+    pub(super) fn forget_heir(&self) {
+        if self.lease.has_lapsed() {
+            self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
+        }
+        self.lease.end();
     }
 
     /// The resources on which a write may yet take effect.
@@ -248,7 +253,7 @@ impl Store {
             key: key.clone(),
             resource,
             id: rights.begin_fetch(resource, name, key),
-            found: Found::in_slot(self.peek(key)),
+            found: if self.lease.has_lapsed() { Found::Unshared } else { Found::in_slot(self.peek(key)) },
             end: watch::Sender::new(()),
         }
     }
@@ -436,6 +441,23 @@ mod tests {
         store.invalidate(&key("/t"), Effect::Unsettled);
         tokio::time::advance(std::time::Duration::from_secs(119)).await;
         assert!(!can_store(&store, &key("/t")), "known bug F933");
+    }
+
+    #[test]
+    fn nothing_from_before_a_lease_lapsed_is_found_again() {
+        let store = Store::new(1 << 20);
+        let is_found = || matches!(store.begin_alone(&key("/t")).found, Found::Storable);
+        let now = std::time::Instant::now();
+        let later = now + 60 * SETTLING;
+        store.begin_alone(&key("/t")).put_storable();
+        for (until, is_kept) in [(later, true), (now, false)] {
+            store.lease().begin(until);
+            store.lease().renew(later);
+            assert_eq!(is_found(), is_kept);
+            store.forget_heir();
+            assert_eq!(is_found(), is_kept);
+        }
+        assert!(can_store(&store, &key("/t")));
     }
 
     #[test]

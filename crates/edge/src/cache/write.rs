@@ -98,7 +98,7 @@ impl Write {
     /// A route with no cache may have had one, and get it back with the next reload. It may also have one at an heir.
     fn remove(&self, target: &Key, effect: Effect) -> OptionFuture<JoinHandle<()>> {
         let was_stored = self.store.invalidate(target, effect);
-        if !was_stored && !self.is_route_cached && !self.store.has_heir() {
+        if !was_stored && !self.is_route_cached && !self.store.lease().has_heir() {
             return None.into();
         }
         let removed = Some(Removed::Resource(target.parts().0.into()));

@@ -74,7 +74,7 @@ impl Elder {
         _ = self.calls.send(Call::Leave);
         drop(self);
         // Writes that are still running can remove more from the cache.
-        while let Parting::Stopping = heir.attend(|| false).await {}
+        while let Parting::Stopping | Parting::Deposed = heir.attend(|| false).await {}
     }
 
     /// Breaks unless this edge is to take charge again. It can for as long as it has work, since it keeps the ports.

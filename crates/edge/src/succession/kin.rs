@@ -7,8 +7,9 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use larkwire::Server;
 use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ use crate::cache::Cache;
 const PULSE_GAP: Duration = Duration::from_millis(500);
 /// An elder that hangs keeps all packets from its heir. Gaps are counted, so that a pause of both is not held against it.
 const SILENT_GAPS: u32 = 20;
+/// For how long after a pulse no heir can have gone on without this edge.
+const LEASE: Duration = PULSE_GAP.saturating_mul(SILENT_GAPS - 2);
 /// An heir has longer. If it has an heir of its own, that one speaks in its place by then, and nobody need be killed.
 const HEIRS_SILENT_GAPS: u32 = 30;
 /// The edge that read a removal may have exited since, and left the tie to its heir.
@@ -40,7 +43,10 @@ pub(crate) struct Kin {
 
 struct Tie {
     line: Line,
+    /// No edge at the other end serves from its cache any more.
     ended: CancellationToken,
+    /// This edge will hear no more confirmations from an heir, which may live on.
+    lost: CancellationToken,
     /// An heir's last word on which shards the youngest edge can use. One of 0.4.0 gives none.
     shards_up: Mutex<Vec<bool>>,
 }
@@ -56,7 +62,7 @@ enum Standing {
 pub(crate) struct Heir {
     kin: Arc<Kin>,
     tie: Arc<Tie>,
-    _ends: DropGuard,
+    _loses: DropGuard,
 }
 
 /// How the tie to an heir ends.
@@ -64,6 +70,12 @@ pub(super) enum Parting {
     Died,
     Stopping,
     Deposed,
+}
+
+#[derive(PartialEq)]
+enum Spread {
+    Everywhere,
+    Unknown,
 }
 
 #[derive(Clone, Copy)]
@@ -131,6 +143,18 @@ impl Kin {
         }
     }
 
+    /// An elder that was left behind may wake, and end the writes that it had begun.
+    pub(crate) async fn attend_to_deposed(self: Arc<Self>) {
+        let attend = async |tie: &Arc<Tie>| {
+            tie.ended.cancelled().await;
+            while let Ok(note) = tie.line.receive().await {
+                self.on_note(note, tie, Toward::Heirs);
+            }
+        };
+        let ties: Vec<_> = self.elders.iter().map(&attend).collect();
+        join_all(ties).await;
+    }
+
     fn youngests_shards(&self, ledger: &Ledger) -> Note {
         let up = match &*self.heir.lock() {
             Standing::Serving(tie) => tie.shards_up.lock().clone(),
@@ -146,7 +170,7 @@ impl Kin {
     pub(super) fn adopt(self: &Arc<Self>, line: Line) -> Heir {
         *self.heir.lock() = Standing::Starting(Vec::new());
         let tie = Tie::new(line);
-        Heir { kin: self.clone(), _ends: tie.ended.clone().drop_guard(), tie }
+        Heir { kin: self.clone(), _loses: tie.lost.clone().drop_guard(), tie }
     }
 
     fn on_note(self: &Arc<Self>, note: Note, from: &Arc<Tie>, onward: Toward) {
@@ -156,11 +180,14 @@ impl Kin {
                 let from = from.clone();
                 tokio::spawn(async move {
                     kin.cache.repeat_removal(&what).await;
-                    match onward {
+                    let spread = match onward {
                         Toward::Elders => kin.spread(&kin.elders, &what).await,
                         Toward::Heirs => kin.spread(kin.heir_to_tell(&what).as_slice(), &what).await,
+                    };
+                    // Otherwise the sender repeats it, for the edge that reads the tie next.
+                    if spread == Spread::Everywhere {
+                        _ = from.line.send(&Note::Removed(id)).await;
                     }
-                    _ = from.line.send(&Note::Removed(id)).await;
                 });
             }
             Note::Removed(id) => drop(self.unconfirmed.lock().remove(&id)),
@@ -178,13 +205,14 @@ impl Kin {
         None
     }
 
-    /// Returns once the first of `ties` that lives has confirmed the removal.
-    async fn spread(&self, ties: &[Arc<Tie>], what: &[u8]) {
+    /// Returns once the first of `ties` that lives has confirmed the removal, or is lost.
+    async fn spread(&self, ties: &[Arc<Tie>], what: &[u8]) -> Spread {
         // An elder may have used the same tie, so a counter would not do.
         let id = RandomState::new().hash_one(());
         let note = Note::Removal(Removal { id, what: what.into() });
         let (waiter, mut confirmed) = oneshot::channel();
         self.unconfirmed.lock().insert(id, waiter);
+        let mut spread = Spread::Everywhere;
         for tie in ties {
             let repeat = async {
                 loop {
@@ -193,17 +221,25 @@ impl Kin {
                 }
             };
             tokio::select! {
-                _ = &mut confirmed => return,
+                biased;
+                _ = &mut confirmed => break,
                 _ = tie.ended.run_until_cancelled(repeat) => {}
+                () = tie.lost.cancelled() => spread = Spread::Unknown,
             }
         }
         self.unconfirmed.lock().remove(&id);
+        spread
     }
 }
 
 impl Tie {
     fn new(line: Line) -> Arc<Self> {
-        Arc::new(Self { line, ended: CancellationToken::new(), shards_up: Mutex::default() })
+        Arc::new(Self {
+            line,
+            ended: CancellationToken::new(),
+            lost: CancellationToken::new(),
+            shards_up: Mutex::default(),
+        })
     }
 }
 
@@ -217,7 +253,7 @@ impl Heir {
             return Some(std::mem::take(removals));
         }
         *standing = Standing::Serving(self.tie.clone());
-        self.kin.cache.set_has_heir(true);
+        self.kin.cache.begin_lease(Instant::now() + LEASE);
         None
     }
 
@@ -260,14 +296,23 @@ impl Heir {
                 match note {
                     Note::Shards(shards) => *self.tie.shards_up.lock() = shards.up,
                     Note::Stopping(()) => return Parting::Stopping,
-                    Note::Deposed(()) => return Parting::Deposed,
+                    Note::Deposed(()) => {
+                        // An heir of 0.4.0, which sends no handle, reads the tie no further.
+                        if processes.is_empty() {
+                            self.tie.lost.cancel();
+                        }
+                        return Parting::Deposed;
+                    }
                     note => self.kin.on_note(note, &self.tie, Toward::Elders),
                 }
             }
         };
         let pulse = async {
             loop {
-                _ = self.tie.line.send(&Note::Pulse(())).await;
+                let until = Instant::now() + LEASE;
+                // With no room for it, the heir has other notes to read, which count as much.
+                self.tie.line.try_send(&Note::Pulse(()));
+                self.kin.cache.renew_lease(until);
                 sleep(PULSE_GAP).await;
             }
         };
@@ -275,7 +320,7 @@ impl Heir {
             parting = listen => parting,
             never = pulse => never,
         };
-        if !matches!(parting, Parting::Stopping) {
+        if matches!(parting, Parting::Died) {
             self.tie.ended.cancel();
         }
         parting
@@ -284,8 +329,12 @@ impl Heir {
 
 impl Drop for Heir {
     fn drop(&mut self) {
-        self.kin.cache.set_has_heir(false);
-        *self.kin.heir.lock() = Standing::NoHeir;
+        self.kin.cache.end_lease();
+        let mut standing = self.kin.heir.lock();
+        // When this edge exits its heir lives on, and no removal that is under way may pass over it.
+        if self.tie.ended.is_cancelled() || matches!(*standing, Standing::Starting(_)) {
+            *standing = Standing::NoHeir;
+        }
     }
 }
 

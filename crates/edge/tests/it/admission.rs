@@ -86,6 +86,17 @@ async fn a_method_in_the_query_counts_as_one_in_a_header_does() {
 }
 
 #[tokio::test]
+async fn a_parameter_that_a_backend_may_read_as_the_method_counts_as_that() {
+    let (site, _) = site(SIGNED_IN).await;
+    for name in [".method", "+_method", "%20%20.method", "_method%00x", "_method[]", "a=1;_method"] {
+        assert_eq!(status(&site, "POST", &format!("/t?{name}=GET"), &[]).await, 401, "{name}");
+    }
+    for name in ["method", "%20method", "payment.method", "payment[_method]", "_methods"] {
+        assert_eq!(status(&site, "POST", &format!("/t?{name}=GET"), &[]).await, 200, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_path_that_is_another_routes_once_it_is_decoded_twice_is_refused() {
     let (site, _) = site(&route("", "/pay", KEYED)).await;
     for path in ["/%2570ay", "/pay%252F7", "/%252570ay", "/x/%252e%252e/pay"] {

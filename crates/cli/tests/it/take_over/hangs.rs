@@ -1,15 +1,43 @@
 //! Which edge goes on when one of them is paused after a take-over.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use http::Method;
 use nix::sys::signal::Signal;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::assert_serves;
 use super::open_work::{SOON, begin_payment};
-use super::site::{Site, request};
+use super::site::{Site, fetch, payment, request};
+
+/// A connection to the admin address, which stays with the edge that accepted it.
+struct Admin(BufReader<TcpStream>);
+
+impl Admin {
+    async fn connect(site: &Site) -> Self {
+        let mut admin = Self(BufReader::new(TcpStream::connect(site.admin).await.unwrap()));
+        admin.ask("GET /health", "alive").await;
+        admin
+    }
+
+    async fn purge(&mut self) {
+        self.ask("POST /purge?prefix=/tiles", "purged").await;
+    }
+
+    async fn ask(&mut self, line: &str, answer: &str) {
+        self.0.write_all(format!("{line} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+        let mut lines = (&mut self.0).lines();
+        while !lines.next_line().await.unwrap().unwrap().starts_with(answer) {}
+    }
+}
+
+async fn read(site: &Site, path: &str) -> String {
+    fetch(&site.connect().await, request(Method::GET, path)).await
+}
 
 #[tokio::test]
 async fn an_old_edge_that_slept_through_many_writes_learns_that_it_was_left_behind() {
@@ -56,4 +84,63 @@ async fn a_second_heir_that_hangs_before_the_first_has_gone_is_killed() {
     assert!(!timeout(SOON, third.wait()).await.expect("it is killed").unwrap().success());
     site.logged("first", "takes new connections again").await;
     assert_serves(&site).await;
+}
+
+#[tokio::test]
+async fn a_middle_edge_that_exits_confirms_no_purge_for_a_paused_heir() {
+    let (site, _first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let mut admins = join_all((0..16).map(|_| Admin::connect(&site))).await;
+    let mut second = site.take_over("second", "").await.unwrap();
+    let (_connection, held) = site.hold(request(Method::GET, "/also-held")).await;
+    let mut third = site.take_over("third", "").await.unwrap();
+    third.signal(Signal::SIGSTOP).unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let mut any_purge = select_all(admins.iter_mut().map(|admin| Box::pin(admin.purge())));
+    assert!(timeout(Duration::from_millis(500), &mut any_purge).await.is_err());
+    held.abort();
+    second.wait().await.unwrap();
+    any_purge.await;
+    _ = third.signal(Signal::SIGCONT);
+    timeout(SOON, third.wait()).await.expect("a purge was answered before the heir had been killed").unwrap();
+}
+
+#[tokio::test]
+async fn nor_does_one_that_was_left_behind() {
+    let (site, first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let mut admin = Admin::connect(&site).await;
+    let second = site.take_over("second", "").await.unwrap();
+    site.hold(payment("/also-held")).await.1.abort();
+    let third = site.take_over("third", "").await.unwrap();
+    // It then kills no heir.
+    first.signal(Signal::SIGTERM).unwrap();
+    second.signal(Signal::SIGSTOP).unwrap();
+    site.logged("third", "goes on without it").await;
+    second.signal(Signal::SIGCONT).unwrap();
+    site.logged("second", "has gone on without it").await;
+    assert_eq!(read(&site, "/tiles/1").await, "1");
+
+    third.signal(Signal::SIGSTOP).unwrap();
+    sleep(Duration::from_millis(500)).await;
+    let mut purge = pin!(admin.purge());
+    timeout(Duration::from_millis(1500), &mut purge).await.expect_err("it waits for the heir");
+    third.signal(Signal::SIGCONT).unwrap();
+    timeout(SOON, purge).await.unwrap();
+    assert_eq!(read(&site, "/tiles/1").await, "2");
+}
+
+#[tokio::test]
+async fn a_write_that_ends_at_an_edge_that_was_left_behind_removes_at_its_heir() {
+    let (site, mut first) = Site::new("").await;
+    site.hold(payment("/tiles/held")).await.1.abort();
+    let _second = site.take_over("second", "").await.unwrap();
+    first.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    assert_eq!(read(&site, "/tiles/held").await, "2");
+    first.signal(Signal::SIGCONT).unwrap();
+    site.logged("first", "has gone on without it").await;
+    site.backend.release.cancel();
+    assert!(timeout(SOON, first.wait()).await.unwrap().unwrap().success());
+    assert_eq!(read(&site, "/tiles/held").await, "3");
 }
