@@ -6,9 +6,9 @@ use super::http2::Http2;
 use super::reuse::Takes;
 use crate::progress::Progress;
 
-/// The most payments that a connection carries. By default Hypercorn runs one more, and then answers none that is
+/// The most writes that a connection carries. By default Hypercorn runs one more, and then answers none that is
 /// open, which leaves them in doubt.
-const PAYMENTS_PER_CONNECTION: u32 = 1000;
+const WRITES_PER_CONNECTION: u32 = 1000;
 
 /// One worker's connections to one backend, for each kind of [`Company`].
 #[derive(Default)]
@@ -48,7 +48,7 @@ struct Carrier {
     used: Instant,
     /// Whether a request that shares only in turn has it, and has not been answered.
     is_taken: bool,
-    payments: u32,
+    writes: u32,
 }
 
 impl Company {
@@ -93,9 +93,9 @@ impl Lanes {
         carrier.is_taken = company.sharing == Sharing::InTurn;
         carrier.last_upload.clone_from(&company.upload);
         carrier.used = Instant::now();
-        carrier.payments += u32::from(company.lane == Lane::Payments);
+        carrier.writes += u32::from(company.lane != Lane::Reads);
         let connection = carrier.connection.take_place();
-        if carrier.payments == PAYMENTS_PER_CONNECTION {
+        if carrier.writes == WRITES_PER_CONNECTION {
             carriers.remove(index);
         }
         Some(connection)
@@ -109,7 +109,7 @@ impl Lanes {
                 last_upload: company.upload.clone(),
                 used: Instant::now(),
                 is_taken: company.sharing == Sharing::InTurn,
-                payments: (company.lane == Lane::Payments).into(),
+                writes: (company.lane != Lane::Reads).into(),
             });
         }
     }

@@ -440,14 +440,13 @@ async fn no_connection_carries_over_a_thousand_payments() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1198")]
 async fn no_connection_carries_over_a_thousand_writes_with_no_key() {
     let (site, mut backend) = Backend::with_site("").await;
     // On a busy machine a late ping may replace a connection early.
     for number in 0..5000 {
         let answer = site.send(request("POST", "/rides", &[], "7"));
         let stream = backend.next().await;
-        assert!(stream.1.stream_id().as_u32() < 2000, "known bug F1198: write {number}");
+        assert!(stream.1.stream_id().as_u32() < 2000, "write {number}");
         ok(stream);
         assert_eq!(answer.await.unwrap().gist(), (200, None));
     }

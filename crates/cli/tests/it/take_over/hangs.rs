@@ -1,10 +1,13 @@
 //! Which edge goes on when one of them is paused after a take-over.
 
+use std::io::{Read, Write};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
 use http::Method;
+use larkwire::tls::ClientTls;
+use larkwire::tls::rustls::{ClientConnection, StreamOwned};
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -143,4 +146,40 @@ async fn a_write_that_ends_at_an_edge_that_was_left_behind_removes_at_its_heir()
     site.backend.release.cancel();
     assert!(timeout(SOON, first.wait()).await.unwrap().unwrap().success());
     assert_eq!(read(&site, "/tiles/held").await, "3");
+}
+
+#[tokio::test]
+async fn an_old_edge_that_wakes_serves_nothing_that_was_replaced_while_it_slept() {
+    const READ: &[u8] = b"GET /tiles/1 HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let (site, first) = Site::new("workers = 8").await;
+    assert_eq!(read(&site, "/tiles/1").await, "1");
+    let tls = ClientTls::from_pem_file(site.stage.root()).unwrap().config(&[b"http/1.1"]);
+    let connect = |_| {
+        let session = ClientConnection::new(tls.clone(), "localhost".try_into().unwrap()).unwrap();
+        let mut stream = StreamOwned::new(session, std::net::TcpStream::connect(site.address).unwrap());
+        stream.write_all(READ).unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"\r\n\r\n1") {
+            let mut byte = [0];
+            stream.read_exact(&mut byte).unwrap();
+            answer.extend(byte);
+        }
+        stream
+    };
+    let mut kept: Vec<_> = (0..40).map(connect).collect();
+    let _call = begin_payment(&site).await;
+    let _second = site.take_over("second", "").await.unwrap();
+    first.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    site.curl(&["-XPUT", "-Hhost: localhost", &format!("https://{}/tiles/1", site.address)]).await;
+    kept.retain_mut(|stream| stream.write_all(READ).is_ok());
+    first.signal(Signal::SIGCONT).unwrap();
+    let check = move || {
+        for mut stream in kept {
+            let mut answer = Vec::new();
+            let _may_be_cut = stream.read_to_end(&mut answer);
+            assert!(!answer.ends_with(b"\r\n\r\n1"));
+        }
+    };
+    tokio::task::spawn_blocking(check).await.unwrap();
 }
