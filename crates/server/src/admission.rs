@@ -123,8 +123,11 @@ impl Resources {
         let held_back = self.queue.lock().ration().map_or(0, |percent| 100 - percent);
         stats.held_back_percent = stats.held_back_percent.max(held_back);
         stats.memory_budget += self.budget.limit() as u64;
-        stats.memory_reserved += self.budget.fixed() as u64;
-        stats.memory_lent += self.budget.used().saturating_sub(self.budget.fixed()) as u64;
+        // Read once, so that the two parts add up to what was used at one moment.
+        let used = self.budget.used();
+        let fixed = self.budget.fixed().min(used);
+        stats.memory_reserved += fixed as u64;
+        stats.memory_lent += (used - fixed) as u64;
     }
 
     pub(super) fn count_shed(&self, interactive: bool) {

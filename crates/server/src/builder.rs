@@ -338,7 +338,8 @@ where
         let service = make(parts.index);
         let (inlet, listeners) = {
             let estate = parts.common.estate.lock();
-            (Inlet::new(&estate, elders, parts.index)?, listeners_of(&estate, &parts)?)
+            let inlet = Inlet::new(&estate, elders, parts.index, parts.resources.budget.batch_bytes())?;
+            (inlet, listeners_of(&estate, &parts)?)
         };
         for listener in listeners {
             let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use larkwire_h3::Connection;
+use larkwire_runtime::net::UdpSocket;
 
 const KIB: usize = 1024;
 pub(super) const DEFAULT_CONNECTION_LIMIT: usize = 128 * KIB * KIB;
@@ -25,6 +26,8 @@ const LEAST_CONNECTION_LIMIT: usize = 2 * KIB * KIB;
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 const LEAST_RECEIVE_BUFFER: usize = 128 * KIB;
 const LEAST_INTERACTIVE: usize = 64 * KIB;
+/// What [`Connection::buffered_bytes`] counts for an unread byte.
+const RECEIVED_COST: usize = 2;
 /// A connection that has been silent for this long loses only a handshake, or has most likely gone.
 pub(super) const SILENT: Duration = Duration::from_secs(10);
 
@@ -50,9 +53,10 @@ pub(super) enum Level {
     Connections = 70,
     /// Shares reach their least here, and no bulk request starts.
     Shares = 80,
-    /// Past this, connections are closed. The rest covers what one of them can add before that is noticed.
+    /// Past this, connections are closed.
     Breach = 90,
     /// So an interactive request finds room whatever other connections hold.
+    /// The rest is for [a batch of datagrams](MemoryBudget::batch_bytes).
     Interactive = 95,
 }
 
@@ -145,7 +149,15 @@ impl MemoryBudget {
     }
 
     pub(super) fn at(&self, level: Level) -> usize {
-        self.limit / 100 * level as usize
+        // A very small budget leaves more than the last level's share for a batch.
+        let below_a_batch = self.limit.saturating_sub(RECEIVED_COST * self.batch_bytes());
+        (self.limit / 100).min(below_a_batch / Level::Interactive as usize) * level as usize
+    }
+
+    /// How many bytes of datagrams a worker may take in before it looks for a breach. They cannot be refused.
+    pub(super) fn batch_bytes(&self) -> usize {
+        let room = self.limit / 100 * (100 - Level::Interactive as usize);
+        (room / RECEIVED_COST).max(UdpSocket::LEAST_BATCH_BYTES)
     }
 }
 

@@ -268,7 +268,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         let mut received = 0;
         while received < driver::DATAGRAMS_PER_TURN {
             let now = driver::now();
+            let mut bytes = 0;
             let mut count = self.driver.receive(cx, |router, origin, payload| {
+                bytes += payload.len();
                 if let Some(ids) = probe::read_request(payload) {
                     if let Some(farewell) = &mut self.farewell {
                         return farewell.outlet.pass(origin, payload);
@@ -294,11 +296,16 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             while count < driver::DATAGRAMS_PER_TURN
                 && let Poll::Ready(Some(mut stray)) = self.strays.poll_recv(cx)
             {
+                bytes += stray.payload.len();
+                if bytes > self.resources.budget.batch_bytes() {
+                    self.end_batch(cx);
+                    bytes = stray.payload.len();
+                }
                 let router = &mut self.driver.router;
                 self.arrivals.extend(route(
                     router,
                     &mut self.farewell,
-                    now,
+                    driver::now(),
                     stray.origin(),
                     &mut stray.payload,
                 ));
@@ -312,8 +319,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                     self.carry_out(cx, now, decision);
                 }
             }
-            self.driver.visit_ready(cx, &mut self.dispatcher);
-            self.make_room(cx, None, 0);
+            self.end_batch(cx);
             if count == 0 {
                 self.backlog = 0;
                 return;
@@ -322,6 +328,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         }
         self.backlog += received;
         driver::yield_turn(cx);
+    }
+
+    /// Charges connections for the datagrams that they have taken in, and closes some if that is a breach.
+    fn end_batch(&mut self, cx: &mut Context<'_>) {
+        self.driver.visit_ready(cx, &mut self.dispatcher);
+        self.make_room(cx, None, 0);
     }
 
     /// Closes connections if a `newcomer` that needs `wanted` bytes has no room, or with none if there is a breach.

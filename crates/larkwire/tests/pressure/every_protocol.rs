@@ -36,6 +36,7 @@ over!(http3: Http3, http2: Http2, http1: Http1 => [
     a_worker_that_cannot_keep_up_sheds_bulk_requests_as_not_processed,
     in_a_full_budget_silent_connections_make_way_and_a_quiet_event_stream_stays,
     uploads_that_nobody_reads_stay_within_the_budget,
+    uploads_that_arrive_together_pass_the_budget_at_no_moment,
     a_connection_that_has_closed_holds_nothing,
     a_drain_under_load_fails_no_request_that_was_sent,
     a_drain_closes_what_outlasts_its_grace,
@@ -231,6 +232,24 @@ async fn uploads_that_nobody_reads_stay_within_the_budget(protocol: Protocol) {
     let mut ride = with_urgency(1);
     *ride.uri_mut() = get("/modest").uri().clone();
     modest.fetch(ride).await.unwrap();
+}
+
+async fn uploads_that_arrive_together_pass_the_budget_at_no_moment(protocol: Protocol) {
+    for budget in [MIB, 2 * MIB, 4 * MIB, 8 * MIB] {
+        let unread = handler(async |request: Request<Body>| (std::future::pending().await, request).0);
+        let edge = Arc::new(Edge::start(unread, |builder| builder.memory_budget(budget)));
+        let greedy = fill(&edge, protocol).await;
+        let watched = edge.clone();
+        // A breach lasts for less than a worker's turn, so this never sleeps.
+        let peak = tokio::task::spawn_blocking(move || {
+            let began = Instant::now();
+            std::iter::repeat_with(|| used(&watched)).take_while(|_| began.elapsed() < SECOND).max()
+        });
+        let body = bytes::Bytes::from(vec![0; 4 * MIB]);
+        let _uploads: Vec<_> = greedy.into_iter().map(|phone| phone.spawn(post(body.clone()))).collect();
+        let peak = peak.await.unwrap();
+        assert!(peak <= Some(budget as u64), "{peak:?} of {budget}");
+    }
 }
 
 async fn a_connection_that_has_closed_holds_nothing(protocol: Protocol) {

@@ -30,6 +30,8 @@ pub struct Udp;
 pub struct UdpSocket {
     io: tokio::net::UdpSocket,
     state: UdpSocketState,
+    /// How many slots one batch may fill.
+    batch: usize,
     /// How much may be unsent ahead of a hello. `None` once anything has been received.
     room_for_hellos: Option<usize>,
 }
@@ -42,14 +44,24 @@ impl Network for Udp {
 }
 
 impl UdpSocket {
+    /// No batch can be held to less, since the kernel may have joined so much.
+    pub const LEAST_BATCH_BYTES: usize = SLOT_BYTES;
+
     /// Registers a bound socket with the current tokio runtime.
     pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         Ok(Self {
             io: tokio::net::UdpSocket::from_std(socket)?,
             state,
+            batch: BATCH_SIZE,
             room_for_hellos: Some(MOST_UNSENT_HELLO_BYTES),
         })
+    }
+
+    /// Receives at most `bytes` at a time, and leaves the rest with the kernel.
+    #[must_use]
+    pub fn with_batches_of(self, bytes: usize) -> Self {
+        Self { batch: (bytes / SLOT_BYTES).clamp(1, BATCH_SIZE), ..self }
     }
 
     /// The address that it is bound to.
@@ -74,7 +86,8 @@ impl UdpSocket {
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let filled = self.state.recv((&self.io).into(), &mut slots, &mut metas)?;
+        let filled =
+            self.state.recv((&self.io).into(), &mut slots[..self.batch], &mut metas[..self.batch])?;
         for (slot, meta) in slots.iter_mut().zip(&metas).take(filled) {
             let origin = Origin { remote: meta.addr, local_ip: meta.dst_ip, ecn: meta.ecn };
             slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|payload| take(origin, payload));
@@ -102,7 +115,7 @@ impl Socket for UdpSocket {
                 any = matches!(filled, Ok(1..));
                 match filled {
                     // A short `recvmmsg` has emptied the socket, so no further call need find that out.
-                    Ok(filled) if filled == BATCH_SIZE || !cfg!(target_os = "linux") => return Ok(()),
+                    Ok(filled) if filled == self.batch || !cfg!(target_os = "linux") => return Ok(()),
                     Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                         // One that fails for good is a silent one, which ends its connection or prompts a rebind.
                         tracing::debug!(%error, "the socket cannot be read");

@@ -53,12 +53,18 @@ impl Elders {
 }
 
 impl Inlet {
-    /// Registers one worker's share of the sockets with the current runtime.
-    pub(crate) fn new(estate: &Estate, elders: &Arc<Elders>, worker: usize) -> io::Result<Self> {
+    /// Registers one worker's share of the sockets with the current runtime. They share `batch_bytes`.
+    pub(crate) fn new(
+        estate: &Estate,
+        elders: &Arc<Elders>,
+        worker: usize,
+        batch_bytes: usize,
+    ) -> io::Result<Self> {
         let workers = elders.workers.len();
         let mut inlet = Self::default();
-        for socket in estate.udp.iter().skip(worker).step_by(workers) {
-            inlet.udp.push(UdpSocket::new(socket.try_clone()?)?);
+        let sockets = estate.udp.iter().skip(worker).step_by(workers);
+        for socket in sockets.clone() {
+            inlet.udp.push(UdpSocket::new(socket.try_clone()?)?.with_batches_of(batch_bytes / sockets.len()));
         }
         for (elder, feeds) in estate.feeds.iter().enumerate() {
             for feed in feeds.iter().skip(worker).step_by(workers) {
