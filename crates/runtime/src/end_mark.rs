@@ -22,6 +22,9 @@ const NAME: &str = "larkwire-end";
 /// What a coded response's `cache-control` ends with. The name tells it from the backend's own words.
 const HANDS_OFF: &str = "no-store, no-transform, larkwire-end";
 
+/// What it ends with if the response has a length.
+const AS_IT_IS: &str = "no-transform, larkwire-length";
+
 /// Request header: the client's own `accept-encoding`, which proxies rewrite.
 pub const CODINGS: HeaderName = HeaderName::from_static("larkwire-codings");
 
@@ -71,9 +74,12 @@ pub fn require_of_upload(request: &mut HeaderMap, body: Body) -> Body {
     checked(body)
 }
 
-/// Applies the coding, unless `response` shows its end by a length or by gRPC's status.
+/// Applies the coding, unless `response` shows its end by gRPC's status, or by a length, which proxies are made to keep.
 pub fn add(mut response: Response<Body>) -> Response<Body> {
     keep_apart(&mut response);
+    if relies_on_length(&response) {
+        forbid_recoding(response.headers_mut());
+    }
     if !needs_mark(&response) {
         return response;
     }
@@ -89,6 +95,7 @@ pub fn add(mut response: Response<Body>) -> Response<Body> {
 
 /// Undoes [`add`], if it was done. The body then fails if it ends before its mark.
 pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
+    allow_recoding(response.headers_mut());
     let mut codings = response.headers().get_all(CONTENT_ENCODING).iter().flat_map(items);
     if !codings.any(is_ours) {
         let is_named = response.headers().get_all(VARY).iter().flat_map(items).any(is_ours);
@@ -107,6 +114,31 @@ pub fn require(mut response: Response<Body>) -> Result<Response<Body>, Error> {
         return Ok(response);
     }
     Ok(response.map(checked))
+}
+
+/// A proxy that compresses a body drops its length, and can end the gzip of a part as cleanly as that of the whole.
+/// Not all of them heed `no-transform`, but they leave a body that names a coding.
+fn forbid_recoding(headers: &mut HeaderMap) {
+    headers.entry(CONTENT_ENCODING).or_insert(HeaderValue::from_static("identity"));
+    append(headers, CACHE_CONTROL, AS_IT_IS);
+}
+
+/// Undoes [`forbid_recoding`], if it was done.
+fn allow_recoding(headers: &mut HeaderMap) {
+    if !headers.get_all(CACHE_CONTROL).iter().any(|line| line.as_bytes().ends_with(AS_IT_IS.as_bytes())) {
+        return;
+    }
+    for (name, value) in &std::mem::take(headers) {
+        if name == CACHE_CONTROL
+            && let Some(own) = value.as_bytes().strip_suffix(AS_IT_IS.as_bytes())
+        {
+            if let Some(own) = own.strip_suffix(b", ") {
+                headers.append(name, joined([own].into_iter()));
+            }
+        } else if name != CONTENT_ENCODING || value != "identity" {
+            headers.append(name, value.clone());
+        }
+    }
 }
 
 /// Some caches heed a field of their own in place of `cache-control`. Removing it could lift a backend's ban on storing.
@@ -159,13 +191,23 @@ pub fn keep_apart(response: &mut Response<Body>) {
     }
 }
 
-fn needs_mark(response: &Response<Body>) -> bool {
+/// Whether nothing but the mark could show that `response` is whole.
+pub fn needs_mark(response: &Response<Body>) -> bool {
+    can_be_cut_unseen(response) && !has_length(response)
+}
+
+/// Whether nothing but its length shows that `response` is whole.
+pub fn relies_on_length(response: &Response<Body>) -> bool {
+    can_be_cut_unseen(response) && has_length(response) && !response.body().is_end_stream()
+}
+
+fn can_be_cut_unseen(response: &Response<Body>) -> bool {
     let status = response.status();
-    !(status.is_informational()
-        || semantics::is_bodiless(false, status)
-        || response.body().size_hint().exact().is_some()
-        || response.headers().contains_key(CONTENT_LENGTH)
-        || semantics::is_grpc(response.headers()))
+    !(status.is_informational() || semantics::is_bodiless(false, status) || semantics::is_grpc(response.headers()))
+}
+
+fn has_length(response: &Response<Body>) -> bool {
+    response.body().size_hint().exact().is_some() || response.headers().contains_key(CONTENT_LENGTH)
 }
 
 fn without_the_coding(headers: &HeaderMap) -> HeaderMap {

@@ -2,9 +2,11 @@
 
 use http::header::ACCEPT_ENCODING;
 use http::request::Parts;
-use http::{HeaderMap, Response, Version};
+use http::{HeaderMap, HeaderValue, Response, StatusCode, Version};
 use larkwire::{Body, end_mark};
 
+use super::gunzip::gunzip;
+use super::route::values;
 use crate::head::Head;
 use crate::payments::coding::{applied, is_accepted};
 
@@ -12,15 +14,35 @@ pub(super) enum Marking {
     Unasked,
     /// It goes to an HTTP/1.0 peer, which cannot see a cut, and may store the part.
     Unframed,
-    /// With the phone's own `accept-encoding`. A proxy could not undo any other coding under the mark.
-    Asked(Box<HeaderMap>),
+    Asked(Box<Offers>),
+}
+
+/// The `accept-encoding` of each. A proxy cannot undo a coding that is under the mark.
+pub(super) struct Offers {
+    phone: HeaderMap,
+    proxy: HeaderMap,
+}
+
+impl Offers {
+    /// Whether `response` has a gzip that the phone does not read, and that no proxy can safely undo for it. One that
+    /// asked for the gzip itself would drop the length.
+    fn must_gunzip(&self, response: &Response<Body>) -> bool {
+        let loses_its_length = end_mark::relies_on_length(response) && is_accepted(&self.proxy, b"gzip");
+        applied(response.headers()) == [b"gzip"]
+            && !is_accepted(&self.phone, b"gzip")
+            && response.status() != StatusCode::PARTIAL_CONTENT
+            && (end_mark::needs_mark(response) || loses_its_length)
+    }
 }
 
 impl Marking {
     pub(super) fn of(request: &Parts, is_asked: bool) -> Self {
         if is_asked {
-            let lines = request.headers.get_all(end_mark::CODINGS).iter();
-            Self::Asked(Box::new(lines.map(|line| (ACCEPT_ENCODING, line.clone())).collect()))
+            let offer = |name| {
+                let lines = values(request, &name).flat_map(HeaderValue::from_bytes);
+                lines.map(|line| (ACCEPT_ENCODING, line)).collect()
+            };
+            Self::Asked(Box::new(Offers { phone: offer(end_mark::CODINGS), proxy: offer(ACCEPT_ENCODING) }))
         } else if request.version == Version::HTTP_10 {
             Self::Unframed
         } else {
@@ -31,7 +53,8 @@ impl Marking {
     /// Offers the backend no coding that only a proxy has asked for. It adds none, since caches file the answer under
     /// the proxy's list.
     pub(super) fn prepare(&self, head: &mut Head) {
-        let Self::Asked(phone) = self else { return };
+        let Self::Asked(offers) = self else { return };
+        let phone = &offers.phone;
         let offers = head.values(b"accept-encoding").flat_map(|line| line.split(|&byte| byte == b','));
         let (kept, dropped): (Vec<_>, Vec<_>) = offers.map(<[u8]>::trim_ascii).partition(|offer| {
             let coding = offer.split(|&byte| byte == b';').next().unwrap_or_default().trim_ascii();
@@ -46,11 +69,10 @@ impl Marking {
 
     pub(super) fn apply(&self, mut response: Response<Body>) -> Response<Body> {
         match self {
-            Self::Asked(phone) if applied(response.headers()).iter().all(|it| is_accepted(phone, it)) => {
-                return end_mark::add(response);
-            }
+            Self::Asked(offers) if offers.must_gunzip(&response) => return end_mark::add(gunzip(response)),
+            Self::Asked(_) => return end_mark::add(response),
             Self::Unframed => end_mark::keep_apart(&mut response),
-            Self::Asked(_) | Self::Unasked => {}
+            Self::Unasked => {}
         }
         response
     }

@@ -15,6 +15,7 @@ mod body;
 mod early;
 mod finish;
 mod forwarded;
+mod gunzip;
 mod marking;
 mod route;
 mod upstream;

@@ -1,5 +1,7 @@
 //! What the end mark tells proxies that store responses, or undo their codings.
 
+use std::io::Read;
+
 use http::Response;
 use larkwire::{Body, end_mark};
 
@@ -73,7 +75,7 @@ async fn only_codings_that_the_phone_reads_are_offered_or_put_under_the_mark() {
     {
         let phone = own.map(|own| ("accept-encoding", own));
         let (offer, response) = relay(phone.as_slice(), 200, "content-encoding: gzip\r\n").await;
-        let expected = if reads_gzip { ("gzip", "gzip, larkwire-end") } else { ("identity", "gzip") };
+        let expected = if reads_gzip { ("gzip", "gzip, larkwire-end") } else { ("identity", "larkwire-end") };
         assert_eq!((&offer[..], field(&response, "content-encoding").unwrap()), expected);
     }
 }
@@ -87,4 +89,69 @@ async fn what_a_cache_got_without_framing_is_not_for_phones_that_want_a_mark() {
     exchange.write(vec![b'x'; 2 << 20]).await;
     exchange.write("\r\n0\r\n\r\n").await;
     assert!(response.await.unwrap().contains("vary: larkwire-end, larkwire-codings\r\n"));
+}
+
+/// What a proxy that accepts `proxys` gets for a phone that accepts no coding.
+async fn relay_whole(proxys: &'static str, fields: &str, body: &[u8], has_length: bool) -> Response<Body> {
+    let (site, mut backend) = Site::with_mock("").await;
+    let fields_of_read = [("larkwire-end", "?1"), ("accept-encoding", proxys)];
+    let response = site.open(request("GET", "/file", &fields_of_read, ()));
+    let mut exchange = backend.next().await;
+    let length = body.len();
+    let framing = if has_length {
+        format!("content-length: {length}\r\n")
+    } else {
+        format!("transfer-encoding: chunked\r\n\r\n{length:x}")
+    };
+    exchange.write([format!("HTTP/1.1 200 \r\n{fields}{framing}\r\n").as_bytes(), body].concat()).await;
+    let (head, body) = response.await.unwrap().unwrap().into_parts();
+    if !has_length {
+        exchange.write("\r\n0\r\n\r\n").await;
+    }
+    // It hides a failure, as HAProxy 2.6 does.
+    Response::from_parts(head, body.bytes(usize::MAX).await.unwrap_or_default().into())
+}
+
+#[tokio::test]
+async fn proxies_may_store_a_response_with_a_length_but_not_recode_it() {
+    for own in [None, Some("public,max-age=60")] {
+        let line = own.map(|own| format!("cache-control: {own}\r\n")).unwrap_or_default();
+        let response = relay_whole("gzip", &line, b"text", true).await;
+        let rules = field(&response, "cache-control").unwrap();
+        assert!(rules.contains("no-transform") && !rules.contains("no-store"));
+        assert_eq!(field(&response, "content-encoding"), Some("identity"));
+        assert_eq!(field(&response, "vary"), None);
+        let response = end_mark::require(response).unwrap();
+        assert_eq!(field(&response, "cache-control"), own);
+        assert_eq!(field(&response, "content-encoding"), None);
+        assert_eq!(field(&response, "content-length"), Some("4"));
+        assert_eq!(response.into_body().bytes(9).await.unwrap(), "text");
+    }
+}
+
+#[tokio::test]
+async fn a_gzip_that_the_phone_did_not_ask_for_is_undone_and_marked() {
+    let text = b"ride ".repeat(100_000);
+    let mut packed = Vec::new();
+    flate2::read::GzEncoder::new(&text[..], flate2::Compression::fast()).read_to_end(&mut packed).unwrap();
+    for (proxys, has_length) in [("identity", false), ("gzip", false), ("gzip", true)] {
+        for (sent, expected) in [(packed.repeat(2), Some(text.repeat(2))), (packed[..packed.len() - 1].into(), None)] {
+            if has_length && expected.is_none() {
+                // Its failure could overtake its head.
+                continue;
+            }
+            let response = relay_whole(proxys, "content-encoding: gzip\r\n", &sent, has_length).await;
+            assert_eq!(field(&response, "content-encoding"), Some("larkwire-end"));
+            let read = end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await;
+            assert!(read.ok().as_deref() == expected.as_deref());
+        }
+    }
+    let response = relay_whole("identity", "content-encoding: gzip\r\n", &packed, true).await;
+    assert_eq!(end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await.unwrap(), packed);
+}
+
+#[tokio::test]
+async fn any_other_coding_that_it_did_not_ask_for_goes_under_the_mark() {
+    let response = relay_whole("identity", "content-encoding: br\r\n", b"packed", false).await;
+    assert_eq!(field(&response, "content-encoding"), Some("br, larkwire-end"));
 }
