@@ -203,7 +203,9 @@ pub fn relies_on_length(response: &Response<Body>) -> bool {
 
 fn can_be_cut_unseen(response: &Response<Body>) -> bool {
     let status = response.status();
-    !(status.is_informational() || semantics::is_bodiless(false, status) || semantics::is_grpc(response.headers()))
+    !(status.is_informational()
+        || semantics::is_bodiless(false, status)
+        || semantics::is_grpc(response.headers()))
 }
 
 fn has_length(response: &Response<Body>) -> bool {

@@ -135,7 +135,9 @@ async fn a_gzip_that_the_phone_did_not_ask_for_is_undone_and_marked() {
     let mut packed = Vec::new();
     flate2::read::GzEncoder::new(&text[..], flate2::Compression::fast()).read_to_end(&mut packed).unwrap();
     for (proxys, has_length) in [("identity", false), ("gzip", false), ("gzip", true)] {
-        for (sent, expected) in [(packed.repeat(2), Some(text.repeat(2))), (packed[..packed.len() - 1].into(), None)] {
+        for (sent, expected) in
+            [(packed.repeat(2), Some(text.repeat(2))), (packed[..packed.len() - 1].into(), None)]
+        {
             if has_length && expected.is_none() {
                 // Its failure could overtake its head.
                 continue;

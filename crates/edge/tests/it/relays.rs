@@ -182,9 +182,39 @@ async fn a_payment_that_has_succeeded_past_the_edge_is_not_sent_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1306")]
 async fn nor_is_one_that_has_failed_there() {
-    assert_eq!(runs_past_the_edge(409).await, 1, "known bug F1306");
+    for own in [400, 402, 409, 500] {
+        assert_eq!(runs_past_the_edge(own).await, 1, "{own}");
+    }
+}
+
+/// The proxy gives the edge the question for a stamp, and answers the next `failures` requests with 503 in its place.
+/// This gives the methods of those after the question.
+async fn methods_during_an_outage(failures: usize) -> Vec<http::Method> {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let methods = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let seen = methods.clone();
+    let address = proxy(&site, move |write| {
+        seen.lock().push(write.request.method().clone());
+        let fails = (2..2 + failures).contains(&seen.lock().len());
+        async move { if fails { status(503) } else { write.forward().await } }
+    });
+    let client = phone(&site).edge(address.await).build().unwrap();
+    assert_eq!(client.send(keyed()).await.unwrap().status(), 200);
+    methods.lock().split_off(1)
+}
+
+#[tokio::test]
+async fn after_a_gateways_error_a_payment_goes_again_only_once_an_edge_answers_at_its_uri() {
+    assert_eq!(methods_during_an_outage(3).await, ["POST", "OPTIONS", "OPTIONS", "OPTIONS", "POST"]);
+}
+
+/// The 503 stands for that of a backup server, which has run the payment.
+#[tokio::test]
+#[should_panic(expected = "known bug F1306")]
+async fn a_payment_that_got_a_gateways_error_past_the_edge_is_not_sent_again() {
+    assert_eq!(methods_during_an_outage(1).await, ["POST", "OPTIONS"], "known bug F1306");
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod head;
 mod ledger;
 mod sickness;
 mod silence;
+mod strangers;
 mod verdicts;
 
 use std::net::SocketAddr;
@@ -70,6 +71,7 @@ pub(super) struct Call {
     past: Past,
     /// The status of the last refusal with no verdict, which has been asked about.
     doubted: Option<StatusCode>,
+    strangers: strangers::Strangers,
     pub(super) timeouts: Timeouts,
     pub(super) profile: Profile,
     pub(super) latest: Option<(Latest, Departure)>,
@@ -178,6 +180,7 @@ impl Call {
             key_is_drawn: false,
             past: Past::NoneRan,
             doubted: None,
+            strangers: Default::default(),
             timeouts,
             latest: None,
             accepted,
@@ -426,6 +429,7 @@ impl Call {
         checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
+            Box::pin(self.account_for_strangers(link)).await?;
             Box::pin(self.give_a_payment_its_length(link)).await?;
         }
         let marks_upload = !self.body.has_length() && Box::pin(self.marks_upload(link)).await?;

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use http::{Request, Response, StatusCode};
+use http::{Response, StatusCode};
 
 use super::Call;
 use super::head::is_query;
+use super::strangers::in_doubt;
 use crate::client::link::Link;
 use crate::client::payments::{self, Ledger};
 use crate::client::repeat::{Hop, Past, Safeguard};
 use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused, retry_after};
 use crate::client::worth::{Terms, Worth};
 use crate::payment::{self, Verdict};
-use crate::{Body, Error, ErrorKind, Outcome};
+use crate::{Body, Outcome};
 
 impl Call {
     /// Sorts the responses that are for the app from the verdicts that are for the client.
@@ -110,41 +111,21 @@ impl Call {
         Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
     }
 
-    async fn is_in_the_ledger(&mut self, link: &Link) -> bool {
-        let Some(handle) = &self.handle else { return false };
-        let mut request = Request::new(());
-        *request.uri_mut() = self.head.uri.clone();
-        *request.headers_mut() = self.head.headers.clone();
-        let (mut query, _) = payments::status_query(handle, request).into_parts();
-        handle.apply(&mut query.headers);
-        payments::say_wary(link, &mut query.headers);
-        let profile = crate::semantics::profile(&query.method, &query.headers);
-        let answer = link.send(&query, profile, Body::empty(), self.remaining()).await;
-        matches!(
-            answer.ok().and_then(|answer| Verdict::from_headers(answer.headers())),
-            Some(Verdict::Replayed | Verdict::Running | Verdict::Completed)
-        )
-    }
-
     /// For a response with no verdict that is not the result.
     async fn doubt(&mut self, link: &Link, worth: Worth, response: Response<Body>) -> Failure {
         let status = response.status();
         let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
         {
             // If the backend gave it through an edge, the ledger now has it, and the next attempt gets it as a replay.
-            let may_have_passed_the_edge_by = worth == Worth::Nothing && status.as_u16() < 400;
-            if may_have_passed_the_edge_by && !self.is_in_the_ledger(link).await {
-                Remedy::None
-            } else {
-                Remedy::Resend
-            }
+            Remedy::Resend
         } else if worth == Worth::Nothing && status.is_server_error() {
             Remedy::BackOff(retry_after(response.headers()))
         } else {
             Remedy::None
         };
-        let cause = format!("this attempt was answered {status}, but the request may have run");
-        let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
-        Failure { error, remedy }
+        if worth == Worth::Nothing && self.safeguard() == Safeguard::Ledger {
+            self.strangers.unexplained = Some(status);
+        }
+        Failure { error: in_doubt(status), remedy }
     }
 }
