@@ -532,7 +532,6 @@ async fn a_proxys_clean_end_does_not_make_a_cut_upload_whole() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1200")]
 async fn nor_does_it_for_an_app_that_names_no_edge() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("stored");
@@ -540,7 +539,39 @@ async fn nor_does_it_for_an_app_that_names_no_edge() {
     let mut upload = upload();
     *upload.uri_mut() = format!("https://{address}/pay").parse().unwrap();
     _ = phone(&site).build().unwrap().send(upload).await;
+    assert_eq!(backend.requests(), 0);
+}
+
+/// Without the header, today's phone and edge act as those up to 0.4.0 do.
+#[tokio::test]
+#[should_panic(expected = "known bug F1200")]
+async fn nor_does_it_for_an_upload_with_no_mark() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("stored");
+    let address = proxy(&site, |mut write| {
+        write.request.headers_mut().remove("larkwire-end");
+        end_after(8, write)
+    });
+    _ = phone(&site).edge(address.await).build().unwrap().send(upload()).await;
     assert_eq!(backend.requests(), 0, "known bug F1200");
+}
+
+#[tokio::test]
+async fn a_plain_server_gets_an_upload_as_it_was_whatever_it_says_to_options() {
+    for own in [200, 204, 400, 404, 405, 500, 501] {
+        let (site, _backend) = Site::with_mock("").await;
+        let address = proxy(&site, move |write| {
+            ready(if write.is_a_question() {
+                status(own)
+            } else {
+                Response::new(write.request.into_body().into())
+            })
+        });
+        let mut upload = upload();
+        *upload.uri_mut() = format!("https://{}/pay", address.await).parse().unwrap();
+        let echo = phone(&site).build().unwrap().send(upload).await.unwrap();
+        assert_eq!(echo.into_body().bytes(99).await.unwrap(), "cents=1250", "{own}");
+    }
 }
 
 #[tokio::test]

@@ -16,8 +16,6 @@ pub(super) struct Announcement {
     /// `None` from a server that keeps no ledger.
     pub(super) stamp: Option<Stamp>,
     pub(super) reading: LastReading,
-    /// Whether the edge behind a proxy reads an upload's end mark, once it has been asked.
-    pub(super) reads_end_marks: Option<bool>,
     heard: Instant,
     /// When it was last heard or asked for.
     asked: Instant,
@@ -29,15 +27,7 @@ pub(super) struct Announcement {
 impl Announcement {
     pub(super) fn new(stamp: Option<Stamp>) -> Self {
         let now = Instant::now();
-        Self {
-            stamp,
-            reading: Arc::default(),
-            reads_end_marks: None,
-            heard: now,
-            asked: now,
-            is_sharded: false,
-            slots: None,
-        }
+        Self { stamp, reading: Arc::default(), heard: now, asked: now, is_sharded: false, slots: None }
     }
 
     /// Returns `None` for an edge that has yet to reach its ledger or has too long a reading, and so must be asked.

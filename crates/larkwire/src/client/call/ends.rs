@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::Request;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
+use http::{Request, StatusCode};
 use http_body_util::BodyExt;
 use tokio::time::Instant;
 
 use super::Call;
+use super::strangers::is_a_gateways;
 use crate::client::link::Link;
 use crate::client::payments;
 use crate::client::retry::{Failure, Remedy, left_behind, retry_after};
@@ -36,15 +37,15 @@ impl Call {
             && !link.peer_is_larkwire()
     }
 
-    /// Whether the upload needs an end mark, and an edge is there to read it. No other server is asked.
+    /// Whether the upload needs an end mark, and an edge is there to read it. Any server may be a proxy before one.
     pub(super) async fn marks_upload(&mut self, link: &Link) -> Result<bool, Failure> {
         if !self.may_be_ended_by_proxy(link)
-            || !(self.is_for_an_edge() || link.has_ledger())
+            || self.route.context.may_name_plain_servers && !link.has_ledger()
             || self.head.headers.contains_key(QUERY)
         {
             return Ok(false);
         }
-        if let Some(known) = link.announcement.lock().as_ref().and_then(|it| it.reads_end_marks) {
+        if let Some(known) = *link.reads_end_marks.lock() {
             return Ok(known);
         }
         tokio::select! {
@@ -64,16 +65,26 @@ impl Call {
         payments::say_wary(link, &mut head.headers);
         let profile = semantics::profile(&head.method, &head.headers);
         let answer = link.send(&head, profile, body, self.remaining()).await;
-        let answer = answer.map_err(|error| Failure::on(link, error.with_outcome(Outcome::NotProcessed)))?;
+        let expects_an_edge = self.is_for_an_edge() || link.has_ledger();
+        // Some plain servers fail any OPTIONS, with a reset or a 500.
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(error) if error.kind() == ErrorKind::Reset && !expects_an_edge => return Ok(false),
+            Err(error) => return Err(Failure::on(link, error.with_outcome(Outcome::NotProcessed))),
+        };
         let status = answer.status();
-        if matches!(status.as_u16(), 408 | 429 | 500 | 502..=504) && !answer.headers().contains_key(VERDICT) {
+        let has_failed = status == StatusCode::INTERNAL_SERVER_ERROR;
+        if has_failed && !expects_an_edge {
+            return Ok(false);
+        }
+        if (has_failed || is_a_gateways(status)) && !answer.headers().contains_key(VERDICT) {
             let cause = format!("a proxy answered {status} in the edge's place, so the upload was not sent");
             let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause).with_status(status);
             return Err(Failure { error, remedy: Remedy::BackOff(retry_after(answer.headers())) });
         }
         let reads_marks = answer.headers().contains_key(end_mark::READS_UPLOADS);
         payments::hear_stamp(link, &answer);
-        remember(link, Some(reads_marks));
+        *link.reads_end_marks.lock() = Some(reads_marks);
         Ok(reads_marks)
     }
 
@@ -116,12 +127,6 @@ impl Call {
             MAX_HELD_BYTES >> 20
         );
         Err(Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause))
-    }
-}
-
-pub(super) fn remember(link: &Link, reads_end_marks: Option<bool>) {
-    if let Some(announcement) = &mut *link.announcement.lock() {
-        announcement.reads_end_marks = reads_end_marks;
     }
 }
 

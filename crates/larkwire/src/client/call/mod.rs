@@ -492,7 +492,7 @@ impl Call {
             }
             if marks_upload && response.status() == StatusCode::BAD_REQUEST {
                 // The proxy may now lead to an earlier edge.
-                ends::remember(&own_link, None);
+                *own_link.reads_end_marks.lock() = None;
             }
             untimed::lift_limit(&mut response);
             if wants_end_mark { end_mark::require(response) } else { Ok(response) }
