@@ -668,6 +668,17 @@ async fn a_gateways_error_leaves_a_latest_value_unknown() {
 }
 
 #[tokio::test]
+async fn so_does_a_proxys_page_of_any_status() {
+    for own in [200, 302, 404, 500] {
+        let (site, _backend) = Site::with_mock("").await;
+        let client = behind(&site, move |_| ready(status(own))).await;
+        let mut value = request("PUT", "/position", &[], "1");
+        value.extensions_mut().insert(client.latest("position"));
+        assert_eq!(client.send(value).await.unwrap_err().outcome(), Outcome::OutcomeUnknown, "{own}");
+    }
+}
+
+#[tokio::test]
 async fn a_proxys_clean_end_does_not_make_a_cut_range_whole() {
     let (site, mut backend) = Site::with_mock("").await;
     let client = phone(&site).edge(proxy(&site, hide_a_cut).await).build().unwrap();

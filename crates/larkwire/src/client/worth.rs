@@ -9,7 +9,7 @@ use super::link::Link;
 use super::repeat::{Hop, Safeguard};
 use crate::Body;
 use crate::payment::Verdict;
-use crate::whole_writes::UPLOAD;
+use crate::whole_writes::{STREAM, UPLOAD};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Worth {
@@ -40,6 +40,8 @@ pub(super) struct Terms {
     pub(super) another_may_have_run: bool,
     /// It writes a latest value, so a result also says that it cannot run after the next.
     pub(super) is_in_line: bool,
+    /// The app has named its edges.
+    pub(super) expects_an_edge: bool,
     /// Another server can pass on the verdict of a call of its own, which says nothing of this request.
     pub(super) heeds_verdicts: bool,
 }
@@ -54,9 +56,14 @@ impl Terms {
         }
         // An edge marks each of its backends' answers to a write.
         let may_be_a_proxys = hop == Hop::Relayed && !response.headers().contains_key(UPLOAD);
+        let is_a_streams = response.headers().contains_key(STREAM);
         match (self.keeper, response.status().as_u16()) {
             (Keeper::Edge, _) | (Keeper::AnyServer, 502..=504) if may_be_a_proxys => Worth::Nothing,
             (_, 502..=504) if may_be_a_proxys && self.is_in_line => Worth::Nothing,
+            // An error page can have any status.
+            _ if may_be_a_proxys && self.is_in_line && self.expects_an_edge && !is_a_streams => {
+                Worth::Nothing
+            }
             _ if self.another_may_have_run && self.safeguard.may_hide_a_run(response.status()) => {
                 Worth::MayHideARun
             }

@@ -84,6 +84,7 @@ impl Call {
             keeper: self.keeper(),
             another_may_have_run: self.may_have_run(),
             is_in_line: self.latest.is_some() && !self.head.method.is_safe(),
+            expects_an_edge: self.is_for_an_edge(),
             heeds_verdicts,
         }
     }
