@@ -1,6 +1,9 @@
 //! A request whose response is streamed.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use http::Extensions;
@@ -20,6 +23,8 @@ use crate::{
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
+/// How often a loop that waits for the same bytes of a held body gets its answer.
+const HELD_PACE: Duration = Duration::from_millis(100);
 
 /// A request in progress. Releasing it cancels the request, and so does cancelling any wait but `watch_uploaded`
 /// before the head has come.
@@ -34,6 +39,8 @@ pub struct Call {
     sent: SentHandle,
     urgency: UrgencyHandle,
     upload: UploadProgress,
+    /// What `until_uploaded` last waited for while the body was held.
+    awaited_in_vain: AtomicI64,
     /// For a stream, the length of the body that came with the request.
     stream: Option<u64>,
     failure: FailureSlot,
@@ -168,7 +175,7 @@ impl Call {
             tokio::select! {
                 biased;
                 uploaded = self.watch_uploaded(bytes) => uploaded,
-                true = self.is_held_for_its_writer() => Ok(self.uploaded()),
+                true = self.is_held_for_its_writer(bytes) => Ok(self.uploaded()),
             }
         })
         .await
@@ -252,6 +259,7 @@ impl Call {
             sent,
             urgency,
             upload,
+            awaited_in_vain: AtomicI64::new(0),
             stream,
             failure,
             _check: check,
@@ -344,8 +352,12 @@ impl Call {
     }
 
     /// Waits until the client holds the body, and says whether the app has yet to finish it.
-    async fn is_held_for_its_writer(&self) -> bool {
+    async fn is_held_for_its_writer(&self, awaited: i64) -> bool {
         runtime::for_app(self.upload.until_held()).await;
+        // A writer goes on to later bytes. A progress bar asks again, and must leave its thread to the writer.
+        if self.awaited_in_vain.swap(awaited, Relaxed) == awaited {
+            runtime::run(async { tokio::time::sleep(HELD_PACE).await }).await;
+        }
         matches!(self.writer.get(), Some(Some(writer)) if writer.is_open())
     }
 

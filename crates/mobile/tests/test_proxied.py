@@ -62,6 +62,20 @@ class Proxied(unittest.IsolatedAsyncioTestCase):
                 self.assertEqual(await call.until_uploaded(500_000), 500_000)
                 self.assertEqual((await call.response()).body, b"500000")
 
+    async def test_a_progress_loop_leaves_the_event_loop_to_a_held_payments_writer(self):
+        headers = [Header(name="authorization", value="ann")]
+        payment = Request(url=f"{URL}/upload/{uuid.uuid4().hex}", method="POST", headers=headers)
+        payment.handle = await self.client.prepare(payment)
+        call = self.client.upload(payment)
+        await call.write(bytes(1000))
+        self.assertEqual(await call.until_uploaded(1), 0)
+        asyncio.get_running_loop().call_soon(call.finish)
+        turns = 0
+        while await call.until_uploaded(1) == 0:
+            turns += 1
+            self.assertLess(turns, 100)
+        self.assertEqual((await call.response()).body, b"1000")
+
 
 if __name__ == "__main__":
     unittest.main()
