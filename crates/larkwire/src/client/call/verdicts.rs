@@ -31,7 +31,7 @@ impl Call {
             Worth::Result => return Ok(response),
             Worth::MayHideARun | Worth::Nothing if is_query(&self.head) => return Ok(response),
             worth @ (Worth::MayHideARun | Worth::Nothing) => {
-                return Err(Box::pin(self.doubt(link, worth, response)).await);
+                return Err(self.doubt(worth, response));
             }
         };
         // A refusal speaks for one copy, and a proxy may have sent another.
@@ -113,7 +113,7 @@ impl Call {
     }
 
     /// For a response with no verdict that is not the result.
-    async fn doubt(&mut self, link: &Link, worth: Worth, response: Response<Body>) -> Failure {
+    fn doubt(&mut self, worth: Worth, response: Response<Body>) -> Failure {
         let status = response.status();
         let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
         {
