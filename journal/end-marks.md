@@ -33,7 +33,7 @@ Only the chosen ones were built. The others were weighed by reading.
 
 Holding one would hang a route's stream, whose writer waits for answers, and would not cover a long one. So it gets the coding, in a form that fails safe: every released
 edge refuses an unknown `larkwire-query` before it calls a backend. That refusal alone would fail every such upload at an earlier edge, so the client also asks first, once
-for each connection. The refusal is left for a proxy that mixes releases.
+for each connection. The refusal is left for a proxy that mixes releases. At first only an app that named its edges asked, to spare plain servers the OPTIONS. That left the others' uploads unmarked.
 
 ## Ranges and early data (F1201)
 
@@ -49,9 +49,23 @@ The first version relied on `vary` alone, and put the mark over any coding. A 30
 The rule now is that a coded response is for one phone: no proxy may store or recode it, and it holds only codings that the phone reads.
 Leaving cacheable responses unmarked would have kept proxies' caches filled, and brought F1122 back for downloads.
 
+## Recoding (F1303, F1309)
+
+A proxy that packs or unpacks a body drops its length. The rule is that no proxy recodes what an edge sends to a phone. Only the chosen design was built.
+
+| Design | Outcome |
+| --- | --- |
+| Take a gzip's own end as the proof | A proxy that compresses writes that end itself, and can do so after a cut. A cut between two members, or before the first, leaves a valid body. Phones would need brotli and zstd too |
+| Repeat the length in a header | The phone would have to decode whatever the proxy applied |
+| Mark responses with a length too | Ends all caching in proxies |
+| `no-transform` alone | Not every proxy heeds it |
+| **Also name the coding `identity`** | Chosen. The bytes stay, so caches, ranges and other clients are unharmed |
+
+A gzip that the phone did not ask for could have gone under the mark as it is. An app behind nginx's `gunzip` would then get packed bytes where it had text, so the edge unpacks it.
+
+HAProxy 2.6, nginx 1.22 and Caddy 2.6 each got ten kinds of response, with compression on. All 30 whole bodies were right, and all 30 cut ones failed.
+
 ## What is left
 
-- An upload has no mark if its app names no edge and has made no payment on that connection. Asking would send an OPTIONS to every plain server before a stream.
 - Phones and edges up to 0.4.0, and other clients, know no mark. Nor has the repeat of a range that a proxy cut.
-- A proxy that recodes a response with a length drops the length (F1303). Marking those too would end all caching and compression in proxies.
-- A response that its backend compresses unasked has no mark.
+- A proxy that recodes in spite of both `no-transform` and a named coding would drop a length. None of those three does.

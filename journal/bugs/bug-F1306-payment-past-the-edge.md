@@ -4,8 +4,19 @@ The outside test of proxies found it, with nginx that gave one path to a plain s
 
 **Cause.** An answer with no edge's mark was taken for the proxy's own, after which a retry is safe. It can also be a backend's, of which no ledger knows.
 
-**Fix.** After such an answer below 400, the client asks for the key's status, and sends again only if the ledger has it. An error is still sent again, since it looks like the proxy's own.
+**Fix.** After any such answer the client asks for the key's status, at the payment's URI. It sends again if the ledger has the key. After a gateway's status
+(408, 429, 502 to 504, 520 to 530) it also does once any edge has answered there. So it waits out an outage with questions, which run nothing.
 
-**Cost.** One more round trip after such an answer, as for each payment over TCP to an edge of 0.2.0 or earlier.
+It needs that edge's word once in a call. A question before each attempt would take the one request that a strict rate limit allows ([F1308](bug-F1308-each-payment-trips-a-rate-limit.md)).
 
-**Test.** `relays::a_payment_that_has_succeeded_past_the_edge_is_not_sent_again`, which failed first. `nor_is_one_that_has_failed_there` shows the rest.
+**Cost.** One more round trip after such an answer, as for each payment over TCP to an edge of 0.2.0 or earlier. A payment that a proxy refuses once with another status, such as 403 or 500, ends as unknown with no retry.
+
+**Tests.** `relays::a_payment_that_has_succeeded_past_the_edge_is_not_sent_again`, `nor_is_one_that_has_failed_there` and `after_a_gateways_error_a_payment_goes_again_only_once_an_edge_answers_at_its_uri`.
+
+## What is left, and why
+
+A proxy sends the payment past the edge, where it runs and gets a gateway's status or no answer. The proxy then gives the question to an edge, as when that has come back.
+The phone sees a 503, and then `absent`. So it does when the edge was only restarting, and nothing ran. Refusing both would end a payment as unknown at each restart of an edge behind a
+proxy. It would prevent nothing, since the app then hears `absent` too, and is to resume. `a_payment_that_got_a_gateways_error_past_the_edge_is_not_sent_again` is expected to fail.
+
+A retry in the form of an OPTIONS request could run only at an edge. But proxies commonly exempt OPTIONS from their checks of callers, so edges must not run one.
