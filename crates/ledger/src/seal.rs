@@ -125,6 +125,16 @@ impl Lock {
         caller.proofs().flat_map(unmask).find(|key| key.derive("check", &id.0) == self.check)
     }
 
+    /// Whether the first caller had the same retry secret.
+    pub(crate) fn is_of_handle(&self, id: KeyId, caller: &Caller) -> bool {
+        !self.is_anonymous() && self.open(id, &caller.by_secret()).is_some()
+    }
+
+    /// Tells one payment under a key from any that follows, once the key has been freed.
+    pub(crate) fn serial(&self) -> [u8; 16] {
+        self.check
+    }
+
     /// Whether the first caller gave no proof. Anyone may follow such a record, but it keeps no response.
     pub(crate) fn is_anonymous(&self) -> bool {
         self.masked_keys.is_empty()

@@ -34,7 +34,7 @@ pub enum Status {
     Running,
     /// It has not run so far. An attempt that is still on its way yet may, so resume it: do not start anew.
     Absent,
-    /// Its key belongs to another caller.
+    /// Its key is in use, and this handle has not shown that the payment is its own. Resuming it can.
     Taken,
     /// Nothing can be said: it is in doubt until an operator settles it, or its record would be in another
     /// ledger or have expired, or its server keeps no ledger.

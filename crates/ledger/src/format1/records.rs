@@ -31,7 +31,7 @@ pub(crate) struct OldResult {
 
 #[derive(Debug)]
 pub(crate) struct OldLock {
-    pub(super) lock: Lock,
+    pub(crate) lock: Lock,
     head: Head,
     meaning: Option<[u8; 16]>,
     annex: Option<Annex>,

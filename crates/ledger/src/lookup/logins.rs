@@ -2,18 +2,31 @@
 //!
 //! An attempt writes its claim first, and then looks for its handle's row in another scope. So of two that race, at least
 //! one sees the other.
+//!
+//! A row is a handle's only if the handle's secret opens it, or an attempt of the handle has matched its request. The
+//! credentials that come with a handle show who is signed in now, and nothing about whom it was prepared for.
 
 use std::ops::RangeInclusive;
 
 use futures_util::future::try_join_all;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::Lookup;
 use crate::charter::Scope;
+use crate::clock::{MAX_LEAD, SILENCE};
+use crate::format1::{self, OldClaim, OldResult};
 use crate::key::KeyId;
+use crate::record::{ClaimRecord, SettledRecord};
+use crate::seal::Lock;
 use crate::shards::Halt;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
-use crate::{Status, record, rules};
+use crate::{Error, Status, record, rules};
+
+/// The tables whose rows have locks, in the order in which rows move. One that has expired belongs to a stale handle.
+const LOCKED: [Table; 3] = [Table::Unsettled, Table::Results, Table::Old];
+/// A text with so many rows in one table is crowded.
+const CROWD: usize = 4;
 
 /// What leads to a handle's rows.
 enum Trail {
@@ -30,6 +43,15 @@ pub(super) enum Tie {
     WhileRowStands,
     /// The row is of format 1, and so not where the note leads.
     ForGood,
+    /// Like the first, for an attempt that has matched the request of the row with this [`Lock::serial`].
+    Matched([u8; 16]),
+}
+
+/// What one page of other users' rows comes to.
+enum Search {
+    Found,
+    GoesOn(Page),
+    Ended,
 }
 
 impl Lookup<'_> {
@@ -39,39 +61,158 @@ impl Lookup<'_> {
         self.judge_other_logins().await
     }
 
-    /// An attempt that hears of its payment from a row is tied to that, as if it had made the claim.
-    pub(super) async fn tie_if_told_of_payment(&self, status: &Status, tie: Tie) -> Result<(), Halt> {
-        match status {
-            Status::Running
-            | Status::InDoubt
-            | Status::Completed(_)
-            | Status::Unstored { .. }
-            | Status::Withheld
-            | Status::Redirected(_) => self.note_login(tie).await,
-            _ => Ok(()),
+    /// An attempt that hears of its payment from the `row` at its address is tied to that, as if it had made the claim.
+    /// Returns false, and ties nothing, if the handle is another user's already.
+    pub(super) async fn tie_to_row(&self, row: &Row, status: &Status) -> Result<bool, Halt> {
+        if !tells_of_payment(status) || self.own_note().is_none() {
+            return Ok(true);
+        }
+        let Some(lock) = lock_of(row)? else { return Ok(true) };
+        if !self.has_shown(&lock).await? && self.judge_other_logins().await? == Status::Taken {
+            return Ok(false);
+        }
+        self.note_login(Tie::Matched(lock.serial())).await?;
+        Ok(true)
+    }
+
+    /// The same for a row of format 1.
+    pub(super) async fn tie_to_old_row(&self, status: &Status) -> Result<(), Halt> {
+        if tells_of_payment(status) {
+            self.note_login(Tie::ForGood).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a question may be answered from the `row` at its address. It has no request to compare.
+    pub(super) async fn may_ask_of(&self, row: &Row) -> Result<bool, Halt> {
+        if self.own_note().is_none() {
+            return Ok(true);
+        }
+        match lock_of(row)? {
+            Some(lock) => self.has_shown(&lock).await,
+            None => Ok(true),
+        }
+    }
+
+    /// Whether a question may open a row of format 1 by anything but its secret.
+    pub(super) async fn may_ask_of_old_rows(&self) -> Result<bool, Halt> {
+        Ok(self.own_note().is_none() || self.has_noted(Tie::ForGood).await?)
+    }
+
+    /// Whether the handle has shown that the row with this `lock`, at the attempt's address, is its payment.
+    async fn has_shown(&self, lock: &Lock) -> Result<bool, Halt> {
+        Ok(lock.is_of_handle(self.id, &self.attempt.caller)
+            || self.has_noted(Tie::Matched(lock.serial())).await?)
+    }
+
+    async fn has_noted(&self, tie: Tie) -> Result<bool, Halt> {
+        let Some(id) = self.own_note() else { return Ok(false) };
+        for shard in self.holders(self.route) {
+            let (_, outcome) = self.ask(shard, Op::Key(id, KeyOp::Read)).await?;
+            if outcome.into_row().is_some_and(|note| says(&note, tie)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Where the handle's note for this user belongs, if it is one that leaves notes.
+    fn own_note(&self) -> Option<KeyId> {
+        match self.trail()? {
+            Trail::Text => None,
+            Trail::Notes(notes) => Some(self.id.moved_to(&notes)),
         }
     }
 
     /// Leads later attempts of the handle to this address.
     async fn note_login(&self, tie: Tie) -> Result<(), Halt> {
-        if let Some(Trail::Notes(notes)) = self.trail() {
+        if let Some(id) = self.own_note() {
             // It expires only once the handle's stamp is too old to run.
             let at = rules::earliest_date(self.stamp, self.layout.now());
             let note = Settled { record: record::write(&tie), at, is_kept: false, is_old: false };
-            self.ask(self.route.home, Op::Key(self.id.moved_to(&notes), KeyOp::Put(note))).await?;
+            self.ask(self.route.home, Op::Key(id, KeyOp::Put(note))).await?;
         }
         Ok(())
     }
 
     /// [`Status::Absent`], unless the handle may have run for another user.
     pub(super) async fn judge_other_logins(&self) -> Result<Status, Halt> {
+        if self.own_note().is_some() && Box::pin(self.has_unnoted_row()).await? {
+            return Ok(Status::Taken);
+        }
+        // This comes last, so that it also judges what expired or was lost during the search.
+        self.follow_trail().await
+    }
+
+    /// Edges up to 0.4.0 leave no notes. Only its secret, tried on every user's row of the text, finds what a handle paid there.
+    async fn has_unnoted_row(&self) -> Result<bool, Halt> {
+        let pages = LOCKED.map(|table| Page::new(table, KeyId::in_any_scope(self.key.bare().text())));
+        let starts = pages.clone().map(|page| Page { rows: CROWD, ..page });
+        for shard in self.holders(self.route) {
+            let answers = try_join_all(starts.iter().map(|page| self.try_secret(shard, page))).await?;
+            if answers.iter().any(|answer| matches!(answer, Search::Found)) {
+                return Ok(true);
+            }
+            let is_crowded = answers.iter().any(|answer| matches!(answer, Search::GoesOn(_)));
+            if is_crowded && self.may_be_unnoted(shard).await? && self.search(shard, &pages).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an edge that leaves no notes may have used the shard since the handle was prepared.
+    async fn may_be_unnoted(&self, shard: usize) -> Result<bool, Halt> {
+        let (view, outcome) = self.ask(shard, Op::LastUnnoted).await?;
+        let heard = outcome.into_numbers()?.pop().ok_or(Error::Damaged)?;
+        let charter = self.layout.charter();
+        // Stamps come from the latest of the shards' clocks, which may be out of this edge's reach.
+        let lag = (self.layout.now() - view.clock.now).max(0);
+        let slack = if charter.shards.len() > 1 { MAX_LEAD } else { SILENCE };
+        let until = (heard + lag + slack).max(charter.migration.map_or(0, |old| old.until));
+        Ok(self.attempt.stamp.is_some_and(|stamp| stamp.millis() <= until))
+    }
+
+    /// Tries the secret on all of each page's range.
+    async fn search(&self, shard: usize, pages: &[Page]) -> Result<bool, Halt> {
+        let turn = timeout(self.shards.drivers[shard].options.timeout, self.shards.searches.acquire());
+        let _turn = turn.await.map_err(|_| {
+            Error::Unavailable(
+                "too many handles have to be looked for among the rows of an earlier release; upgrade every edge".into(),
+            )
+        })?;
+        for mut page in pages.iter().cloned() {
+            loop {
+                match self.try_secret(shard, &page).await? {
+                    Search::Found => return Ok(true),
+                    Search::GoesOn(next) => page = next,
+                    Search::Ended => break,
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn try_secret(&self, shard: usize, page: &Page) -> Result<Search, Halt> {
+        let rows = self.ask(shard, Op::Read(page.clone())).await?.1.into_rows()?;
+        for (id, row) in rows.iter().filter(|(id, _)| *id != self.id) {
+            if lock_of(row)?.is_some_and(|lock| lock.is_of_handle(*id, &self.attempt.caller)) {
+                return Ok(Search::Found);
+            }
+        }
+        Ok(page.after(&rows).map_or(Search::Ended, Search::GoesOn))
+    }
+
+    async fn follow_trail(&self) -> Result<Status, Halt> {
         let text = KeyId::in_any_scope(self.key.bare().text());
         let ranges = match self.trail() {
             None => return Ok(Status::Absent),
             Some(Trail::Text) => vec![text],
             Some(Trail::Notes(notes)) => {
                 match self.others_in(vec![Page::new(Table::Results, notes)]).await? {
-                    Ok(notes) if notes.iter().any(|(_, note)| is_for_good(note)) => return Ok(Status::Taken),
+                    Ok(notes) if notes.iter().any(|(_, note)| says(note, Tie::ForGood)) => {
+                        return Ok(Status::Taken);
+                    }
                     Ok(notes) => {
                         notes.iter().map(|(note, _)| note.moved_to(&text)).map(|id| id..=id).collect()
                     }
@@ -121,6 +262,28 @@ impl Lookup<'_> {
     }
 }
 
-fn is_for_good(note: &Row) -> bool {
-    matches!(note, Row::Settled(note) if note.record == record::write(&Tie::ForGood))
+fn says(note: &Row, tie: Tie) -> bool {
+    matches!(note, Row::Settled(note) if note.record == record::write(&tie))
+}
+
+fn tells_of_payment(status: &Status) -> bool {
+    matches!(
+        status,
+        Status::Running
+            | Status::InDoubt
+            | Status::Completed(_)
+            | Status::Unstored { .. }
+            | Status::Withheld
+            | Status::Redirected(_)
+    )
+}
+
+fn lock_of(row: &Row) -> Result<Option<Lock>, Error> {
+    Ok(Some(match (row, format1::is_old(row)) {
+        (Row::Claim(row), false) => ClaimRecord::read(&row.record)?.terms.lock,
+        (Row::Claim(row), true) => OldClaim::read(&row.record)?.lock.lock,
+        (Row::Settled(row), false) => record::read::<SettledRecord>(&row.record)?.lock,
+        (Row::Settled(row), true) => OldResult::read(&row.record)?.lock.lock,
+        (Row::Kept(_), _) => return Ok(None),
+    }))
 }

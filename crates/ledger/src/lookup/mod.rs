@@ -5,7 +5,6 @@ mod logins;
 use futures_util::future::{try_join, try_join_all};
 use larkwire_runtime::payment::drawn_at;
 
-use self::logins::Tie;
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
@@ -86,6 +85,7 @@ impl<'a> Lookup<'a> {
         Ok(match look {
             Look::Empty(Status::Absent) => self.judge_other_logins().await?,
             Look::Empty(status) => status,
+            Look::Row { row, .. } if !self.may_ask_of(&row).await? => Status::Taken,
             Look::Row { shard, view, row } => match self.judge_row(shard, &view, row, None)? {
                 Finding::Status(status) => status,
                 Finding::InDoubt(_) => Status::InDoubt,
@@ -99,7 +99,7 @@ impl<'a> Lookup<'a> {
                 return self.meet(shard, view, row, payment, reclaim).await;
             }
             Some(Look::Empty(status)) => {
-                self.tie_if_told_of_payment(&status, Tie::ForGood).await?;
+                self.tie_to_old_row(&status).await?;
                 return Ok(Decision::Refused(status));
             }
             None => {}
@@ -153,18 +153,24 @@ impl<'a> Lookup<'a> {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Halt> {
-        let finding = self.judge_row(shard, &view, row, Some(payment))?;
+        let finding = self.judge_row(shard, &view, row.clone(), Some(payment))?;
         let status = match &finding {
             Finding::Status(status) => status,
             Finding::InDoubt(_) => &Status::InDoubt,
         };
-        self.tie_if_told_of_payment(status, Tie::WhileRowStands).await?;
+        if !self.tie_to_row(&row, status).await? {
+            return Ok(Decision::Refused(Status::Taken));
+        }
         match (finding, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
             // 0.4.0 did not note its terms, but took a claim over on no others.
             (Finding::InDoubt(doubt), Reclaim::InDoubt)
                 if doubt.record.is_deduplicated || doubt.record.reclaimed =>
             {
+                // The claim's edge may have died before it looked for the handle under other users.
+                if self.judge_other_logins().await? == Status::Taken {
+                    return Ok(Decision::Refused(Status::InDoubt));
+                }
                 let draft = self.bid(payment, reclaim).take_over(&self.shards.drivers[shard], *doubt);
                 match self.write(shard, draft).await {
                     Ok((_, Ok(draft))) => Ok(Decision::Claimed(draft.grant())),
@@ -256,7 +262,15 @@ impl<'a> Lookup<'a> {
         {
             let was_per_user = self.layout.charter().was_per_user(self.key.host());
             let places = Places::new(&self.attempt.key, self.scope, Some(old), was_per_user);
-            let asker = Asker { attempt: self.attempt, payment, places, crowded: &self.shards.crowded };
+            let by_secret;
+            let attempt = if payment.is_some() || self.may_ask_of_old_rows().await? {
+                self.attempt
+            } else {
+                by_secret =
+                    Box::new(Attempt { caller: self.attempt.caller.by_secret(), ..self.attempt.clone() });
+                &by_secret
+            };
+            let asker = Asker { attempt, payment, places, crowded: &self.shards.crowded };
             if let Some(status) = asker.judge(|pages| self.read_pages(pages)).await? {
                 // A stranger's row bars the text only once it has expired, and the key may have run before that.
                 return Ok(Some(match self.look_once().await? {

@@ -155,6 +155,7 @@ async fn end_moves(stores: &mut Stores, slots: &[usize]) -> Result<(), Error> {
                 )
                 .await?;
         }
+        stores.pass_on_unnoted(from, home).await?;
         if Safeguard::MovedHorizon.holds() {
             charter.horizon = charter.horizon.max(stores.view(from).clock.horizon);
         }

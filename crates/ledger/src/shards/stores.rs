@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::layout::Layout;
 use crate::charter::{Charter, Membership, PerUser, Seat, host_name};
-use crate::clock::{Clock, View};
+use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
@@ -102,6 +102,15 @@ impl Stores {
 
     pub(crate) async fn apply(&mut self, shard: usize, op: Op) -> Result<Outcome, Error> {
         self.commit(shard, &[op]).await?.pop().ok_or(Error::Damaged)
+    }
+
+    /// For rows that have moved `from` one shard: their `home` learns whether any may lack the note of its handle.
+    pub(crate) async fn pass_on_unnoted(&mut self, from: usize, home: usize) -> Result<(), Error> {
+        let heard = self.apply(from, Op::LastUnnoted).await?.into_numbers()?.pop().ok_or(Error::Damaged)?;
+        if heard > 0 && heard + MAX_LEAD >= self.view(from).clock.horizon {
+            self.sessions[home].report_unnoted().await?;
+        }
+        Ok(())
     }
 
     /// Commits `ops` on every shard, and returns their views.

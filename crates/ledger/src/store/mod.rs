@@ -40,6 +40,10 @@ pub(crate) const FORMAT: i32 = 2;
 /// What a SQLite shard has instead, once the migration has merged it into the first.
 pub(crate) const MERGED: i32 = -2;
 
+/// The lowest bits of a run that leaves a note for each handle that it serves. 0.4.0 drew them at random.
+const NOTES_HANDLES: i64 = 0x4c35;
+const RUN_MARK: i64 = 0xffff;
+
 /// One process's line to the store. Its batches are applied in the order in which they are sent.
 pub(crate) struct Session {
     store: Store,
@@ -101,7 +105,7 @@ impl Session {
     }
 
     fn with(location: &str, if_missing: IfMissing, client: postgres::Client) -> Result<Self, Error> {
-        let header = Header { run: random::identity(), ..Header::default() };
+        let header = Header { run: new_run(), ..Header::default() };
         #[cfg(any(test, feature = "simulation"))]
         if let Some(link) = simulated::Link::find(location, if_missing) {
             return Ok(Self { store: Store::Simulated(link), header, last: None });
@@ -173,7 +177,7 @@ impl Session {
         // A rollback brings back claims that this process is done with. They would look alive for as long as
         // it reported under the same name.
         if self.last.as_ref().is_some_and(|last| last.view.identity != view.identity) {
-            self.header = Header { run: random::identity(), confirmed: 0, follows: false, ..self.header };
+            self.header = Header { run: new_run(), confirmed: 0, follows: false, ..self.header };
         }
         let run = (header.run == self.header.run).then_some(header.run);
         let batch = Mark { run: header.run, sequence: header.sequence };
@@ -190,6 +194,15 @@ impl Session {
         if let Store::Sqlite(store) = &mut self.store {
             store.close();
         }
+    }
+
+    /// Leaves the trace of a run that [notes no handles](Op::LastUnnoted), in a store that has been given such a run's rows.
+    pub(crate) async fn report_unnoted(&mut self) -> Result<(), Error> {
+        let unmarked = Header { run: new_run() ^ 1, ..Header::default() };
+        let own = std::mem::replace(&mut self.header, unmarked);
+        let result = self.commit(&[]).await;
+        self.header = Header { version: 0, ..own };
+        result.map(drop)
     }
 
     /// Whether the next batch would make a new ledger.
@@ -248,6 +261,15 @@ impl Session {
     pub(crate) fn is_simulated(&self) -> bool {
         !matches!(self.store, Store::Sqlite(_) | Store::Postgres(_))
     }
+}
+
+fn new_run() -> i64 {
+    random::identity() & !RUN_MARK | NOTES_HANDLES
+}
+
+/// The query for [`Op::LastUnnoted`], given the name of the table.
+fn last_unnoted(runs: &str) -> String {
+    format!("SELECT coalesce(max(heard), 0) FROM {runs} WHERE id & {RUN_MARK} <> {NOTES_HANDLES}")
 }
 
 /// Finds the faults of a ledger's location that need no connection to find, and changes nothing.

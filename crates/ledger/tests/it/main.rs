@@ -82,6 +82,7 @@ mod gatherer;
 mod kept;
 mod keys;
 mod locations;
+mod logins;
 mod losses;
 mod manual;
 mod migration;

@@ -137,7 +137,6 @@ async fn a_handle_runs_for_one_user_only(location: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1191")]
 async fn an_unpaid_handle_is_not_told_of_another_logins_payment_with_its_key() {
     let store = Store::sqlite();
     let ledger = open(&store.location()).await;
@@ -149,5 +148,8 @@ async fn an_unpaid_handle_is_not_told_of_another_logins_payment_with_its_key() {
         ..of("a", "sub", "bob", "1")
     };
     pay(&ledger, &as_bob(SECRET)).await;
-    assert_ne!(ledger.status(&as_bob("the-secret-of-anns-handle")).await, Ok(paid()), "known bug F1191");
+    assert_eq!(ledger.status(&as_bob("the-secret-of-anns-handle")).await, Ok(Status::Taken));
+    assert_eq!(ledger.status(&as_bob(SECRET)).await, Ok(paid()));
+    // A question with no handle is about the user's key.
+    assert_eq!(ledger.status(&Attempt { stamp: None, ..as_bob("") }).await, Ok(paid()));
 }

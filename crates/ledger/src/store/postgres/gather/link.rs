@@ -25,7 +25,7 @@ use crate::store::postgres::timeout::with_timeout;
 
 /// Change it with the layout of any message. An edge and a gatherer that differ do without each other.
 const PROTOCOL: &[u8] = b"larkwire-gather/7";
-/// That of 0.4.0, which is the same but for [`Op::LastBatch`](crate::store::Op::LastBatch).
+/// That of 0.4.0, which is the same but for [`Op::LastBatch`](crate::store::Op::LastBatch) and what follows it.
 const FORMER_PROTOCOL: &[u8] = b"larkwire-gather/6";
 const NAME: &str = "gatherer.invalid";
 

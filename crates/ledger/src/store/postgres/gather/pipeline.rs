@@ -31,7 +31,7 @@ impl Pipeline {
     }
 
     pub(in crate::store::postgres) fn can_carry(&self, batch: &Batch) -> bool {
-        self.reads_runs || batch.runs_to_read().next().is_none()
+        self.reads_runs || batch.runs_to_read().next().is_none() && !batch.asks_for_unnoted()
     }
 
     pub(in crate::store::postgres) fn send(&self, batch: Batch) -> Pending {
