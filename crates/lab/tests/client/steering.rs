@@ -60,6 +60,17 @@ async fn a_key_of_the_clients_own_is_drawn_again_at_once_and_later_ones_avoid_th
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1312")]
+async fn a_drawn_key_stays_the_same_when_its_shard_turns_out_to_be_down() {
+    let world = World::new(1, async |visit: Visit, request| match visit.earlier {
+        0 => answer(&request, shut_out(&request), Instant::now()),
+        _ => ok(),
+    });
+    world.connected_phone().await.client.send(post()).await.unwrap();
+    assert_eq!(keys_seen(&world).len(), 1, "known bug F1312");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_apps_own_key_and_a_stored_one_wait_for_their_shard() {
     for is_stored in [false, true] {
         let began = Instant::now();

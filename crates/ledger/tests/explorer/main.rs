@@ -21,6 +21,7 @@ const FAILOVERS: Scenario = Scenario {
     commits: 2,
     loses_record: false,
     spoils_all_disks: false,
+    looks_past_the_watermark: false,
 };
 const THREE_ELECTIONS: Scenario = Scenario { elections: 3, commits: 1, ..FAILOVERS };
 const LOST_RECORD: Scenario = Scenario { loses_record: true, ..FAILOVERS };
@@ -54,6 +55,14 @@ fn three_elections_lose_nothing() {
 #[test]
 fn nothing_below_the_watermark_is_lost_however_many_disks_come_back_old() {
     assert_loses_nothing(OLD_DISKS);
+}
+
+#[test]
+#[should_panic(expected = "known bug J105")]
+fn no_primary_lacks_a_commit_however_many_disks_come_back_old() {
+    if let Err(steps) = explore(Scenario { looks_past_the_watermark: true, ..OLD_DISKS }, None) {
+        panic!("known bug J105:\n{steps}");
+    }
 }
 
 #[test]

@@ -25,8 +25,10 @@ pub(crate) struct Scenario {
     pub(crate) commits: usize,
     /// etcd may lose the record while all three nodes are on the current timeline.
     pub(crate) loses_record: bool,
-    /// Any number of disks may come back old at once. Only the commits up to the watermark are then safe.
+    /// Any number of disks may come back old at once. A primary must then hold the commits up to the watermark.
     pub(crate) spoils_all_disks: bool,
+    /// It must hold the later ones too.
+    pub(crate) looks_past_the_watermark: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,8 +106,8 @@ pub(crate) fn loss(scenario: Scenario, before: &Shard, after: &Shard) -> Option<
     let leader = after.node(standing.holder);
     let is_current = leader.role == Role::Primary && wal.timeline(leader.log) == standing.reserved;
     if scenario.spoils_all_disks {
-        return (is_current && !wal.holds(leader.log, after.watermark))
-            .then_some(Loss::TheCurrentPrimaryLacksIt);
+        let needed = if scenario.looks_past_the_watermark { *confirmed } else { after.watermark };
+        return (is_current && !wal.holds(leader.log, needed)).then_some(Loss::TheCurrentPrimaryLacksIt);
     }
     if !wal.holds(*confirmed, before.confirmed) {
         return Some(Loss::AHistoryWithoutItIsConfirmed);
