@@ -14,4 +14,16 @@ A tester who followed the other tests' leads showed it. The client read the URL 
 
 **Why the rest stays.** Take two histories in which the write gets the same 504. In one it never takes effect, and in the other it does so at a later time T, which the backend tells nobody.
 The edge sees the same until it next asks. So if it ever serves a hit in the first, it serves an old body in the second, for some T. The only right rule is never to serve that URL again until a purge.
-That was weighed, and not built. It would have to outlive restarts and keep every such URL, and one outage with 502s, or one stranger (F1164), would turn the cache off for good.
+
+**A failed attempt.** That rule was built in its simplest form, a bar that does not expire (`SETTLING` of 19 years), and run on the real program. Each of 50 tiles got one PUT that ended in 502. The reads came 65 s later.
+
+| | Bar of 60 s | Bar with no end |
+| --- | --- | --- |
+| A read after the write has taken effect, at 65 s | old | new |
+| Of 1,000 reads, those that reach the backend | 50 | 1,000 |
+| A read after the write has taken effect, if the edge was killed and restarted before that | old | old |
+
+So it fails at a restart, even within the 60 s. To hold there, every write to a cached route would need a record on disk before it is sent.
+
+It is also worse than the bug. A cancelled stream needs no credential to have an unknown outcome ([F1164](bug-F1164-cancelled-stream-bars-a-url.md)). So a stranger could take any tile out of the cache for good with one request, and grow the edge's memory without limit.
+A limit on that memory must either forget a URL, which is this bug, or bar them all. The attempt was not kept.

@@ -19,3 +19,16 @@ This form is still open: `late_readers::an_unread_upload_whose_success_was_passe
 **A failed attempt.** The edge kept the stream open for as long as its backend was silent, up to a quarter of `max_open`. Abandoned event streams then used up nginx's connections, and every payment got 503 ([F1213](bug-F1213-held-answers-use-up-a-backend.md)). It was undone.
 
 **Why no rule at the edge serves both.** HTTP/2 does not show that a handler has read a body: a server may send WINDOW_UPDATE when it buffers one, or send none for a small one. So a handler that has yet to read sends the same frames as one that has read and will never end. Any limit of time cuts some late reader, and with none the others pile up. A limit by count would have to be below the backend's own, which the edge does not know.
+
+**The two runs, recorded.** A bare HTTP/2 client sent 7,000 bytes to Node 20's server. Its handler answered 200, wrote one byte and never ended. In one run it read the body at once, and in the other only after the client had given up.
+Until then the server sent the same 38 bytes in both. The first needs its stream ended, and the second needs it kept. No gentler end serves both:
+
+| How the client gave up | Bytes that the late reader got |
+| --- | --- |
+| It did not | 7,000 |
+| RST_STREAM with CANCEL | 0 |
+| RST_STREAM with NO_ERROR | 0 |
+| A TCP FIN, with or without GOAWAY | 0 |
+
+**Why refusing both is worse.** That means passing on no success until its response has ended. Every event stream or progress report that answers an undeclared POST would then show nothing until its end, and one with no end would fail,
+although its backend had read the body first. Now a client that reads the response on sees it fail, so only one that takes the head for the result is misled.

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
-use x509_cert::der::{AnyRef, Decode};
 
 use super::values::Location;
 use super::{
@@ -130,10 +129,9 @@ impl Source<'_> {
         };
         let tls =
             load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| unusable(&error))?;
-        // TLS reads only the first of a chain, and would send the others as they are.
-        if tls.certificates().any(|der| AnyRef::from_der(der).is_err()) {
+        if super::chain::is_damaged(&Vec::from_iter(tls.certificates())) {
             return Err(unusable(
-                &"a certificate of the chain is damaged, as by a lost line. Copy the file again",
+                &"a certificate of the chain is damaged, as by a lost line or a changed letter. Copy the file again",
             ));
         }
         Ok(tls)

@@ -1,6 +1,7 @@
 //! Turns flags or a TOML file into a checked [`Config`].
 
 mod backend_url;
+mod chain;
 mod check;
 mod directory;
 mod file;

@@ -1,4 +1,6 @@
+use base64::prelude::{BASE64_STANDARD, Engine};
 use larkwire_edge::Config;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
 use crate::support::{PREAMBLE, folder};
 
@@ -26,6 +28,47 @@ fn a_chain_whose_second_certificate_has_lost_a_line_is_refused() {
     std::fs::write(&file, leaf.clone() + &leaf.replace(leaf.lines().nth(2).unwrap(), "")).unwrap();
     let error = Config::parse(&format!("{PREAMBLE}{BASE}"), folder.path()).err().unwrap().to_string();
     assert!(error.contains("is damaged"), "{error}");
+}
+
+#[test]
+fn a_chain_whose_signatures_do_not_fit_its_keys_is_refused() {
+    let params = || {
+        let mut params = CertificateParams::new(["localhost".to_owned()]).unwrap();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.use_authority_key_identifier_extension = true;
+        params
+    };
+    let new_key = || KeyPair::generate().unwrap();
+    let root = CertifiedIssuer::self_signed(params(), new_key()).unwrap();
+    let namesake = CertifiedIssuer::self_signed(params(), new_key()).unwrap();
+    let middle = CertifiedIssuer::signed_by(params(), new_key(), &root).unwrap();
+    let key = new_key();
+    let leaf = params().signed_by(&key, &middle).unwrap();
+    let folder = folder();
+    std::fs::write(folder.path().join("key.pem"), key.serialize_pem()).unwrap();
+    let is_refused = |issuers: &[&[u8]]| {
+        let pem = |der| {
+            format!(
+                "-----BEGIN CERTIFICATE-----\n{}\n-----END CERTIFICATE-----\n",
+                BASE64_STANDARD.encode(der)
+            )
+        };
+        let chain = leaf.pem() + &issuers.iter().map(pem).collect::<String>();
+        std::fs::write(folder.path().join("cert.pem"), chain).unwrap();
+        let parsed = Config::parse(&format!("{PREAMBLE}{BASE}"), folder.path());
+        parsed.inspect_err(|error| assert!(error.to_string().contains("is damaged"), "{error}")).is_err()
+    };
+    let changed = |at: usize| {
+        let mut der = middle.der().to_vec();
+        der[at] ^= 1;
+        der
+    };
+    assert!(!is_refused(&[middle.der()]));
+    assert!(!is_refused(&[root.der(), middle.der()]));
+    assert!(!is_refused(&[middle.der(), namesake.der()]));
+    let key_at = memchr::memmem::find(middle.der(), middle.key().public_key_raw()).unwrap();
+    assert!(is_refused(&[&changed(key_at + 9)]));
+    assert!(is_refused(&[&changed(middle.der().len() - 5), root.der()]));
 }
 
 #[test]

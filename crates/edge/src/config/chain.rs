@@ -1,0 +1,41 @@
+//! Finds damage in a chain of certificates. TLS reads only the first, and would send the others as they are.
+
+use rustls::pki_types::CertificateDer;
+use x509_cert::Certificate;
+use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
+use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
+use x509_cert::spki::AlgorithmIdentifierOwned;
+
+/// Only a signature whose issuer is among the `certificates` can be checked.
+pub(super) fn is_damaged(certificates: &[&CertificateDer<'_>]) -> bool {
+    certificates.iter().any(|der| {
+        let checks: Vec<_> = certificates.iter().filter_map(|issuer| is_signed_by(der, issuer)).collect();
+        AnyRef::from_der(der).is_err() || checks.contains(&false) && !checks.contains(&true)
+    })
+}
+
+/// `None` if it does not name the key of `issuer` (RFC 5280 section 4.2.1.1), or if that is of a kind not known here.
+///
+/// Names would not do, since an authority may keep its name for a new key.
+fn is_signed_by(der: &[u8], issuer: &[u8]) -> Option<bool> {
+    let certificate = Certificate::from_der(der).ok()?;
+    let issuer = Certificate::from_der(issuer).ok()?.tbs_certificate;
+    let (_, named) = certificate.tbs_certificate.get::<AuthorityKeyIdentifier>().ok()??;
+    let (_, SubjectKeyIdentifier(identifier)) = issuer.get().ok()??;
+    let key = issuer.subject_public_key_info.subject_public_key.as_bytes()?;
+    // Ed25519, whole points, and RSA of 2,048 to 8,192 bits. With any other key a good signature fails too.
+    if named.key_identifier? != identifier || !matches!(key.len(), 32 | 65 | 97 | 133 | 270..=1038) {
+        return None;
+    }
+    let algorithms = larkwire::tls::provider().signature_verification_algorithms.all;
+    let algorithm = algorithms.iter().find(|it| {
+        is_same(&issuer.subject_public_key_info.algorithm, &it.public_key_alg_id())
+            && is_same(&certificate.signature_algorithm, &it.signature_alg_id())
+    })?;
+    let signed = SliceReader::new(AnyRef::from_der(der).ok()?.value()).ok()?.tlv_bytes().ok()?;
+    Some(algorithm.verify_signature(key, signed, certificate.signature.as_bytes()?).is_ok())
+}
+
+fn is_same(algorithm: &AlgorithmIdentifierOwned, contents: &[u8]) -> bool {
+    algorithm.to_der().is_ok_and(|der| AnyRef::from_der(&der).is_ok_and(|it| it.value() == contents))
+}
