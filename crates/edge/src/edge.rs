@@ -225,6 +225,7 @@ impl Edge {
                 )
                 .ok(),
         };
+        server.log_unreadable_requests(settings.access_log);
         server.take_charge();
 
         let running = Arc::new(Running {
@@ -333,6 +334,7 @@ impl Edge {
         }
         *self.running.setup.lock() = Setup::new(&config.tls);
         self.running.server.set_tls(config.tls.clone());
+        self.running.server.log_unreadable_requests(config.settings.access_log);
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
         install_routes(config, workers, backends, rate_limits, disk, metrics);
         *self.running.purgers.lock() = config.purgers;

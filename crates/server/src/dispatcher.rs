@@ -160,6 +160,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
             Notice::Refused => resources.count_shed(false),
             Notice::Failed => connection.quota.on_cancel(now),
             Notice::Advanced => {
+                for _ in 0..state.h3.take_oversized_heads() {
+                    let peer = crate::Peer::new(state.h3.quic().proven_address(), crate::Protocol::Http3);
+                    resources.tally.count_unreadable(peer, http::StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE);
+                }
                 connection.quota.account.settle(&mut state.h3);
                 // A late acknowledgement is then the worker's own doing, and copies would make it later.
                 state.h3.quic_mut().pause_repair(self.strained);

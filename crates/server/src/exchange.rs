@@ -42,6 +42,7 @@ impl Exchange {
     {
         let Self { head, peer, receiver, mut responder } = self;
         let Ok(request) = responder.request(head, peer, receiver, mapped) else {
+            resources.tally.count_unreadable(peer, StatusCode::BAD_REQUEST);
             let refusal = own_answers::unreadable(StatusCode::BAD_REQUEST).map(|()| Body::empty());
             send_head(&mut responder.sender, refusal, false);
             return None;

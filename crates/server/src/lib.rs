@@ -154,6 +154,12 @@ impl Server {
         settings.protocol = Arc::new(Config { extra_settings, ..Config::clone(&settings.protocol) });
     }
 
+    /// Whether each of the [unreadable requests](Stats::unreadable_requests) is logged, with the target `access`.
+    #[doc(hidden)]
+    pub fn log_unreadable_requests(&self, is_on: bool) {
+        self.workers.iter().for_each(|resources| resources.tally.log_unreadable(is_on));
+    }
+
     /// Totals over all workers. It visits every connection, on the caller's thread.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats { memory_budget: self.common.ticket_bytes as u64, ..Stats::default() };

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::StatusCode;
 use larkwire_h3::HeaderBytes;
 use larkwire_runtime::driver::{self, Session};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use crate::Peer;
+use crate::own_answers::UNREADABLE_FIELD;
 
 const STALL: Duration = Duration::from_secs(3);
 
@@ -36,6 +40,8 @@ pub struct Stats {
     pub shed_interactive: u64,
     /// Requests turned away because their connection had been cancelling too many.
     pub shed_resetting: u64,
+    /// Requests that got 400, 414 or 431 in place of the service, since their heads could not be read.
+    pub unreadable_requests: u64,
     /// Connections that ended because a bug made their code panic.
     pub panics: u64,
     /// Packets that reached the wrong worker and were passed on.
@@ -90,11 +96,29 @@ struct Counts {
     /// The worker's own counters, and the totals of connections that are gone.
     stats: Stats,
     live: FxHashMap<usize, Arc<Session>>,
+    logs_unreadable: bool,
 }
 
 impl Tally {
     pub(super) fn count(&self, change: impl FnOnce(&mut Stats)) {
         change(&mut self.0.lock().stats);
+    }
+
+    pub(super) fn count_unreadable(&self, peer: Peer, status: StatusCode) {
+        self.count(|stats| stats.unreadable_requests += 1);
+        if self.0.lock().logs_unreadable {
+            tracing::info!(
+                target: "access",
+                peer = %peer.addr,
+                protocol = ?peer.protocol,
+                status = status.as_u16(),
+                verdict = UNREADABLE_FIELD.1,
+            );
+        }
+    }
+
+    pub(super) fn log_unreadable(&self, is_on: bool) {
+        self.0.lock().logs_unreadable = is_on;
     }
 
     pub(super) fn register(&self, session: &Arc<Session>) {
@@ -149,6 +173,7 @@ impl Stats {
             ($($field:ident)*) => { $(self.$field += other.$field;)* };
         }
         sum!(tcp_connections handshakes retries refused_connections evicted_connections requests stray_packets panics);
+        sum!(unreadable_requests);
         sum!(shed_bulk shed_interactive shed_resetting header_bytes refused_inserts literal_fallbacks);
         sum!(early_handshakes received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);

@@ -100,3 +100,43 @@ async fn an_edge_serves_though_it_cannot_say_where() {
     }
     assert!(timeout(HANG, edge.terminate()).await.unwrap().unwrap().success());
 }
+
+#[tokio::test]
+async fn a_head_that_cannot_be_read_is_counted_and_is_in_the_access_log_if_that_is_on() {
+    for is_on in [true, false] {
+        let (_folder, stage) = stage();
+        let settings = format!(
+            "listen = '{ANY_PORT}'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\nworkers = 1\n\
+             access_log = {is_on}\n[pool.api]\nbackends = ['http+unix://{}']\n[[route]]",
+            stage.file("unused.sock").display()
+        );
+        std::fs::write(stage.file("edge.toml"), settings).unwrap();
+        let mut command = stage.command(["edge", "--config"]);
+        command.arg(stage.file("edge.toml")).env_remove("RUST_LOG").env_remove("LARKWIRE_LEDGER");
+        let mut edge = stage.serve("edge", &mut command).await.unwrap();
+        let [address, admin] = edge.addresses().try_into().unwrap();
+        let curl = async |arguments: &[&str], url: String| {
+            let mut curl = Command::new("curl");
+            curl.args(["-s", "--noproxy", "*", "-w", "%{http_code}", "--cacert"]).arg(stage.root());
+            String::from_utf8(curl.args(arguments).arg(url).output().await.unwrap().stdout).unwrap()
+        };
+        let url = format!("https://{address}/");
+        for protocol in ["--http1.1", "--http2"] {
+            assert_eq!(curl(&[&[protocol][..], &["-Hx: y"; 2000]].concat(), url.clone()).await, "431");
+        }
+        assert_eq!(curl(&["--http1.1", "-XNO METHOD"], url).await, "400");
+        let counted = async {
+            while !curl(&[], format!("http://{admin}/metrics"))
+                .await
+                .contains("unreadable_requests_total 3\n")
+            {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(HANG, counted).await.unwrap();
+        assert!(edge.terminate().await.unwrap().success());
+        let log = std::fs::read_to_string(stage.file("edge.log")).unwrap();
+        let lines = ["status=431", "status=400"].map(|status| log.matches(status).count());
+        assert_eq!(lines, if is_on { [2, 1] } else { [0, 0] }, "{log}");
+    }
+}

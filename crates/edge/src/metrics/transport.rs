@@ -38,6 +38,7 @@ impl Snapshot {
         let received = stats.received_header_bytes;
         let counters = [
             ("requests", "Requests taken", stats.requests),
+            ("unreadable_requests", "Requests whose heads could not be read", stats.unreadable_requests),
             ("handshakes", "Handshakes completed", stats.handshakes),
             ("early_handshakes", "Handshakes that took early data", stats.early_handshakes),
             ("handshake_retries", "Handshakes told to prove their address", stats.retries),

@@ -67,6 +67,7 @@ pub struct Connection {
     heads_on_demand: bool,
     /// The name and value of a field for each response that this layer gives by itself.
     refusal_mark: Option<&'static (&'static str, &'static str)>,
+    oversized_heads: u16,
     refuses_bulk_until: Option<Instant>,
     burst: Burst,
     /// A bulk request waits for one of the streams that are kept for interactive ones.
@@ -129,6 +130,7 @@ impl Connection {
             unread_heads: VecDeque::new(),
             heads_on_demand: false,
             refusal_mark: None,
+            oversized_heads: 0,
             refuses_bulk_until: None,
             burst: Burst::default(),
             withheld: false,

@@ -86,6 +86,12 @@ impl Connection {
         self.refusal_mark = Some(field);
     }
 
+    /// How many heads past the limit it has refused since the last call. Server only.
+    #[inline]
+    pub fn take_oversized_heads(&mut self) -> u16 {
+        std::mem::take(&mut self.oversized_heads)
+    }
+
     /// Until then, a request that its `priority` marks as bulk may be rejected with no [`Event::Head`], where
     /// that spares decoding it. [`Event::Refused`] counts it. Server only.
     pub fn refuse_bulk_until(&mut self, until: Instant) {
@@ -340,6 +346,7 @@ impl Connection {
             Stop::Malformed(rule) => (Code::MESSAGE_ERROR, Failure::unknown(Cause::Malformed(rule))),
             Stop::TooLarge if server && before_head => {
                 self.stop_receiving(id);
+                self.oversized_heads = self.oversized_heads.saturating_add(1);
                 let mut head = vec![Field::new(":status", "431")];
                 head.extend(self.refusal_mark.map(|&(name, value)| Field::new(name, value)));
                 if self.send_response(now, id, &head, true).is_err() {

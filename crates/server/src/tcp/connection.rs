@@ -110,6 +110,10 @@ impl<S> TcpConnection<S> {
         admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
     }
 
+    pub(super) fn count_unreadable(&self, status: http::StatusCode) {
+        self.front.resources.tally.count_unreadable(self.peer, status);
+    }
+
     pub(super) fn report_breach(&self) {
         self.front.resources.report_breach();
     }

@@ -79,6 +79,9 @@ where
         () = client.idle_for(client.config.quic.idle_timeout) => Ok(true),
         () = drained => Ok(true),
     };
+    if let Some(status) = position.own_answer.get() {
+        client.count_unreadable(status);
+    }
     let is_idle = match is_idle {
         Err(error) if error.is_user() && !client.limits.resets.get() => {
             // A response has broken. With an upload unread, a close at once would be a reset, and lose its start.

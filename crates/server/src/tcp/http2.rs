@@ -145,6 +145,7 @@ fn start<S, B>(
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
     let admitted = if request.headers().contains_key(TOO_LARGE) {
+        client.count_unreadable(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE);
         Err(own_answers::unreadable(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE).map(|()| Bytes::new()))
     } else {
         client.admit(&request, window as usize).ok_or_else(|| client.refusal(&request))

@@ -29,6 +29,8 @@ pub(in crate::tcp) struct Http1 {
 /// How far a connection has come, which hyper does not say.
 #[derive(Default)]
 pub(in crate::tcp) struct Position {
+    /// What hyper has answered to a head that it could not read.
+    pub(in crate::tcp) own_answer: Cell<Option<http::StatusCode>>,
     /// How many heads have gone to hyper.
     pub(in crate::tcp) heads: Cell<u64>,
     /// Whether a part of another has come.
@@ -179,6 +181,8 @@ impl Rewrite for Http1 {
             // That is the connection's last answer.
             self.position.turn.set(Turn::Service);
             let line = next.split_inclusive(|&byte| byte == b'\n').next()?;
+            let status = line.split(|&byte| byte == b' ').nth(1);
+            self.position.own_answer.set(status.and_then(|digits| digits.try_into().ok()));
             let (name, value) = own_answers::UNREADABLE_FIELD;
             return Some((line.len(), [line, format!("{name}: {value}\r\n").as_bytes()].concat()));
         }
