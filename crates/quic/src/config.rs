@@ -34,6 +34,9 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost. Credit gets one either way.
     pub repair: bool,
+    /// For tests: without `repair`, it does not name itself as Larkwire, and so stands for a proxy.
+    #[doc(hidden)]
+    pub anonymous: bool,
     /// Whether a client's dial follows a silence. It then sends its hello three times at once, and seldom after that:
     /// its link may only have stalled, and would hold each in front of the requests (journal/failure-detector.md).
     pub urgent_handshake: bool,
@@ -104,6 +107,7 @@ impl Config {
             initial_window: 64 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
+            anonymous: false,
             urgent_handshake: false,
             early_data: true,
             multipath: true,

@@ -634,6 +634,9 @@ async fn a_range_is_right_whether_the_backend_or_a_proxy_cuts_it() {
             }
         });
         let address = proxy(&site, move |write| async move {
+            if !write.request.headers().contains_key("range") {
+                return write.forward().await;
+            }
             let (mut head, body) = write.forward().await.into_parts();
             let all = body.bytes(99).await.unwrap();
             head.status = http::StatusCode::PARTIAL_CONTENT;
@@ -643,8 +646,34 @@ async fn a_range_is_right_whether_the_backend_or_a_proxy_cuts_it() {
         let client = phone(&site).edge(address.await).build().unwrap();
         let response = client.send(request("GET", "/file", &[("range", "bytes=2-3")], ())).await.unwrap();
         assert!(!response.headers().contains_key("larkwire-end"));
-        assert_eq!(response.into_body().bytes(99).await.unwrap(), "cd");
+        let (status, body) = if is_the_proxys { (200, "abcdef") } else { (206, "cd") };
+        assert_eq!(response.status(), status);
+        assert_eq!(response.into_body().bytes(99).await.unwrap(), body);
     }
+}
+
+#[tokio::test]
+async fn a_proxys_range_of_a_cut_response_is_not_whole() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let mut exchanges = backend.take_exchanges();
+    tokio::spawn(async move {
+        while let Some(mut exchange) = exchanges.recv().await {
+            exchange.write("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n200000\r\n").await;
+            exchange.write(vec![b'x'; 1 << 20]).await;
+            exchange.shut_down().await;
+        }
+    });
+    let address = proxy(&site, async |write| {
+        let is_a_range = write.request.headers().contains_key("range");
+        let mut response = hide_a_cut(write).await;
+        if is_a_range {
+            *response.status_mut() = http::StatusCode::PARTIAL_CONTENT;
+        }
+        response
+    });
+    let client = phone(&site).edge(address.await).build().unwrap();
+    let response = client.send(request("GET", "/file", &[("range", "bytes=0-")], ())).await.unwrap();
+    assert!(response.into_body().bytes(usize::MAX).await.is_err());
 }
 
 /// Its app must know that it can still run after a newer one.

@@ -130,7 +130,7 @@ impl Setup {
             initial_max_streams_uni: config.uni_streams.into(),
             active_connection_id_limit: ACTIVE_IDS,
             timestamps: config.repair.into(),
-            plain_larkwire: (!config.repair).into(),
+            plain_larkwire: (!config.repair && !config.anonymous).into(),
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
             initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
             always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
