@@ -37,7 +37,8 @@ for each connection. The refusal is left for a proxy that mixes releases. At fir
 
 ## Ranges and early data (F1201)
 
-A cache can cut a range out of the coded bytes. The edge now flags a 206 that it coded itself, and the client repeats a read whose coded 206 has no flag, without asking for a mark.
+A cache can cut a range out of the coded bytes. The edge now flags a 206 that it coded itself, and the client repeats a read whose coded 206 has no flag, without its range.
+At first the repeat kept the range and left out the mark, and so could get a range of a cut body.
 `no-store` is not enough: a proxy can cut a range from one that it does not store.
 
 Early data leaves before the peer has named itself, so a ticket remembers whether its server did. Our first version asked the connection, which knows nothing yet, and would
@@ -67,5 +68,5 @@ HAProxy 2.6, nginx 1.22 and Caddy 2.6 each got ten kinds of response, with compr
 
 ## What is left
 
-- Phones and edges up to 0.4.0, and other clients, know no mark. Nor has the repeat of a range that a proxy cut.
+- Phones and edges up to 0.4.0, and other clients, know no mark.
 - A proxy that recodes in spite of both `no-transform` and a named coding would drop a length. None of those three does.

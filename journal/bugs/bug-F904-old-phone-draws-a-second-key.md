@@ -12,3 +12,7 @@ The outside test of double runs showed it, with two regions. This is fixed only 
 
 **Left.** They still take a proxy's 502 for a result, and repeat a write with no key. One that goes on from a proxy to an edge's own HTTP/3 still
 reads slots in its settings. [True outcomes](../true-outcomes.md) says why.
+
+**Why no edge can fix the rest.** The edge gets one write, runs it and answers. In one run the proxy passes that on, and in another it loses it and gives the phone a 502 or a reset.
+The edge sees the same in both, and in the second none of its bytes reach the phone. A repeat with no key is the same bytes as a second write that the app meant.
+That leaves refusing beforehand, which we built. It stopped all six healthy payments, and a write with no key still ran twice.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, IF_RANGE, RANGE};
 use http::request::Parts;
 use http::{Request, StatusCode};
 use http_body_util::BodyExt;
@@ -134,4 +134,11 @@ pub(super) fn asking_for_end_mark(head: &Parts) -> Arc<Parts> {
     let mut head = head.clone();
     end_mark::ask(&mut head.headers);
     Arc::new(head)
+}
+
+/// Only all of a response with no length can show that it was not cut, and that answers any range (RFC 9110 section 14.2).
+pub(super) fn without_range(head: &Parts) -> Parts {
+    let mut head = head.clone();
+    semantics::remove_in_order(&mut head.headers, |name| name == RANGE || name == IF_RANGE);
+    head
 }

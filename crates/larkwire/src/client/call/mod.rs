@@ -488,7 +488,8 @@ impl Call {
             if wants_end_mark && may_ask_again && end_mark::is_range_of_coded_bytes(&response) {
                 drop(response);
                 timeouts.head = deadline.saturating_duration_since(Instant::now());
-                response = Box::pin(own_link.send(&head, profile, Body::empty(), timeouts)).await?;
+                let whole = ends::without_range(&sent_head);
+                response = Box::pin(own_link.send(&whole, profile, Body::empty(), timeouts)).await?;
             }
             if marks_upload && response.status() == StatusCode::BAD_REQUEST {
                 // The proxy may now lead to an earlier edge.
