@@ -33,7 +33,9 @@ Only the chosen ones were built. The others were weighed by reading.
 
 Holding one would hang a route's stream, whose writer waits for answers, and would not cover a long one. So it gets the coding, in a form that fails safe: every released
 edge refuses an unknown `larkwire-query` before it calls a backend. That refusal alone would fail every such upload at an earlier edge, so the client also asks first, once
-for each connection. The refusal is left for a proxy that mixes releases. At first only an app that named its edges asked, to spare plain servers the OPTIONS. That left the others' uploads unmarked.
+for each connection. The refusal is left for a proxy that mixes releases.
+
+**We built that, and took it out.** It failed safe at edges only: a server to which the proxy sent the upload past the edge stored the coded bytes (F1330).
 
 ## Ranges and early data (F1201)
 
@@ -68,5 +70,6 @@ HAProxy 2.6, nginx 1.22 and Caddy 2.6 each got ten kinds of response, with compr
 
 ## What is left
 
+- An upload that is no payment has no proof of its end.
 - Phones and edges up to 0.4.0, and other clients, know no mark.
 - A proxy that recodes in spite of both `no-transform` and a named coding would drop a length. None of those three does.

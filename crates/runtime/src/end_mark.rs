@@ -1,4 +1,4 @@
-//! A content coding by which a body with no length shows its own end.
+//! A content coding by which a response with no length shows its own end.
 //!
 //! Some HTTP proxies turn a broken body into one that ends cleanly, and many drop trailers, so the mark is in the content.
 //! Each piece follows its length, in four bytes, and a length of 0 is the mark. As it is a coding, proxies do not compress
@@ -13,7 +13,6 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
-use crate::payment::QUERY;
 use crate::whole_writes::FLAG;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -31,15 +30,8 @@ pub const CODINGS: HeaderName = HeaderName::from_static("larkwire-codings");
 /// Request header: this client may be behind a proxy, and reads the coding of the same name.
 pub const WANTED: HeaderName = HeaderName::from_static(NAME);
 
-/// On the answer to the question for a stamp: this edge reads [marked uploads](add_to_upload).
-pub const READS_UPLOADS: HeaderName = HeaderName::from_static(NAME);
-
 /// On a 206: its range was cut before the coding was applied.
 const CODED_LAST: HeaderName = HeaderName::from_static(NAME);
-
-/// As a request's [`QUERY`], it says that the body has the coding. Edges up to 0.4.0 refuse a query that they do not
-/// know. They would ignore a new header, and give their backends the coded bytes.
-const MARKED: HeaderValue = HeaderValue::from_static("marked");
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -56,22 +48,6 @@ pub fn is_range_of_coded_bytes<B>(response: &Response<B>) -> bool {
     response.status() == StatusCode::PARTIAL_CONTENT
         && !headers.contains_key(CODED_LAST)
         && headers.get_all(CONTENT_ENCODING).iter().flat_map(items).any(is_ours)
-}
-
-/// Applies the coding to a request's body.
-pub fn add_to_upload(request: &mut HeaderMap, body: Body) -> Body {
-    request.insert(QUERY, MARKED);
-    marked(body)
-}
-
-/// Undoes [`add_to_upload`], if it was done. The body then fails if it ends before its mark.
-pub fn require_of_upload(request: &mut HeaderMap, body: Body) -> Body {
-    if request.get(QUERY) != Some(&MARKED) {
-        return body;
-    }
-    // A proxy that holds a body gives the length of its coded bytes.
-    semantics::remove_in_order(request, |name| name == QUERY || name == CONTENT_LENGTH);
-    checked(body)
 }
 
 /// Applies the coding, unless `response` shows its end by gRPC's status, or by a length, which proxies are made to keep.

@@ -34,7 +34,6 @@ pub(super) struct Visit {
     pub(super) relay: Relay,
     /// Its phone may be behind a proxy, and has not said that it is [wary](larkwire::relays::WARY) of one.
     pub(super) is_credulous: bool,
-    pub(super) wants_end_mark: bool,
     pub(super) marking: Marking,
 }
 
@@ -71,7 +70,6 @@ impl Visit {
             shelf,
             relay: Relay::Irrelevant,
             is_credulous: false,
-            wants_end_mark: false,
             marking: Marking::Unasked,
         }
     }

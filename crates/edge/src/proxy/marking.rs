@@ -36,8 +36,8 @@ impl Offers {
 }
 
 impl Marking {
-    pub(super) fn of(request: &Parts, is_asked: bool) -> Self {
-        if is_asked {
+    pub(super) fn of(request: &Parts) -> Self {
+        if values(request, &end_mark::WANTED).next().is_some() {
             let offer = |name| {
                 let lines = values(request, &name).flat_map(HeaderValue::from_bytes);
                 lines.map(|line| (ACCEPT_ENCODING, line)).collect()

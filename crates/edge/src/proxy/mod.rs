@@ -28,11 +28,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
+use http::{Method, Request, Response, StatusCode};
+use larkwire::Body;
 use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
-use larkwire::whole_writes::FLAG;
-use larkwire::{Body, end_mark};
 use parking_lot::Mutex;
 
 use self::finish::{Relay, Turn, Visit};
@@ -116,12 +115,14 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
-        visit.wants_end_mark = route::values(&parts, &end_mark::WANTED).next().is_some();
-        visit.marking = marking::Marking::of(&parts, visit.wants_end_mark);
+        visit.marking = marking::Marking::of(&parts);
         visit.is_credulous =
             parts.extensions.get::<Hearsay>().is_some() && route::values(&parts, &WARY).next().is_none();
         let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {
-            visit.relay = Relay::Vouched;
+            // A proxy fetches its error page with a read, and gives that answer to a write which may have run.
+            if !matches!(parts.method, Method::GET | Method::HEAD) {
+                visit.relay = Relay::Vouched;
+            }
             None
         } else {
             parts.extensions.remove().map(|hearsay| match hearsay {
@@ -130,7 +131,6 @@ impl Proxy {
             })
         };
         drop(live);
-        let body = end_mark::require_of_upload(&mut parts.headers, body);
         let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
@@ -146,14 +146,7 @@ impl Proxy {
         }
         match job {
             Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
-            Ok(Job::Stamp) => {
-                let knows_marks = visit.wants_end_mark;
-                let Ok(mut response) = worker.finish(visit, worker.stamp());
-                if knows_marks {
-                    response.headers_mut().insert(end_mark::READS_UPLOADS, FLAG);
-                }
-                Box::pin(ready(Ok(response)))
-            }
+            Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
             Ok(Job::Padding) => Box::pin(ready(worker.finish(visit, Ok(padding())))),
             Ok(Job::Directory(question)) => {
                 Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))

@@ -45,8 +45,6 @@ pub(super) struct Inner {
     pub(super) connected_at: Instant,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
-    /// Whether an edge behind the server reads an upload's end mark, once it has been asked.
-    pub(super) reads_end_marks: Mutex<Option<bool>>,
     edition: Option<Edition>,
     wire: Wire,
     overload: Overload,
@@ -129,7 +127,6 @@ impl Link {
             target,
             connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
-            reads_end_marks: Mutex::default(),
             wire,
             overload: Overload::default(),
             retired: CancellationToken::new(),

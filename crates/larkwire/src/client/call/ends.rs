@@ -5,18 +5,14 @@ use std::time::Duration;
 
 use http::header::{CONTENT_LENGTH, IF_RANGE, RANGE};
 use http::request::Parts;
-use http::{Request, StatusCode};
 use http_body_util::BodyExt;
 use tokio::time::Instant;
 
 use super::Call;
-use super::strangers::is_a_gateways;
 use crate::client::link::Link;
-use crate::client::payments;
-use crate::client::retry::{Failure, Remedy, left_behind, retry_after};
+use crate::client::retry::{Failure, Remedy};
 use crate::deadline::{Deadline, after};
-use crate::payment::{Handle, QUERY, Query, VERDICT};
-use crate::whole_writes::FLAG;
+use crate::payment::Handle;
 use crate::{Body, Error, ErrorKind, Outcome, end_mark, semantics};
 
 /// How much of a payment is held to learn its length, unless its `ReplayLimit` is higher.
@@ -35,57 +31,6 @@ impl Call {
             && !self.body.has_length()
             && !self.head.headers.contains_key(CONTENT_LENGTH)
             && !link.peer_is_larkwire()
-    }
-
-    /// Whether the upload needs an end mark, and an edge is there to read it. Any server may be a proxy before one.
-    pub(super) async fn marks_upload(&mut self, link: &Link) -> Result<bool, Failure> {
-        if !self.may_be_ended_by_proxy(link)
-            || self.route.context.may_name_plain_servers && !link.has_ledger()
-            || self.head.headers.contains_key(QUERY)
-        {
-            return Ok(false);
-        }
-        if let Some(known) = *link.reads_end_marks.lock() {
-            return Ok(known);
-        }
-        tokio::select! {
-            biased;
-            answer = self.ask_about_marks(link) => answer,
-            () = link.abandoned() => Err(Failure::on(link, left_behind().with_outcome(Outcome::NotProcessed))),
-        }
-    }
-
-    /// Edges of every release answer the question for a stamp themselves. Whether they have a stamp does not matter here.
-    async fn ask_about_marks(&mut self, link: &Link) -> Result<bool, Failure> {
-        let (mut head, body) = Request::new(Body::empty()).into_parts();
-        head.method = Query::METHOD;
-        head.uri = self.head.uri.clone();
-        head.headers.insert(QUERY, Query::Stamp.into());
-        head.headers.insert(end_mark::WANTED, FLAG);
-        payments::say_wary(link, &mut head.headers);
-        let profile = semantics::profile(&head.method, &head.headers);
-        let answer = link.send(&head, profile, body, self.remaining()).await;
-        let expects_an_edge = self.is_for_an_edge() || link.has_ledger();
-        // Some plain servers fail any OPTIONS, with a reset or a 500.
-        let answer = match answer {
-            Ok(answer) => answer,
-            Err(error) if error.kind() == ErrorKind::Reset && !expects_an_edge => return Ok(false),
-            Err(error) => return Err(Failure::on(link, error.with_outcome(Outcome::NotProcessed))),
-        };
-        let status = answer.status();
-        let has_failed = status == StatusCode::INTERNAL_SERVER_ERROR;
-        if has_failed && !expects_an_edge {
-            return Ok(false);
-        }
-        if (has_failed || is_a_gateways(status)) && !answer.headers().contains_key(VERDICT) {
-            let cause = format!("a proxy answered {status} in the edge's place, so the upload was not sent");
-            let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause).with_status(status);
-            return Err(Failure { error, remedy: Remedy::BackOff(retry_after(answer.headers())) });
-        }
-        let reads_marks = answer.headers().contains_key(end_mark::READS_UPLOADS);
-        payments::hear_stamp(link, &answer);
-        *link.reads_end_marks.lock() = Some(reads_marks);
-        Ok(reads_marks)
     }
 
     /// Reads a payment's body to its end before a proxy gets any, since some pass a cancellation on as the end.

@@ -432,7 +432,6 @@ impl Call {
             Box::pin(self.account_for_strangers(link)).await?;
             Box::pin(self.give_a_payment_its_length(link)).await?;
         }
-        let marks_upload = !self.body.has_length() && Box::pin(self.marks_upload(link)).await?;
         let mut body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
                 Outcome::NotProcessed,
@@ -446,9 +445,6 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
-        if marks_upload {
-            body = end_mark::add_to_upload(&mut Arc::make_mut(&mut head).headers, body);
-        }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
@@ -490,10 +486,6 @@ impl Call {
                 timeouts.head = deadline.saturating_duration_since(Instant::now());
                 let whole = ends::without_range(&sent_head);
                 response = Box::pin(own_link.send(&whole, profile, Body::empty(), timeouts)).await?;
-            }
-            if marks_upload && response.status() == StatusCode::BAD_REQUEST {
-                // The proxy may now lead to an earlier edge.
-                *own_link.reads_end_marks.lock() = None;
             }
             untimed::lift_limit(&mut response);
             if wants_end_mark { end_mark::require(response) } else { Ok(response) }
