@@ -113,7 +113,7 @@ pub(super) fn hear(link: &Link, answer: &Response<Body>) {
 }
 
 /// Notes an answer to the question for a stamp, if it has one.
-pub(super) fn hear_stamp(link: &Link, answer: &Response<Body>) -> Option<Stamp> {
+fn hear_stamp(link: &Link, answer: &Response<Body>) -> Option<Stamp> {
     if answer.status() != StatusCode::NO_CONTENT {
         return None;
     }

@@ -13,7 +13,7 @@ use crate::client::link::Link;
 use crate::client::retry::{Failure, Remedy};
 use crate::deadline::{Deadline, after};
 use crate::payment::Handle;
-use crate::{Body, Error, ErrorKind, Outcome, end_mark, semantics};
+use crate::{Error, ErrorKind, Outcome, end_mark, semantics};
 
 /// How much of a payment is held to learn its length, unless its `ReplayLimit` is higher.
 const MAX_HELD_BYTES: usize = 16 << 20;

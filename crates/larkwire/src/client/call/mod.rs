@@ -432,7 +432,7 @@ impl Call {
             Box::pin(self.account_for_strangers(link)).await?;
             Box::pin(self.give_a_payment_its_length(link)).await?;
         }
-        let mut body = self.body.replay().ok_or_else(|| Failure {
+        let body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
                 Outcome::NotProcessed,
                 ErrorKind::TooLarge,
