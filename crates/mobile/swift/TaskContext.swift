@@ -26,7 +26,24 @@ extension URLSessionTask {
     }
 
     var isOver: Bool { [.canceling, .completed].contains(state) }
+
+    /// Whether the system would ask a delegate if the server is to be trusted.
+    var hasTrustDelegate: Bool {
+        var delegates: [URLSessionDelegate?] = [owningSession?.delegate]
+        if #available(iOS 15, macOS 12, tvOS 15, watchOS 8, *) { delegates.append(delegate) }
+        #if canImport(FoundationNetworking)
+        return delegates.contains { $0 is AskedAboutTrust }
+        #else
+        let methods = ["URLSession:didReceiveChallenge:completionHandler:", "URLSession:task:didReceiveChallenge:completionHandler:"]
+        return delegates.contains { one in methods.contains { one?.responds(to: NSSelectorFromString($0)) == true } }
+        #endif
+    }
 }
+
+#if canImport(FoundationNetworking)
+/// Linux's Foundation asks no delegate about trust. With this, a test's delegate stands for one that Apple's would ask.
+protocol AskedAboutTrust {}
+#endif
 
 extension URLRequest {
     /// Whether its `timeoutInterval` holds over its session's.

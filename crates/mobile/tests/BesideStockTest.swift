@@ -171,15 +171,22 @@ func testBesideStock() async throws {
         ]
         return same(endings, ["200 ", "200 ", "200 "])
     }
-    try await test("known bug F1154, expected to show: a redirect sends a cookie that was replaced before `resume`") { client, _ in
-        let scoped = session(client) { $0.httpCookieStorage!.setCookie(cookie("session", "old")) }
-        let (ends, end) = AsyncStream<String>.makeStream()
-        let task = scoped.dataTask(with: direct(get("/go/on?_header_cookie"))) { body, _, _ in
-            end.yield(String(decoding: body ?? Data(), as: UTF8.self))
+    try await both("a redirect has the cookie that replaced its task's before `resume`", give: ["session=new", "session=old"]) { configuration, _, _ in
+        var sent: [String] = []
+        // Neither takes a cookie off a task because the storage has only dropped it.
+        for isReplaced in [true, false] {
+            let settings = configuration()
+            let storage = settings.httpCookieStorage!
+            storage.setCookie(cookie("session", "old"))
+            let (ends, end) = AsyncStream<String>.makeStream()
+            let task = session(settings).dataTask(with: direct(get("/go/on?_header_cookie"))) { body, _, _ in
+                end.yield(String(decoding: body ?? Data(), as: UTF8.self))
+            }
+            if isReplaced { storage.setCookie(cookie("session", "new")) } else { storage.deleteCookie(cookie("session", "old")) }
+            task.resume()
+            sent.append(await ends.first { _ in true } ?? "")
         }
-        scoped.configuration.httpCookieStorage!.setCookie(cookie("session", "new"))
-        task.resume()
-        return await same(ends.first { _ in true }, "session=old")
+        return sent
     }
     try await both("a delegate is asked on its queue, and given its session", give: ["200 ", "true", "true"]) { configuration, _, name in
         let delegate = Gatherer()

@@ -45,6 +45,11 @@ suspend fun endingsThroughOkHttp() {
         }
         assertEquals(2, count(name))
     }
+    test("known bug F1385, expected to show: an interceptor's retry turns a write's 500 into an unknown outcome") { name ->
+        assertEquals("500 failed", plain(again { it }).fetch(post("/open/fail/plain-$name")))
+        assertEquals(500, statusInDoubt { ours(settings = again { it }).fetch(post("/open/fail/$name")) })
+        assertEquals(1, count(name))
+    }
     test("a 408 or 503 that OkHttp would retry reaches the app as it came, whoever has sent the write") { name ->
         for (settings in listOf({}, onlyHttp1)) for ((action, expected) in listOf("pay-and-time-out" to "408 null", "pay-and-stall" to "503 0")) {
             val response = ours(settings = settings).newCall(post("/open/$action/$name").build()).execute()
@@ -144,6 +149,14 @@ suspend fun endingsThroughOkHttp() {
         assertEquals("200 paid 12.50", behind(tracing).fetch(post("/open/pay/$name").marked(Kind.REPEATABLE)))
         assertEquals(1, count(name))
     }
+    test("and may then be moved by a later interceptor or a 307") { name ->
+        val tracing = rewriting { it.newBuilder().header("traceparent", "7").build() }
+        val signing = rewriting { it.newBuilder().url("${it.url()}?key=1").build() }
+        val http = behind(tracing).newBuilder().addInterceptor(signing).build()
+        assertEquals("200 paid 12.50", http.fetch(post("/open/pay/$name").marked(Kind.REPEATABLE)))
+        // OkHttp 3 follows no POST's 307.
+        if (!isOkHttp3) assertEquals("200 paid 12.50", behind(tracing).fetch(post("/open/moved/$name").marked(Kind.REPEATABLE)))
+    }
     val untrusted = ours(LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))))
     test("no call that such an interceptor makes denies a payment that has yet to reach Larkwire") { name ->
         val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
@@ -157,5 +170,18 @@ suspend fun endingsThroughOkHttp() {
         }
         val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
         assertIs<RequestException.NotProcessed>(outcomeOf { behind(onAnotherThread).fetch(resumed) })
+    }
+    test("known bug F999, expected to show: so does one that failed before the payment's call began") { name ->
+        val token = runCatching { untrusted.newCall(post("/open/token/valid").build()).execute() }
+        val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
+        assertIs<RequestException.NotProcessed>(outcomeOf { behind(Interceptor { token.getOrThrow() }).fetch(resumed) })
+    }
+    test("a write is not processed although another client's call waits in an interceptor") { name ->
+        val waiting = Interceptor { chain ->
+            val outcome = CompletableFuture.supplyAsync { outcomeOf { untrusted.fetch(post("/open/pay/$name")) } }
+            assertIs<RequestException.NotProcessed>(outcome.get())
+            chain.proceed(chain.request())
+        }
+        assertEquals("200 0", plain { addInterceptor(waiting) }.fetch(get("/count/$name")))
     }
 }

@@ -94,6 +94,15 @@ suspend fun installationInOkHttp() {
             }
         }
     }
+    test("it has the scope that an edge's would, and so replaces that") { larkwire.assertFallbackCookiesKeepTheirScope() }
+    test("the fallback host's redirect to the app's own host is followed at the fallback host, with the token") {
+        cutOff { phone, _ ->
+            val read = request("/go/on?https:__api.test_header_authorization").header("Authorization", "fresh")
+            assertEquals("200 fresh", installed(phone) { callTimeout(20, TimeUnit.SECONDS) }.fetch(read))
+            val unfollowed = installed(phone) { followRedirects(false) }.newCall(read.build()).execute()
+            assertEquals("$URL/header/authorization", unfollowed.use { it.header("Location") })
+        }
+    }
     test("nothing with a key or a handle goes there") { name ->
         val handle = client.prepare(larkwire.Request("$URL/pay/$name", "POST"))
         cutOff { phone, _ ->

@@ -49,9 +49,17 @@ func testSources() async throws {
         return true
     }
     try await test("a payment whose file cannot be opened is not processed") { client, name in
-        let headers = ["Content-Length": "5", "Idempotency-Key": name]
-        let payment = post("/pay/\(name)", headers, stream: InputStream(fileAtPath: "/no/such/file"))
-        return await same(session(client).ending(payment), "not processed: invalidRequest")
+        for length in ["5", "9000000", nil] {
+            var payment = post("/pay/\(name)", ["Idempotency-Key": name], stream: InputStream(fileAtPath: "/no/such/file"))
+            payment.setValue(length, forHTTPHeaderField: "Content-Length")
+            guard await same(session(client).ending(payment), "not processed: invalidRequest") else { return false }
+        }
+        return true
+    }
+    try await test("known bug F1155, expected to show: with a fresh handle it ends as unknown") { client, name in
+        let headers = try await payment(client, "/pay/\(name)").allHTTPHeaderFields!
+        let request = post("/pay/\(name)", headers, stream: InputStream(fileAtPath: "/no/such/file"))
+        return await same(session(client).ending(request), "unknown, with a handle")
     }
     try await test("a body follows a redirect that came before its end") { client, name in
         let (path, writer) = pipe(name)

@@ -84,6 +84,8 @@ private final class Delegate: NSObject, URLSessionDataDelegate, @unchecked Senda
     func next() async -> String? { await news.first { _ in true } }
 }
 
+private final class PinningDelegate: NSObject, URLSessionTaskDelegate, AskedAboutTrust, @unchecked Sendable {}
+
 /// A stream that the test feeds. An empty piece ends it.
 private final class Tap: InputStream {
     let pieces = Locked<[[UInt8]]>([])
@@ -131,6 +133,15 @@ func testUrlSession() async throws {
         let endings = await [pinned.ending(get("/bytes/1")), plain.ending(post("/pay/\(name)", ["Idempotency-Key": name]))]
         let carriers = await [carrier(of: plain), carrier(of: session(client))]
         return same(carriers, ["system", "larkwire"]) && same(endings, Array(repeating: "not processed: invalidRequest", count: 2))
+    }
+    try await test("a delegate that decides on trust is passed over only for a client with pins") { client, name in
+        var config = client.config()
+        config.pins = [environment["PIN"]!]
+        let plain = session(client, delegate: PinningDelegate())
+        let pinned = session(try Client(config: config), delegate: PinningDelegate())
+        let carriers = await [carrier(of: plain), carrier(of: pinned)]
+        let ending = await plain.ending(post("/pay/\(name)", ["Idempotency-Key": name]))
+        return same(carriers, ["system", "larkwire"]) && same(ending, "not processed: invalidRequest")
     }
     try await test("a cookie follows a redirect, and stays in its own session") { client, name in
         let rider = session(client)
@@ -204,7 +215,7 @@ func testUrlSession() async throws {
         for stream in [large, InputStream(data: Data()), large, begun, InputStream(fileAtPath: "/no/such/file")!] {
             endings.append(await session.ending(post("/open/\(stream === large ? "upload" : "pay")/\(name)", stream: stream)))
         }
-        return same(endings, ["200 20000000", "200 paid ", "unknown", "unknown", "unknown"])
+        return same(endings, ["200 20000000", "200 paid "] + Array(repeating: "not processed: invalidRequest", count: 3))
     }
     try await test("an upload task is never sent without its body") { client, name in
         do {
