@@ -4,8 +4,10 @@ The outside test of the bindings' fixes found it. Nothing had reached the backen
 
 **Cause.** The call started before its stream was opened.
 
-**Fix.** A stream with a stated length of up to 8 MiB is opened first. Any other stream, a failure in a read, and a request with a handle still end as unknown.
+**Fix.** The stream is opened first, whatever its length.
+
+**Left.** A declared stream, a failure in a read, and a request with a handle still end as unknown. A `URLRequest` holds its handle as text, which does not say whether it has been used.
 
 **Cost.** None.
 
-**Test.** `SourcesTest.swift`: "a payment whose file cannot be opened is not processed".
+**Test.** `SourcesTest.swift`: "a payment whose file cannot be opened is not processed", and "known bug F1155" for what is left.

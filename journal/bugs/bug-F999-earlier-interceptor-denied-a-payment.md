@@ -17,6 +17,16 @@ arguments and stacks from both, so it cannot keep `NotProcessed` from the first 
 - Making the app ask for the outcome with its `Call`, so that another call's failure reads as unknown. That would work, but only once `LarkwireException.outcome` is gone,
   and Retrofit's suspending methods give the app no `Call`. This is the one to try at a change of the interface.
 
+**Built, and failed.** `Unguarded.isInsideOne` was made to search every thread's stack for a call whose first interceptor is not Larkwire's. OkHttp 3, 4 and 5 gave the same results:
+
+| Test | Result |
+| --- | --- |
+| The inner call runs on another thread | Right: unknown |
+| The interceptor throws a failure that it kept from before the payment's call, as a shared token refresh does | Still wrong. No stack or dispatcher can show a call that has not begun |
+| An app has the right order, and another library's call waits in an interceptor of its own | Newly broken: a write that never left ends as unknown |
+
+So it left the bug, and harmed apps that follow the manual. The second row rules out any search at the time of the failure.
+
 **Cost.** A call from inside any interceptor of a client without Larkwire fails as unknown too.
 
 **Test.** `OkHttpEndingsTest.kt`: "a payment is refused unless Larkwire's interceptor is first", "no call that such an interceptor makes denies a payment", and "known bug F999" for what is left.

@@ -41,7 +41,8 @@ final class Exchange {
                 let own = ownCookies
                 let source = source()
                 // Once the call has started, a failure can no longer say that nothing left.
-                if let source, source.isKept { try await timed(source, source.open) }
+                // A declared stream's writer may wait for the response, and a pipe opens only once it has a writer.
+                if let source, !request.isStream { try await timed(source, source.open) }
                 let call = try start()
                 onCall(call)
                 let next = try await whileUploading(source, to: call) { try await answer(call, source, own, &failures) }
@@ -81,7 +82,10 @@ final class Exchange {
     /// The cookies that the app has put on the request. Linux's Foundation, and a redirect, put the storage's there too.
     private var ownCookies: [String] {
         let stored = storedCookies(for: request.url)
-        return cookiePairs(request.value(forHTTPHeaderField: "Cookie")).filter { !stored.contains($0) }
+        let pairs = cookiePairs(request.value(forHTTPHeaderField: "Cookie"))
+        if isAppleFoundation { return pairs.filter { !stored.contains($0) } }
+        // Linux's does so when the task is made, and the storage may have a newer value by now.
+        return pairs.filter { !stored.map(cookieName).contains(cookieName($0)) }
     }
 
     private func start() throws -> Call {

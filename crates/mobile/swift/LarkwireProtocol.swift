@@ -45,6 +45,7 @@ public class LarkwireProtocol: URLProtocol {
     /// Has sessions that are made from `configuration` send their `https` requests for `hosts` through `client`.
     ///
     /// It keeps `client` for as long as the app runs, so call it once for each kind of session.
+    /// If a delegate takes challenges, and so may check pins, `client` needs `Config.pins` to carry its requests.
     public static func install(_ configuration: URLSessionConfiguration, client: Client, hosts: [String]) {
         let installation = Installation(client: client, hosts: Set(hosts.map { $0.lowercased() }))
         // `canInit` is not told the session. So each installation is a class, or sessions would share clients.
@@ -118,6 +119,9 @@ public class LarkwireProtocol: URLProtocol {
         }
         if session.configuration.limitsNetworks(request) {
             throw refusal("Larkwire cannot keep a request off cellular, expensive or constrained networks: allow them all")
+        }
+        if task.hasTrustDelegate && !hasPins {
+            throw refusal("Larkwire cannot ask a delegate whether to trust a server: set Config.pins, or use a delegate that takes no challenges")
         }
         return session
     }

@@ -1,6 +1,7 @@
 package larkwire;
 
 import java.io.IOException;
+import java.util.regex.Matcher;
 import okhttp3.Cookie;
 import okhttp3.HttpUrl;
 
@@ -61,8 +62,7 @@ final class Fallback {
     okhttp3.Response toKeep(okhttp3.Response response) {
         okhttp3.Headers.Builder kept = response.headers().newBuilder().removeAll("Set-Cookie");
         for (String cookie : response.headers("Set-Cookie")) {
-            boolean isOnlyForThisHost = Cookie.parse(origin, cookie) != null && Cookie.parse(own, cookie) == null;
-            kept.addUnsafeNonAscii("Set-Cookie", isOnlyForThisHost ? cookie.replaceAll("(?i);\\s*domain\\s*=[^;]*", "") : cookie);
+            kept.addUnsafeNonAscii("Set-Cookie", forOwnHost(cookie));
         }
         // Its Location may depend on the host that was asked, and would outlive the outage.
         if (response.isRedirect()) {
@@ -71,12 +71,45 @@ final class Fallback {
         return response.newBuilder().headers(kept.build()).build();
     }
 
-    /** A redirect from the cache may name the app's own host, where its follow-up would wait for an edge. */
+    /**
+     * Moves a Domain that covers only this host to the app's own host, or to its parent of the same degree. A jar replaces
+     * only a cookie of the same scope, so it must be the one that the server would have set through an edge.
+     */
+    private String forOwnHost(String cookie) {
+        Cookie parsed = Cookie.parse(origin, cookie);
+        if (parsed == null || Cookie.parse(own, cookie) != null) {
+            return cookie;
+        }
+        String domain = own.host();
+        for (int degree = labels(origin.host()) - labels(parsed.domain()); degree > 0; degree--) {
+            String parent = domain.substring(domain.indexOf('.') + 1);
+            // A public suffix takes no cookie.
+            if (Cookie.parse(own, withDomain(cookie, parent)) == null) {
+                break;
+            }
+            domain = parent;
+        }
+        return withDomain(cookie, domain);
+    }
+
+    private static int labels(String host) {
+        return host.split("\\.").length;
+    }
+
+    private static String withDomain(String cookie, String domain) {
+        return cookie.replaceAll("(?i);\\s*domain\\s*=[^;]*", Matcher.quoteReplacement("; Domain=" + domain));
+    }
+
+    /** A redirect may name the app's own host, where its follow-up would wait for an edge. */
     okhttp3.Response toFollow(okhttp3.Response response) {
-        String location = response.isRedirect() && response.cacheResponse() != null ? response.header("Location") : null;
-        boolean isReplaced = response.networkResponse() != null && response.networkResponse().code() != 304;
-        HttpUrl target = location == null || isReplaced ? null : response.request().url().resolve(location);
+        String location = response.isRedirect() ? response.header("Location") : null;
+        HttpUrl target = location == null ? null : response.request().url().resolve(location);
         if (target == null || !standsInFor(target)) {
+            return response;
+        }
+        // This host has sent the very request back to the app's own, and would do so again.
+        boolean hasSameMethod = !new Marks(response.request()).isWrite || Writes.keepsMethod(response.code());
+        if (hasSameMethod && at(origin, target).equals(response.request().url())) {
             return response;
         }
         return response.newBuilder().header("Location", at(origin, target).toString()).build();

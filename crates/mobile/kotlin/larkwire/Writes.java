@@ -58,6 +58,8 @@ final class Writes {
     private int refusals;
     /** An interceptor before Larkwire's has replaced a request, and may have dropped its handle. */
     private boolean wasReplacedUnseen;
+    /** It has passed on a write with another method or URL than the app's. */
+    private boolean wasMovedUnseen;
     /** An interceptor has shown a handle that an earlier call may have paid with. */
     private boolean hasSeenUsedHandle;
     /** A duplex body has had its turn. Nothing keeps what it wrote, so a second could send only the rest. */
@@ -250,6 +252,8 @@ final class Writes {
             throw refusal(request, "its call is a payment, and an interceptor stands before Larkwire's" + Unguarded.ADVICE);
         }
         wasReplacedUnseen |= request != own;
+        boolean hasOwnTarget = request.method().equals(own.method()) && request.url().equals(own.url());
+        wasMovedUnseen |= !hasOwnTarget && new Marks(request).isWrite;
     }
 
     /** Refuses marks that are not the app's to act on. It sees a request at each stage, since a later one may drop them. */
@@ -276,7 +280,9 @@ final class Writes {
         if (!marks.isWrite) {
             return new Attempt(null, false, null, null);
         }
-        boolean isAppsRepeatable = declared.isRepeatable() && marks.isRepeatable() && write.hasTargetOf(own);
+        // Redirects and later interceptors are watched, so they may move it.
+        boolean isApps = !wasMovedUnseen || write.hasTargetOf(own);
+        boolean isAppsRepeatable = isApps && declared.isRepeatable() && marks.isRepeatable();
         if (wasReplacedUnseen && isOurs && !isAppsRepeatable) {
             throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + Unguarded.ADVICE);
         }
