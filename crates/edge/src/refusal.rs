@@ -78,7 +78,7 @@ refusals! {
 
     BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
-    GATEWAY_FAILED: Unknown, 502, "gateway_failed", "A proxy before the backend may have answered in its place, with 502, 503 or 504. The payment may have run.";
+    GATEWAY_FAILED: Unknown, 502, "gateway_failed", "A proxy before the backend may have answered in its place, as with 502, 503 or 504. The payment may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UPLOAD_FAILED: Unknown, 502, "upload_failed", "The request body broke off, or passed the route's max_body. The backend has its start, so the request may have run.";
     BODY_UNREAD: Unknown, 504, "body_unread", "The backend answered, but neither read nor declined the rest of the request body. The request may have run.";

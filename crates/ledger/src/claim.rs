@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -40,6 +41,8 @@ pub struct Claim {
     taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
     drafted: Moment,
+    /// A [`Tenure`] has let the request leave.
+    may_have_left: Arc<AtomicBool>,
 }
 
 /// Tells whether a claim still stands, at the last moment before its request leaves.
@@ -48,6 +51,7 @@ pub struct Tenure {
     id: KeyId,
     token: Token,
     confirmed: Moment,
+    may_have_left: Arc<AtomicBool>,
 }
 
 /// By two clocks, since one stands still while its machine is suspended, and the other can be set back.
@@ -110,7 +114,13 @@ impl Claim {
 
     /// For whoever sends the request.
     pub fn tenure(&self) -> Tenure {
-        Tenure { driver: self.driver.clone(), id: self.id, token: self.token, confirmed: self.drafted }
+        Tenure {
+            driver: self.driver.clone(),
+            id: self.id,
+            token: self.token,
+            confirmed: self.drafted,
+            may_have_left: self.may_have_left.clone(),
+        }
     }
 
     /// Whether [`complete`](Self::complete) would keep `response` for retries.
@@ -128,6 +138,11 @@ impl Claim {
     /// A claim that was taken over goes back into doubt instead, since an earlier attempt may have run.
     pub async fn release(mut self) -> Result<(), Error> {
         self.on_drop = None;
+        if self.may_have_left.load(Ordering::SeqCst) {
+            // The backend may have recorded this attempt's failure, which must not pass for a later one's.
+            let note = Settled { record: record::write(&()), at: 0, is_kept: false, is_old: false };
+            self.driver.send(Op::Key(self.id.of_refusal(), KeyOp::Put(note)));
+        }
         self.driver.submit(Op::Key(self.id, self.undo()), IfLate::Persist).await.map(drop)
     }
 
@@ -152,6 +167,7 @@ impl Tenure {
     /// Whether the request may leave now. A claim that has grown old is read again, since an operator may have taken this
     /// process for dead.
     pub async fn holds(&mut self) -> bool {
+        self.may_have_left.store(true, Ordering::SeqCst);
         for _ in 0..READINGS {
             if self.confirmed.is_recent() {
                 break;
@@ -261,6 +277,7 @@ impl Bid<'_> {
             taken_over,
             on_drop: None,
             drafted: Moment::now(),
+            may_have_left: Arc::default(),
         };
         claim.on_drop = Some(claim.undo());
         (Draft(claim), record)

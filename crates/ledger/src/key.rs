@@ -187,6 +187,12 @@ impl KeyId {
         self
     }
 
+    /// The same for a note that an edge has forwarded the key and then released it.
+    pub(crate) fn of_refusal(mut self) -> Self {
+        self.0[7] ^= 4;
+        self
+    }
+
     /// The address in `range` that ends as this one does. `range` is of one first half.
     pub(crate) fn moved_to(mut self, range: &RangeInclusive<Self>) -> Self {
         self.0[..8].copy_from_slice(&range.start().0[..8]);

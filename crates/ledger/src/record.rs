@@ -105,6 +105,15 @@ pub(crate) struct Freeing {
     pub(crate) ledger: u64,
 }
 
+/// That note in whole. Edges read only its start.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FreeingOf {
+    pub(crate) freeing: Freeing,
+    /// The claim that was to be freed. It still stands if the command was cut off.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) claim: Option<Token>,
+}
+
 pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {

@@ -1,5 +1,7 @@
 //! What a row, or the lack of one, means to an attempt. These functions do no I/O, and are the same for every store.
 
+use bytes::Bytes;
+
 use crate::claim::Doubt;
 use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
@@ -7,7 +9,7 @@ use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::safeguard::Safeguard;
 use crate::seal::{Caller, Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{ClaimRow, Row};
-use crate::{Attempt, Error, Payment, Stamp, Status};
+use crate::{Attempt, Error, Payment, Response, Stamp, Status};
 
 /// How much of its past the ledger can answer for, at one shard.
 #[derive(Clone, Copy, Debug)]
@@ -155,8 +157,13 @@ pub(crate) fn replay(
         || attempt.key.user().is_some()
         || record.lock.open(id, &attempt.caller.by_secret()).is_some();
     Ok(match record.response {
-        Stored::Nothing | Stored::ByOperator(None) => Status::Unstored { status: record.status },
+        Stored::Nothing => Status::Unstored { status: record.status },
+        Stored::ByOperator(None) if record.status < 400 => Status::Unstored { status: record.status },
         _ if !is_sure => Status::Withheld,
+        // To be told only that it ran would pass for a success.
+        Stored::ByOperator(None) => {
+            Status::Completed(Response { status: record.status, headers: Vec::new(), body: Bytes::new() })
+        }
         Stored::ByOperator(Some(response)) => Status::Completed(response),
         Stored::Sealed { token, data } => {
             Status::Completed(record::decode(key.unseal(token, &mut Vec::from(data)).ok_or(Error::Damaged)?)?)

@@ -28,6 +28,8 @@ const ADDS_A_USER: &str = "an earlier release claimed its key for no user, so it
 const NOT_FOUND: &str = "it may have run, unless each of its records has a past `failed_at`, in seconds since 1970, and one is \
                          from after this attempt began; export the backend's own record of the failure, or look it up \
                          by hand and use `resolve`";
+const FORWARDED_BEFORE: &str = "its key was forwarded before, so the failure may be an earlier attempt's; look this one up \
+                                by hand and use `resolve`";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -103,6 +105,12 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
             } else if has_gaps && host.is_none() {
                 resolution = Err(NAMES_NO_HOST.into());
             }
+        }
+        // Only two machines' clocks would say which attempt a failure is of.
+        if matches!(resolution, Ok(Resolution::DidNotRun { .. }))
+            && operator.was_forwarded_before(claim).await?
+        {
+            resolution = Err(FORWARDED_BEFORE.into());
         }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
         let result = match resolution {

@@ -78,6 +78,36 @@ async fn a_search_that_found_nothing_frees_no_key_of_any_form() {
 }
 
 #[tokio::test]
+async fn no_record_frees_a_key_that_was_forwarded_before() {
+    for (earlier, is_freed) in [("refused", false), ("freed", false), ("not sent", true)] {
+        let desk = Desk::with_doubts(&[]).await;
+        let claim = desk.claim(&attempt(HOST, A)).await;
+        if earlier != "not sent" {
+            claim.tenure().holds().await;
+        }
+        if earlier == "freed" {
+            claim.abandon();
+            desk.ledger.flush().await.unwrap();
+            desk.run(&format!("resolve {A} --did-not-run")).await.unwrap();
+        } else {
+            claim.release().await.unwrap();
+        }
+        desk.doubt(&attempt(HOST, A)).await;
+        let id = desk.claim_id().await;
+        // A clock that is ahead gives the earlier attempt's failure this date.
+        let export = json!([failed(A)]).to_string();
+        if is_freed {
+            desk.reconcile(&export, LISTED).await.unwrap();
+        } else {
+            desk.refuses(&export, LISTED, "forwarded before").await;
+            assert_eq!(desk.status(A).await, Status::InDoubt);
+            desk.run(&format!("resolve {A} --did-not-run --claim {id}")).await.unwrap();
+        }
+        assert_eq!(desk.status(A).await, Status::Absent);
+    }
+}
+
+#[tokio::test]
 async fn only_a_failure_that_was_recorded_since_the_claim_frees_it() {
     let desk = Desk::with_doubts(&[]).await;
     let just_before = now().to_string();

@@ -20,6 +20,24 @@ const MAX_DECODED_MESSAGES: usize = 1024;
 /// More than fit into a stored response.
 const MAX_FRAMES: usize = 16_384;
 
+pub(super) const OK: u8 = 0;
+pub(super) const DEADLINE_EXCEEDED: u8 = 4;
+pub(super) const UNAVAILABLE: u8 = 14;
+
+/// How a response says that its call ended.
+pub(super) enum Status {
+    Code(u8),
+    /// It is missing or malformed, or in a body that was not kept.
+    Unread,
+    NotGrpc,
+}
+
+impl Status {
+    pub(super) fn parse(code: &[u8]) -> Self {
+        String::from_utf8_lossy(code).parse().map_or(Self::Unread, Self::Code)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Framing {
     Native,
@@ -38,22 +56,23 @@ impl Framing {
         })
     }
 
-    /// Whether a whole body's last frame holds the status 0.
-    pub(super) fn ends_in_success(self, body: &[u8]) -> bool {
+    /// The status in a whole body's last frame.
+    pub(super) fn status_in(self, body: &[u8]) -> Status {
         match self {
-            Self::Native => false,
+            Self::Native => Status::Unread,
             // Each piece that was flushed has padding of its own.
             Self::WebText => {
                 let groups: Result<Vec<_>, _> = body.chunks(4).map(|group| STANDARD.decode(group)).collect();
-                groups.is_ok_and(|groups| Self::Web.ends_in_success(&groups.concat()))
+                groups.map_or(Status::Unread, |groups| Self::Web.status_in(&groups.concat()))
             }
             Self::Web => {
                 let Some((TRAILERS, trailers)) = frames(body).and_then(|mut frames| frames.pop()) else {
-                    return false;
+                    return Status::Unread;
                 };
                 let trailers = String::from_utf8_lossy(trailers);
                 let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
-                fields.find(|(name, _)| STATUS == name.trim()).is_some_and(|(_, code)| code.trim() == "0")
+                let status = fields.find(|(name, _)| STATUS == name.trim());
+                status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Forwards a payment once, and says what is then known. Nothing else decides how a claim ends.
 
-use http::header::{LOCATION, SERVER, VIA};
+use http::header::LOCATION;
 use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::Claim;
@@ -42,11 +42,14 @@ pub(super) async fn forward(
     if is_refused || claim.is_reclaimed() && !may_end_a_doubt(&response) {
         return Trip::NotRun(Ok(response.map(Buffer::new)));
     }
-    if may_be_a_gateways(&response) {
+    if may_be_a_gateways(response.status()) {
         return Trip::Unknown(Refusal::GATEWAY_FAILED);
     }
     match reply.collect(response, ending, &route.rules, lane).await {
         Err(refusal) => Trip::Unknown(refusal),
+        Ok(ended) if !claim.is_reclaimed() && may_be_a_grpc_gateways(&ended) => {
+            Trip::Unknown(Refusal::GATEWAY_FAILED)
+        }
         Ok(ended) if !claim.is_reclaimed() || ends_a_doubt(&ended) => Trip::Answered(ended),
         Ok(ended) if reply.is_waiting() => Trip::NotRun(Ok(ended.response)),
         Ok(_) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
@@ -54,18 +57,14 @@ pub(super) async fn forward(
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
-/// section 15.6). Envoy says 503, which is also a backend's own word, and cannot be told from one that it passes on.
-fn may_be_a_gateways<B>(head: &Response<B>) -> bool {
-    let fields = head.headers();
-    match head.status().as_u16() {
-        502 | 504 => true,
-        503 => {
-            fields.contains_key(VIA)
-                || fields.keys().any(|name| name == "proxy-status" || name.as_str().starts_with("x-envoy-"))
-                || fields.get_all(SERVER).iter().any(|name| name.as_bytes().ends_with(b"envoy"))
-        }
-        _ => false,
-    }
+/// section 15.6). Envoy and Varnish say 503, and need not name themselves. CDNs have statuses of their own from 520 up.
+fn may_be_a_gateways(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 502..=504 | 520..)
+}
+
+/// The same for the statuses into which gRPC turns those.
+fn may_be_a_grpc_gateways(ended: &Ended) -> bool {
+    matches!(grpc_status(ended), grpc::Status::Code(grpc::DEADLINE_EXCEEDED | grpc::UNAVAILABLE))
 }
 
 /// Follows one redirect for a final slash, if the backend is stated to give that status only before it acts.
@@ -133,14 +132,19 @@ fn may_end_a_doubt<B>(head: &Response<B>) -> bool {
 }
 
 /// The same for the rest of it. In gRPC every answer is a 200, and a missing status is no success.
-fn ends_a_doubt(Ended { response, is_all }: &Ended) -> bool {
+fn ends_a_doubt(ended: &Ended) -> bool {
+    matches!(grpc_status(ended), grpc::Status::NotGrpc | grpc::Status::Code(grpc::OK))
+}
+
+fn grpc_status(Ended { response, is_all }: &Ended) -> grpc::Status {
     let Buffer { data, trailers, .. } = response.body();
     let mut sections = trailers.iter().chain([response.headers()]);
     match sections.find_map(|fields| fields.get(grpc::STATUS)) {
-        Some(code) => code == "0",
+        Some(code) => grpc::Status::parse(code.as_bytes()),
         None => match grpc::Framing::of(response.headers()) {
-            Some(framing) => *is_all && framing.ends_in_success(data),
-            None => true,
+            Some(framing) if *is_all => framing.status_in(data),
+            Some(_) => grpc::Status::Unread,
+            None => grpc::Status::NotGrpc,
         },
     }
 }

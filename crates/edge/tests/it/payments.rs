@@ -52,11 +52,34 @@ async fn an_error_from_the_backend_is_stored_like_any_response_with_its_trailers
     backend
         .next()
         .await
-        .respond("HTTP/1.1 503 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n")
+        .respond("HTTP/1.1 500 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n")
         .await;
     let (first, again) = (first.await.unwrap(), site.ask(payment()).await);
-    assert_eq!((first.gist(), again.gist()), ((503, None), (503, Some(Replayed))));
+    assert_eq!((first.gist(), again.gist()), ((500, None), (500, Some(Replayed))));
     assert!(first.trailers.is_some() && first.trailers == again.trailers);
+}
+
+#[tokio::test]
+async fn an_answer_that_a_proxy_may_have_made_is_no_result() {
+    let grpc = |code| format!("200 \r\ngrpc-status: {code}\r\ncontent-length: 0\r\n\r\n");
+    let web =
+        "content-type: application/grpc-web-text\r\ncontent-length: 28\r\n\r\ngAAAABBncnBjLXN0YXR1czoxNA0K";
+    let in_doubt = (502, Some(larkwire::payment::Verdict::Unknown));
+    for (answer, expected) in [
+        ("503 \r\ncontent-length: 0\r\n\r\n".into(), in_doubt),
+        ("524 \r\ncontent-length: 0\r\n\r\n".into(), in_doubt),
+        (grpc(14), in_doubt),
+        (grpc(4), in_doubt),
+        ("200 \r\ntransfer-encoding: chunked\r\n\r\n0\r\ngrpc-status: 14\r\n\r\n".into(), in_doubt),
+        (format!("200 \r\n{web}"), in_doubt),
+        (grpc(9), (200, Some(Replayed))),
+    ] {
+        let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
+        let first = site.send(payment());
+        backend.next().await.respond(format!("HTTP/1.1 {answer}")).await;
+        first.await.unwrap();
+        assert_eq!((site.ask(payment()).await.gist(), backend.requests()), (expected, 1), "{answer}");
+    }
 }
 
 #[tokio::test]

@@ -708,14 +708,13 @@ async fn a_write_that_a_proxy_sent_once_and_the_edge_refused_is_not_processed() 
 
 /// The mock stands for a sidecar that has passed the payment on, lost its connection, and does not name itself.
 #[tokio::test]
-#[should_panic(expected = "known bug F1202")]
 async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
     let (site, mut sidecar) = Site::with_mock("").await;
     let client = behind(&site, async |write| write.forward().await).await;
     let own = "HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n";
     let (result, _) = tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(own).await });
     let result = result.map(|it| it.status()).map_err(|it| it.outcome());
-    assert_eq!(result, Err(Outcome::OutcomeUnknown), "known bug F1202");
+    assert_eq!(result, Err(Outcome::OutcomeUnknown));
 }
 
 #[tokio::test]

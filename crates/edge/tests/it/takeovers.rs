@@ -115,7 +115,6 @@ async fn a_grpc_status_from_an_operator_follows_its_messages() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1196")]
 async fn a_retry_can_tell_a_decline_from_a_success_when_a_doubt_is_settled_with_no_body() {
     let retry_after_settling = async |status| {
         let (site, mut backend) = Site::with_mock("").await;
@@ -133,5 +132,5 @@ async fn a_retry_can_tell_a_decline_from_a_success_when_a_doubt_is_settled_with_
     };
     let paid = retry_after_settling(200).await;
     assert_eq!(paid, (410, Some(larkwire::payment::Verdict::Completed)));
-    assert_ne!(retry_after_settling(402).await, paid, "known bug F1196");
+    assert_eq!(retry_after_settling(402).await, (402, Some(Replayed)));
 }

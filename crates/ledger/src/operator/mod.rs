@@ -9,9 +9,10 @@ use std::time::{Duration, SystemTime};
 pub use self::entry::{Entry, Resolution, ResolveError, State, StoredError, Unsettled};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
-use crate::record::{Freeing, Stored};
+use crate::record::{Freeing, FreeingOf, Stored};
 use crate::shards::Stores;
-use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled};
+use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled, Table};
+use crate::token::Token;
 use crate::{Error, Options, Stamp, clock, record};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
@@ -82,7 +83,7 @@ impl Operator {
                     Some(Row::Claim(row)) if row.token == claim.token => {}
                     _ => return Err(Error::Superseded.into()),
                 }
-                self.note_freeing(self.places(&claim.key)?.0, now).await?;
+                self.note_freeing(self.places(&claim.key)?.0, now, Some(claim.token)).await?;
                 KeyOp::Release { token: claim.token }
             }
         };
@@ -92,6 +93,21 @@ impl Operator {
         }
     }
 
+    /// Whether an attempt before `claim` may have reached a backend, as far as the notes within the retention tell.
+    pub async fn was_forwarded_before(&mut self, claim: &Unsettled) -> Result<bool, Error> {
+        let (id, _) = self.places(&claim.key)?;
+        let notes = [id.of_refusal(), id.of_freeing()].map(|note| note..=note);
+        for held in self.read(&[Table::Results], |_| notes.to_vec()).await? {
+            let Row::Settled(note) = held.row else { return Err(Error::Damaged) };
+            if held.id == id.of_refusal()
+                || record::read::<FreeingOf>(&note.record)?.claim != Some(claim.token)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For a row that was read in `era`. What the operator has looked up since says nothing of a later loss.
     async fn stamp_within(&mut self, era: u64) -> Result<Stamp, Error> {
         let stamp = self.stores.earliest_stamp().await?;
@@ -99,9 +115,14 @@ impl Operator {
     }
 
     /// Notes a stamp from when the key's row still stood, so that it can run whatever has become of its own.
-    async fn note_freeing(&mut self, id: KeyId, Stamp { ledger, time }: Stamp) -> Result<(), Error> {
+    async fn note_freeing(
+        &mut self,
+        id: KeyId,
+        Stamp { ledger, time }: Stamp,
+        claim: Option<Token>,
+    ) -> Result<(), Error> {
         let note = Settled {
-            record: record::write(&Freeing { time, ledger }),
+            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim }),
             at: 0,
             is_kept: false,
             is_old: false,
