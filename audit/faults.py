@@ -278,6 +278,7 @@ class Faults:
 
     async def upgrade(self, at_once: bool) -> None:
         """By the changelog's steps. Unless the earlier edges stop `at_once`, phones of 0.1.0 may give up on them."""
+        self.system.is_upgraded = True
         with self.system.fault("migration"):
             await self.roll([0], pause=0)
             await self.system.operate("migrate")

@@ -46,11 +46,11 @@ def set_up_child() -> None:
     signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
 
 
-async def run(*command: str | Path) -> str:
+async def run(*command: str | Path, check: bool = True) -> str:
     pipe = asyncio.subprocess.PIPE
     child = await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=pipe, preexec_fn=die_with_parent)
     output, errors = await child.communicate()
-    if child.returncode:
+    if check and child.returncode:
         raise RuntimeError(f"{' '.join(map(str, command[:4]))} failed: {errors.decode()[-600:]}")
     return output.decode().strip()
 
@@ -146,6 +146,7 @@ class System:
         self.fronts = [Relay() for _ in range(EDGES)]
         self.behind = Relay()
         self.ledger = [str(folder / "ledger.db")]
+        self.is_upgraded = not setup.released
         self.shards_in_use = 1 if setup.released else max(setup.shards, 1)
         self.peaks: dict[str, float] = {}
         self.totals: dict[tuple[int, str], float] = {}
@@ -177,9 +178,9 @@ class System:
     async def cluster(self, *words: str | int) -> str:
         return await run(self.new.cluster, self.folder / "cluster", *map(str, words))
 
-    async def operate(self, *words: str | Path) -> str:
+    async def operate(self, *words: str | Path, check: bool = True) -> str:
         ledger = " ".join(self.ledger[: self.shards_in_use])
-        return await run("env", f"LARKWIRE_LEDGER={ledger}", self.new.larkwire, "ledger", *words)
+        return await run("env", f"LARKWIRE_LEDGER={ledger}", self.new.larkwire, "ledger", *words, check=check)
 
     async def start(self) -> None:
         folder, setup = self.folder, self.setup
@@ -255,6 +256,7 @@ class System:
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
         more += "cache = true\n" * setup.cache + "hedge = true\n" * (not setup.released)
+        more += "backend_is_direct = true\n" * self.is_upgraded
         if self.rate_limit:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):

@@ -1,16 +1,15 @@
 # F1202: A sidecar's 503 was stored as the result of a payment that it had passed on
 
-Reading the fix of F947 showed it. This is fixed only in part.
+Reading the fix of F947 showed it.
 
-**Cause.** Every unlisted status was a result. That held for 502 and 504 too: the code lacked the rule that F947's entry describes.
+**Cause.** The edge took a status for the backend's own unless it saw a sign of a proxy. A proxy need give none.
 
-**Fix.** An unlisted 502 or 504 leaves a doubt. So does a 503 that shows a proxy, by `via`, `proxy-status` or Envoy's headers. A mock stood in for Envoy.
+**Fix.** An unlisted 502, 503, 504 or status from 520 up leaves a doubt, as do gRPC's `UNAVAILABLE` and `DEADLINE_EXCEEDED`. A mock stood in for the proxy.
+A proxy that reports a lost connection as 500 or `INTERNAL` still cannot be told from a handler that has failed.
 
-**Tried.** We also built doubting every 503, which catches a proxy that shows no sign. It failed three tests of the promise that a backend's own error is the result,
-and would leave an operator a doubt for each payment that an overloaded backend turns away.
+**Tried.** Going by `via`, `proxy-status` and Envoy's headers missed silent proxies. Doubting every 503 with no way out leaves a doubt for each payment that an overloaded backend turns away.
+Only the operator knows that there is no proxy, so `backend_is_direct` states it. Those headers outrank the statement.
 
-**Test.** `relays::a_503_that_shows_a_proxy_leaves_a_doubt_unless_the_route_lists_it` and `payments::by_default_no_status_frees_the_key`.
+**Test.** `payments::an_answer_that_a_proxy_may_have_made_is_no_result` and `relays::a_503_from_a_proxy_before_the_backend_is_not_a_payments_result`.
 
-**Cost.** A backend's own 502 or 504 is a doubt too, as is its 503 behind such a proxy. The app does not get that response's body.
-
-**Left.** A 503 from a proxy that shows no sign, and a proxy's gRPC status.
+**Cost.** Without that setting, a backend's own answers of those kinds are doubts too, and the app does not get their bodies.

@@ -50,7 +50,7 @@ pub(super) struct Resolve {
     /// --did-not-run needs it once the ledger has expired a key, or has been migrated, restored or moved
     #[arg(long, value_name = "ID", value_parser = parse_id)]
     claim: Option<u64>,
-    /// It ran. Retries get --body if it is given, and are otherwise told that it is done
+    /// It ran. Retries get --body if it is given, and otherwise an error --status alone, or are told that it is done
     #[arg(long, group = "outcome")]
     ran: bool,
     /// It did not run, so a retry may run it. If its edge is silent, this needs --dead-edge

@@ -166,8 +166,8 @@ async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
     records.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
     assert!(desk.run("reconcile records --list doubts.json").await.unwrap_err().contains("older than"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&export, "--list doubts.json --count 1").await.unwrap();
-    assert_eq!(desk.status(A).await, Status::Absent);
+    desk.refuses(&export, "--list doubts.json --count 1", "forwarded before").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
 }
 
 #[tokio::test]
@@ -216,7 +216,8 @@ async fn a_status_that_a_route_may_refuse_with_is_stored_only_if_it_is_called_fi
     desk.refuses(&format!("key,status,body\n{A},503,busy\n"), "", "--final-status").await;
     assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
     desk.refuses(&export, "--final-status 402,422", "--final-status").await;
-    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Unstored { status: 402 }]);
+    let declined = larkwire_ledger::Response { status: 402, headers: Vec::new(), body: "".into() };
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Completed(declined)]);
 }
 
 #[tokio::test]

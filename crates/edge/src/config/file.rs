@@ -173,6 +173,7 @@ pub(crate) struct RouteSettings {
     /// before a handler acts. See `journal/stated-refusals.md`.
     pub(crate) refused_statuses: Option<Vec<RefusedStatus>>,
     pub(crate) backend_deduplicates: bool,
+    pub(crate) backend_is_direct: bool,
     /// Lets a request whose body was still held go to another backend, so that a graceful restart leaves no payment in
     /// doubt. It is off because a handler that acts on the head alone would run twice after a reset on the way. Turn it
     /// on where handlers parse the body before they act. See `journal/proof-of-not-running.md`.
@@ -246,6 +247,7 @@ impl Default for RouteSettings {
             require_key: false,
             refused_statuses: None,
             backend_deduplicates: false,
+            backend_is_direct: false,
             backend_reads_body_first: false,
             caller_headers: None,
             credential_headers: None,

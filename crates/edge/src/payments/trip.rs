@@ -1,6 +1,6 @@
 //! Forwards a payment once, and says what is then known. Nothing else decides how a claim ends.
 
-use http::header::LOCATION;
+use http::header::{LOCATION, SERVER, VIA};
 use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::Claim;
@@ -42,12 +42,13 @@ pub(super) async fn forward(
     if is_refused || claim.is_reclaimed() && !may_end_a_doubt(&response) {
         return Trip::NotRun(Ok(response.map(Buffer::new)));
     }
-    if may_be_a_gateways(response.status()) {
+    let is_direct = route.rules.backend_is_direct && !shows_a_proxy(&response);
+    if may_be_a_gateways(response.status(), is_direct) {
         return Trip::Unknown(Refusal::GATEWAY_FAILED);
     }
     match reply.collect(response, ending, &route.rules, lane).await {
         Err(refusal) => Trip::Unknown(refusal),
-        Ok(ended) if !claim.is_reclaimed() && may_be_a_grpc_gateways(&ended) => {
+        Ok(ended) if !is_direct && !claim.is_reclaimed() && may_be_a_grpc_gateways(&ended) => {
             Trip::Unknown(Refusal::GATEWAY_FAILED)
         }
         Ok(ended) if !claim.is_reclaimed() || ends_a_doubt(&ended) => Trip::Answered(ended),
@@ -58,8 +59,20 @@ pub(super) async fn forward(
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
 /// section 15.6). Envoy and Varnish say 503, and need not name themselves. CDNs have statuses of their own from 520 up.
-fn may_be_a_gateways(status: StatusCode) -> bool {
-    matches!(status.as_u16(), 502..=504 | 520..)
+fn may_be_a_gateways(status: StatusCode, is_direct: bool) -> bool {
+    match status.as_u16() {
+        502 | 504 => true,
+        503 | 520.. => !is_direct,
+        _ => false,
+    }
+}
+
+/// This outranks a statement that there is none.
+fn shows_a_proxy<B>(head: &Response<B>) -> bool {
+    let fields = head.headers();
+    fields.contains_key(VIA)
+        || fields.keys().any(|name| name == "proxy-status" || name.as_str().starts_with("x-envoy-"))
+        || fields.get_all(SERVER).iter().any(|name| name.as_bytes().ends_with(b"envoy"))
 }
 
 /// The same for the statuses into which gRPC turns those.

@@ -47,15 +47,15 @@ async fn a_new_key_runs_once_and_is_then_replayed_by_any_edge() {
 
 #[tokio::test]
 async fn an_error_from_the_backend_is_stored_like_any_response_with_its_trailers() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("backend_is_direct = true").await;
     let first = site.send(payment());
     backend
         .next()
         .await
-        .respond("HTTP/1.1 500 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n")
+        .respond("HTTP/1.1 503 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n")
         .await;
     let (first, again) = (first.await.unwrap(), site.ask(payment()).await);
-    assert_eq!((first.gist(), again.gist()), ((500, None), (500, Some(Replayed))));
+    assert_eq!((first.gist(), again.gist()), ((503, None), (503, Some(Replayed))));
     assert!(first.trailers.is_some() && first.trailers == again.trailers);
 }
 
@@ -179,7 +179,7 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 
 #[tokio::test]
 async fn by_default_no_status_frees_the_key() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("backend_is_direct = true").await;
     for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());

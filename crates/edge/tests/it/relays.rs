@@ -267,7 +267,7 @@ async fn no_payment_leaves_for_a_named_edge_until_that_has_given_its_stamp() {
 #[tokio::test]
 async fn a_backends_error_is_still_the_result() {
     for own in [402, 500, 503] {
-        let (site, mut backend) = Site::with_mock("").await;
+        let (site, mut backend) = Site::with_mock("backend_is_direct = true").await;
         let client = behind(&site, async |write| write.forward().await).await;
         let declined = format!("HTTP/1.1 {own} No\r\ncontent-length: 0\r\n\r\n");
         let (result, _) =
@@ -720,7 +720,11 @@ async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
 #[tokio::test]
 async fn a_503_that_shows_a_proxy_leaves_a_doubt_unless_the_route_lists_it() {
     for sign in ["server: istio-envoy", "x-envoy-overloaded: true", "via: 1.1 mesh", "proxy-status: mesh"] {
-        for (route, expected) in [("", Err(Outcome::OutcomeUnknown)), ("refused_statuses = [503]", Ok(503))] {
+        for (route, expected) in [
+            ("backend_is_direct = true", Err(Outcome::OutcomeUnknown)),
+            ("", Err(Outcome::OutcomeUnknown)),
+            ("refused_statuses = [503]", Ok(503)),
+        ] {
             let (site, mut sidecar) = Site::with_mock(route).await;
             let client = behind(&site, async |write| {
                 let mut response = write.forward().await;

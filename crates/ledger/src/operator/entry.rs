@@ -88,7 +88,7 @@ pub enum State {
 pub enum Resolution {
     /// It ran. Retries get this response, which is stored unencrypted.
     Ran(Response),
-    /// It ran with this status. Retries are told so, and get no response.
+    /// It ran with this status. Retries get one from 400 up with no body, and are otherwise only told that it ran.
     RanUnstored(u16),
     /// It did not run, so a retry may. The claimant must be unable to send it.
     DidNotRun {
