@@ -93,7 +93,7 @@ impl Trip {
     }
 }
 
-async fn travel(seed: u64) -> Result<(), String> {
+async fn travel(seed: u64, prepare: fn(&Radio)) -> Result<(), String> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(EDGES, tile);
     world.link.seed = seed;
@@ -107,6 +107,7 @@ async fn travel(seed: u64) -> Result<(), String> {
         is_up: [true; EDGES],
         longest_delay_ms: 0,
     };
+    trip.radios().into_iter().for_each(prepare);
     let mut steps = Vec::new();
     for _ in 0..25 {
         let caught = trip.rider.phone.fetch(get());
@@ -138,7 +139,43 @@ async fn a_read_is_answered_within_seconds_whenever_some_path_to_some_edge_works
     let seeds = std::env::var("LARKWIRE_TRIPS").map_or(150, |count| count.parse().unwrap());
     let mut failures = Vec::new();
     for seed in 0..seeds {
-        failures.extend(travel(seed).await.err());
+        failures.extend(travel(seed, |_| {}).await.err());
     }
     assert!(failures.is_empty(), "{} trips failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
+#[tokio::test(start_paused = true)]
+async fn two_plays_of_one_seed_send_the_same_bytes_at_the_same_times() {
+    const IS_A_PLAY: &str = "LARKWIRE_PRINT_DATAGRAMS";
+    if std::env::var_os(IS_A_PLAY).is_some() {
+        let print_datagrams = |radio: &Radio| {
+            let began = tokio::time::Instant::now();
+            radio.set_tap(move |flow, bytes| {
+                eprintln!(
+                    "{:?} {flow} {} {:x}",
+                    began.elapsed(),
+                    bytes.len(),
+                    xxhash_rust::xxh3::xxh3_64(bytes)
+                );
+            });
+        };
+        for seed in 0..6 {
+            travel(seed, print_datagrams).await.unwrap();
+        }
+        return;
+    }
+    let play = |chance: &str| {
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["two_plays_of_one_seed", "--nocapture"])
+            .envs([(IS_A_PLAY, "1"), ("LARKWIRE_CHANCE", chance)])
+            .output()
+            .unwrap();
+        let datagrams = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && datagrams.lines().count() > 1000, "{datagrams}");
+        datagrams
+    };
+    let [first, second, other] = ["0", "0", "1"].map(play);
+    assert!(first == second, "they part at {:?}", first.lines().zip(second.lines()).find(|(a, b)| a != b));
+    assert!(first != other, "other luck changes nothing");
 }

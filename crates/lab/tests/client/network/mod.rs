@@ -1,5 +1,6 @@
 //! A network in memory: each phone has a radio link and a NAT, and each edge a switch to cut it off.
 
+mod chance;
 mod streams;
 
 use std::collections::HashMap;
