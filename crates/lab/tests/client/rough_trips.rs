@@ -136,9 +136,10 @@ async fn travel(seed: u64, prepare: fn(&Radio)) -> Result<(), String> {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_is_answered_within_seconds_whenever_some_path_to_some_edge_works() {
-    let seeds = std::env::var("LARKWIRE_TRIPS").map_or(150, |count| count.parse().unwrap());
+    let seeds = std::env::var("LARKWIRE_TRIPS").unwrap_or("150".into());
+    let (from, to) = seeds.split_once("..").unwrap_or(("0", &seeds));
     let mut failures = Vec::new();
-    for seed in 0..seeds {
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
         failures.extend(travel(seed, |_| {}).await.err());
     }
     assert!(failures.is_empty(), "{} trips failed:\n{}", failures.len(), failures.join("\n"));
