@@ -161,3 +161,24 @@ async fn a_first_write_outlives_a_tunnel_from_which_only_one_network_returns() {
         assert!(matches!(answer, Ok(Ok(Ok(_)))), "after {tunnel_ms} ms: {answer:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_suspension_is_not_taken_for_the_second_paths_round_trip() {
+    for suspended_after_ms in (0..600).step_by(20) {
+        let mut world = World::new(2, tile);
+        let rider = Rider::new(&world);
+        let radios = [&rider.phone.radio, &rider.cellular];
+        rider.phone.client.connect().await.unwrap();
+        pass(suspended_after_ms).await;
+        radios.into_iter().for_each(Radio::suspend_sockets);
+        pass(100).await;
+        tokio::time::advance(10 * SECOND).await;
+        radios.into_iter().for_each(Radio::resume_sockets);
+        rider.time(get()).await;
+
+        world.kill(rider.phone.edge());
+        rider.phone.client.set_networks([rider.cellular()]);
+        let took = rider.time(get()).await;
+        assert!(took < 3 * SECOND, "{took:?}, if suspended after {suspended_after_ms} ms");
+    }
+}

@@ -156,6 +156,31 @@ async fn bytes_a_second_while_offline(connected_ms: u64) -> u64 {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_end_of_an_outage_of_minutes_is_noticed_soon() {
+    for seconds in (110..116).chain(500..506) {
+        let mut world = world(3);
+        let phone = world.connected_phone().await;
+        pass(1000).await;
+        let other = (phone.edge() + 1) % 3;
+        (0..3).for_each(|edge| world.kill(edge));
+        let mut sent = Vec::new();
+        for _ in 0..seconds {
+            drop(phone.fetch(get()));
+            sent.push(phone.radio.bytes_sent());
+            pass(1000).await;
+        }
+        let rate = (phone.radio.bytes_sent() - sent[seconds - 20]) / 20;
+        world.start(other);
+        let back = Instant::now();
+        phone.fetch(get()).await.unwrap().unwrap();
+        // The answer itself takes a second.
+        assert!(back.elapsed() < 3 * SECOND, "{:?} after {seconds} s", back.elapsed());
+        // After five minutes the connection has ended, and dials repeat their hellos.
+        assert!(seconds > 300 || rate < 200, "{rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_a_tunnel_writes_leave_first_and_then_the_newest_tiles() {
     let world = world(1);
     let phone = world.connected_phone().await;

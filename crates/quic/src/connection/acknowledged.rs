@@ -81,10 +81,13 @@ impl Quic {
         self.detect_losses(newest.map(|(_, sent)| sent.at - self.path.controller.base_rtt() / 4));
         if let Some((number, sent)) = newest {
             self.path.written_off = 0;
+            // No timer waits for a second path's answer, so none tells of a suspension in which that lay unread.
+            let may_have_lain_unread =
+                sent.at < self.woke_at || (!self.is_main_at_hand() && !self.path.rtt.times(sent.at));
             // A delay well past the peer's own limit is not to be trusted either way.
             let is_timed = number == ack.largest
                 && delay <= 2 * self.path.peer_ack_delay
-                && sent.at >= self.woke_at
+                && !may_have_lain_unread
                 && !self.waited_on_uplink(sent.at, delay);
             let delay = is_timed.then_some(delay);
             self.path.controller.on_ack_frame(now, &sent, delay, timestamp.filter(|_| number == ack.largest));

@@ -51,9 +51,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Where pings on a silent link will show that, probes only matter if its edge has died too. Then this many gaps between
 /// them make up the silence so far.
 const PROBE_THRIFT: u32 = 75;
+/// Probes never get rarer than this. They are small, and nothing else shows that an edge is back.
+const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than a request's usual deadline. After that it is no tunnel, and a fleet must not swamp its edges.
 const LONG_OUTAGE: Duration = Duration::from_secs(80);
-/// What every wait then becomes.
+/// What the waits between pings, dials and lookups then become.
 const LONG_OUTAGE_PAUSE: Duration = Duration::from_secs(6);
 /// How long after an echo a dial that is under way may still finish, before another is started.
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
@@ -358,12 +360,12 @@ impl Search {
     fn probe(&mut self, board: &mut Board) {
         let hasty_rounds = if self.follows_a_silence { HASTY_ROUNDS } else { 1 };
         let is_hasty = self.probe_rounds < hasty_rounds && self.is_late && !self.is_cautious;
-        let interval = if self.is_beside_pings {
-            PROBE_INTERVAL.max((board.now - self.began) / PROBE_THRIFT)
+        let interval = if self.is_beside_pings || board.now >= self.began + LONG_OUTAGE {
+            ((board.now - self.began) / PROBE_THRIFT).clamp(PROBE_INTERVAL, LONGEST_PROBE_INTERVAL)
         } else {
             PROBE_INTERVAL
         };
-        self.next_probe = board.now + if is_hasty { SECOND_PROBE } else { self.slowed(board, interval) };
+        self.next_probe = board.now + if is_hasty { SECOND_PROBE } else { interval };
         board.wake(self.next_probe);
         let mut targets = self.targets(board, Transport::Quic);
         targets.retain(|target| !self.has_fresh_dial(board, target.address));
