@@ -6,7 +6,7 @@
 
 **Result.** Two plays of six trips send the same bytes at the same times, which a test checks. That needs a process for each test, as nextest gives, since tokio counts its runtimes into its seed. The default luck is 0, and was not chosen. `LARKWIRE_CHANCE` sets another, and a failure repeats with it.
 
-**What it found.** The usual 150 trips passed with 90 kinds of luck, so rerunning the test would have shown nothing. Seed 23 alone, 3,000 times, and 12,000 new trips showed [F1365](bugs/bug-F1365-end-of-a-long-outage-is-noticed-late.md) and [F1366](bugs/bug-F1366-suspension-taken-for-a-round-trip.md). Trip 2438 fails by the test's fault: it suspends a request for 74 s of the 75 that it has.
+**What it found.** The usual 150 trips passed with 90 kinds of luck, so rerunning the test would have shown nothing. Seed 23 alone, 3,000 times, and 12,000 new trips showed [F1365](bugs/bug-F1365-end-of-a-long-outage-is-noticed-late.md) and [F1366](bugs/bug-F1366-suspension-taken-for-a-round-trip.md). With both fixed, 2 of the 12,000 fail. Trips 2438 and 4693 suspend a request for 74 and 68 s of its 75, so its deadline comes before the test's limit.
 
 **Property tests** drew new cases in each run, so one could fail a change that had nothing to do with it. `.cargo/config.toml` now sets `PROPTEST_RNG_SEED`, which the environment overrides.
 
