@@ -312,7 +312,7 @@ def test_rebinding_with_a_server_that_challenges_once(stage: Stage) -> None:
 
 @between([], ["aioquic"])
 @pytest.mark.xfail(reason="known bug F1291")
-def test_rebinding_when_a_servers_only_challenge_is_lost(stage: Stage) -> None:
+def test_rebinding_when_a_servers_only_challenge_is_lost_F1291(stage: Stage) -> None:
     """The address is never proven, so a download would crawl at the amplification limit."""
     wire = stage.serve(KEEPS_ASKING[1:], "--challenge-once")
     rebind = after(20, lambda: wire.rebind("127.0.0.2"))

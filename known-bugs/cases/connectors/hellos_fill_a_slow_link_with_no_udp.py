@@ -42,7 +42,7 @@ def shows():
     own = seconds(lambda: need(request(edge.url + "/ride").stdout == b"ok", "the request must succeed"))
     print(f"curl took {curl:.1f} s, and larkwire request {own:.1f} s")
     need(curl < 2, "the machine is too busy")
-    return own > curl + 3
+    return own > curl + 1.5
 
 
 main(shows)

@@ -215,15 +215,21 @@ async fn failures_in_a_burst(request: impl Fn() -> Request<Body>, response_bytes
     ended.into_iter().filter_map(|end| end.unwrap().err()).count()
 }
 
+fn tile(limit_seconds: u64) -> Request<Body> {
+    let limit = Duration::from_secs(limit_seconds);
+    let mut request = get();
+    request.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_tiles_of_a_burst_arrive_under_a_limit_of_30_seconds() {
+    assert_eq!(failures_in_a_burst(|| tile(30), 50_000).await, 0, "known bug F1080");
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known bug F1080")]
 async fn the_last_tiles_of_a_burst_arrive_under_a_short_limit() {
-    let tile = |seconds| {
-        let limit = Duration::from_secs(seconds);
-        let mut request = get();
-        request.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
-        request
-    };
     assert_eq!(failures_in_a_burst(|| tile(15), 5000).await, 0);
     assert_eq!(failures_in_a_burst(|| tile(15), 50_000).await, 0, "known bug F1080");
 }

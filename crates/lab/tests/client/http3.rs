@@ -12,7 +12,7 @@ use crate::payments::verdict;
 use crate::retries::{first_attempts_of_60, hasty_get, rejected};
 use crate::suspicion::{during_a_drain, enter_tunnel, pause_edge};
 use crate::world::{
-    Visit, World, address, get, ok, pass, post, slowly, stamp, streamed, trickle, unkeyed_post,
+    Phone, Visit, World, address, get, ok, pass, post, slowly, stamp, streamed, trickle, unkeyed_post,
 };
 
 #[tokio::test(start_paused = true)]
@@ -210,15 +210,34 @@ async fn an_edge_is_asked_for_its_stamp_if_it_announced_none_and_again_after_an_
     assert_eq!((stamps.len(), &stamps[0][..]), (2, stamp(1).to_string().as_bytes()));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
+async fn warned_with_a_ride() -> (World, Phone) {
     let world = World::new(1, |_: Visit, request: Request<Body>| async move {
         let warning = Response::builder().header("larkwire-shedding", "?1").body(Body::empty()).unwrap();
         if request.headers().contains_key("priority") { rejected() } else { warning }
     });
     let phone = world.phone_at(0).await;
     phone.fetch(get()).await.unwrap().unwrap();
+    (world, phone)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
+    let (world, phone) = warned_with_a_ride().await;
     assert_eq!(first_attempts_of_60(&world, &phone, Some("u=5")).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warned_phone_sends_one_tile_in_all_of_a_burst_that_cannot_wait() {
+    let (world, phone) = warned_with_a_ride().await;
+    let burst = (0..60).map(|_| {
+        let mut request = hasty_get();
+        request.headers_mut().insert("priority", "u=5".parse().unwrap());
+        phone.fetch(request)
+    });
+    for fetched in join_all(burst).await {
+        assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+    }
+    assert_eq!(world.seen().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use http::Request;
+use http::{Method, Request, StatusCode};
 use larkwire::Outcome;
 use larkwire::net::{Network, Socket, Stream, Transmit, Udp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::{Firewall, Site, SocketAddr};
@@ -27,34 +28,43 @@ async fn relay(front: UdpSocket, server: SocketAddr) {
     }
 }
 
+/// Closes the edge's port under a request that it will never answer. Gives that port, and the status to come.
+async fn close_the_port_under(site: &mut Site, method: Method) -> (SocketAddr, JoinHandle<Result<StatusCode, larkwire::Error>>) {
+    let server = site.serve(false);
+    // No other test's socket can take the port while it is closed.
+    let host = if method == Method::GET { "127.0.79.1" } else { "127.0.79.2" };
+    let front = UdpSocket::bind((host, 0)).await.unwrap();
+    let address = front.local_addr().unwrap();
+    let relay = tokio::spawn(relay(front, server.local_addr()));
+    let client = site.client().edge(address).server_name("api.test").build().unwrap();
+    client.connect().await.unwrap();
+    let request = Request::builder().method(method).uri("https://api.test/first-hangs").body(()).unwrap();
+    let answer = tokio::spawn(async move { Ok(client.send(request).await?.status()) });
+    site.arrivals.recv().await;
+    relay.abort();
+    _ = relay.await;
+    (address, answer)
+}
+
 #[tokio::test]
 #[should_panic(expected = "known bug F1079")]
 async fn a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open() {
-    let open_request = async |method: &str| {
-        let mut site = Site::new();
-        let server = site.serve(false);
-        // No other test's socket can take the port while it is closed.
-        let front = UdpSocket::bind("127.0.0.79:0").await.unwrap();
-        let address = front.local_addr().unwrap();
-        let relay = tokio::spawn(relay(front, server.local_addr()));
-        let client = site.client().edge(address).server_name("api.test").build().unwrap();
-        client.connect().await.unwrap();
-        let request = Request::builder().method(method).uri("https://api.test/first-hangs").body(()).unwrap();
-        let answer = tokio::spawn(async move { client.send(request).await });
-        site.arrivals.recv().await;
-        relay.abort();
-        (server, address, answer)
-    };
-    let (server, address, read) = open_request("GET").await;
-    let (_server, _, write) = open_request("POST").await;
+    let (_, write) = close_the_port_under(&mut Site::new(), Method::POST).await;
     let closed = Instant::now();
     let ended = timeout(Duration::from_secs(30), write).await.expect("known bug F1079");
     assert_eq!(ended.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
     assert!(closed.elapsed() >= Duration::from_secs(20));
-    sleep(Duration::from_secs(2)).await;
+}
+
+#[tokio::test]
+async fn a_read_waits_at_a_closed_port_until_its_edge_has_restarted() {
+    let mut site = Site::new();
+    let (address, read) = close_the_port_under(&mut site, Method::GET).await;
+    sleep(Duration::from_secs(32)).await;
     assert!(!read.is_finished());
-    tokio::spawn(relay(UdpSocket::bind(address).await.unwrap(), server.local_addr()));
-    assert_eq!(read.await.unwrap().unwrap().status(), 200);
+    let restarted = site.serve(false);
+    tokio::spawn(relay(UdpSocket::bind(address).await.unwrap(), restarted.local_addr()));
+    assert_eq!(read.await.unwrap().unwrap(), 200);
 }
 
 #[tokio::test]
