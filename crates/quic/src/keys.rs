@@ -277,4 +277,6 @@ impl OneRttKeys {
 }
 
 #[cfg(test)]
+mod timing;
+#[cfg(test)]
 mod vectors;

@@ -187,18 +187,32 @@ fn a_download_loses_under_5_percent_to_a_policer_or_a_shallow_buffer() {
 /// The first flights, which no sender can fit to such a link, are a third of what it carries in that time.
 #[test]
 fn a_slow_policer_on_a_short_path_is_not_taken_for_a_fading_radio() {
+    download_through_a_slow_policer(LinkSpec::clean().seed, "it sent too much");
+}
+
+#[test]
+#[should_panic(expected = "known bug F1391")]
+fn no_jitter_has_a_slow_policer_sent_twice_its_rate() {
+    for seed in 1..=300 {
+        download_through_a_slow_policer(seed, "known bug F1391");
+    }
+}
+
+fn download_through_a_slow_policer(seed: u64, if_overrun: &str) {
     let rates = Rates { up_kbit: 100_000, down_kbit: 100_000 };
     let limit = Rates { down_kbit: 200, ..rates };
     for (rtt, batch, burst_bytes) in [(1, 0, 3_000), (1, 20, 16_000), (20, 0, 16_000), (20, 20, 3_000)] {
         let policer = Some(Policer { rates: limit, burst_bytes });
         let (rtt, jitter, batch) = (ms(rtt), ms(rtt / 12), ms(batch));
-        let mut net = Net::with_phone(LinkSpec { rtt, jitter, batch, rates, policer, ..LinkSpec::clean() });
+        let mut net =
+            Net::with_phone(LinkSpec { seed, rtt, jitter, batch, rates, policer, ..LinkSpec::clean() });
         net.ask(0, ENDLESS);
         let possible = limit.bytes_per_second(Direction::Down);
         let share = net.rates(secs(40))[0] / possible;
         let sent = net.links[Direction::Down as usize].stats().bytes as f64 / 40.0 / possible;
         println!("{rtt:?}, batches of {batch:?}: got {share:.2} of the rate, and sent {sent:.2} times it");
-        assert!(share > 0.7 && sent < 2.0, "{share:.2} and {sent:.2}");
+        assert!(share > 0.7, "{share:.2} with seed {seed}");
+        assert!(sent < 2.0, "{if_overrun}: {sent:.2} times the rate with seed {seed}");
     }
 }
 

@@ -61,32 +61,40 @@ fn an_upload_flows_again_soon_after_a_fall_of_the_mtu() {
     assert_all_within(ms(1_500), times);
 }
 
+/// The worst median wait of any 3 s, on a clean link that begins to lose a fifth of what comes down.
+fn wait_once_losses_begin(seed: u64, bytes: u64, gap_ms: u64) -> Duration {
+    let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::clean() });
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let load = |net: &mut Net, seconds: u64| {
+        for number in 0..seconds * 1000 / gap_ms {
+            net.ask(0, Ask { urgency: Some(if number % 4 == 0 { 1 } else { 5 }), ..Ask::download(bytes) });
+            net.run(ms(gap_ms));
+        }
+    };
+    load(&mut net, 3);
+    net.meddler = Some(Box::new(move |direction, _, _| {
+        if direction == Direction::Down && rng.random_bool(0.2) { Meddle::Drop } else { Meddle::Pass }
+    }));
+    load(&mut net, 15);
+    net.run(secs(2));
+    let waits: Vec<_> = net.flows[0].waits(|_| true).collect();
+    let median = |waits: &[Duration]| percentile(waits.iter().copied(), 0.5);
+    waits.chunks(3000 / gap_ms as usize).map(median).max().unwrap().min(secs(30))
+}
+
 #[test]
 fn a_light_load_is_not_slowed_when_a_clean_link_begins_to_lose_packets() {
     for (bytes, gap_ms) in [(200, 16), (5_000, 100)] {
-        let medians = (1..=60).map(|seed| {
-            let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::clean() });
-            let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-            let load = |net: &mut Net, seconds: u64| {
-                for number in 0..seconds * 1000 / gap_ms {
-                    net.ask(
-                        0,
-                        Ask { urgency: Some(if number % 4 == 0 { 1 } else { 5 }), ..Ask::download(bytes) },
-                    );
-                    net.run(ms(gap_ms));
-                }
-            };
-            load(&mut net, 3);
-            net.meddler = Some(Box::new(move |direction, _, _| {
-                if direction == Direction::Down && rng.random_bool(0.2) { Meddle::Drop } else { Meddle::Pass }
-            }));
-            load(&mut net, 15);
-            net.run(secs(2));
-            let waits: Vec<_> = net.flows[0].waits(|_| true).collect();
-            let median = |waits: &[Duration]| percentile(waits.iter().copied(), 0.5);
-            waits.chunks(3000 / gap_ms as usize).map(median).max().unwrap().min(secs(30))
-        });
-        assert_all_within(ms(600), medians);
+        assert_all_within(ms(600), (1..=60).map(|seed| wait_once_losses_begin(seed, bytes, gap_ms)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug F1390")]
+fn no_rarer_run_of_losses_slows_a_light_load() {
+    for seed in 61..=1000 {
+        let wait = wait_once_losses_begin(seed, 5_000, 100);
+        assert!(wait <= ms(600), "known bug F1390: {wait:?} with seed {seed}");
     }
 }
 

@@ -29,7 +29,10 @@ async fn relay(front: UdpSocket, server: SocketAddr) {
 }
 
 /// Closes the edge's port under a request that it will never answer. Gives that port, and the status to come.
-async fn close_the_port_under(site: &mut Site, method: Method) -> (SocketAddr, JoinHandle<Result<StatusCode, larkwire::Error>>) {
+async fn close_the_port_under(
+    site: &mut Site,
+    method: Method,
+) -> (SocketAddr, JoinHandle<Result<StatusCode, larkwire::Error>>) {
     let server = site.serve(false);
     // No other test's socket can take the port while it is closed.
     let host = if method == Method::GET { "127.0.79.1" } else { "127.0.79.2" };
