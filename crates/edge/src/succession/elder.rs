@@ -90,7 +90,7 @@ impl Elder {
             tracing::info!("draining: this edge exits once the ledger has its payments");
             tokio::select! {
                 () = payments.finish(Duration::MAX) => {}
-                () = self.stays_cut_off(heir) => tracing::warn!("this edge cannot reach the ledger, and the new one reports no outage, so this one stops"),
+                () = self.stays_cut_off(heir) => tracing::warn!("this edge cannot reach the ledger, and the new one can, so this one stops"),
             }
         };
         tokio::select! {
@@ -109,7 +109,7 @@ impl Elder {
     /// Whether this edge has an outage that its heir does not share, as when the ledger's address or password has changed.
     fn is_cut_off(&self, heir: &Heir) -> bool {
         let up = self.edge.payments.ledger.shards_available();
-        up.contains(&false) && (0..up.len()).all(|shard| up[shard] || !heir.lacks(shard))
+        up.contains(&false) && (0..up.len()).all(|shard| up[shard] || heir.can_use(shard))
     }
 
     async fn stays_cut_off(&self, heir: &Heir) {

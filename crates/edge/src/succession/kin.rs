@@ -30,6 +30,8 @@ const SILENT_GAPS: u32 = 20;
 const LEASE: Duration = PULSE_GAP.saturating_mul(SILENT_GAPS - 2);
 /// An heir has longer. If it has an heir of its own, that one speaks in its place by then, and nobody need be killed.
 const HEIRS_SILENT_GAPS: u32 = 30;
+/// For how long the word of an heir that has exited stands.
+const STALE_GAPS: u32 = 4;
 /// The edge that read a removal may have exited since, and left the tie to its heir.
 const REPEAT_GAP: Duration = Duration::from_secs(1);
 
@@ -117,6 +119,22 @@ impl Kin {
     }
 
     pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server, ledger: &Ledger) {
+        // Every elder could kill this edge, so each hears from it. The one that reads a tie may be of 0.4.0, and say nothing.
+        let pulse = async {
+            loop {
+                for tie in self.elders.iter().filter(|tie| !tie.ended.is_cancelled()) {
+                    tie.line.try_send(&self.youngests_shards(ledger));
+                }
+                sleep(PULSE_GAP).await;
+            }
+        };
+        tokio::select! {
+            () = self.listen_to_elders(server) => {}
+            never = pulse => never,
+        }
+    }
+
+    async fn listen_to_elders(self: &Arc<Self>, server: &Server) {
         for (elder, tie) in self.elders.iter().enumerate() {
             tie.line.introduce(&Note::Pulse(()));
             let mut silent_gaps = 0;
@@ -132,10 +150,7 @@ impl Kin {
                     Ok(Err(_)) => break,
                     Ok(Ok(note)) => {
                         silent_gaps = 0;
-                        match note {
-                            Note::Pulse(()) => tie.line.try_send(&self.youngests_shards(ledger)),
-                            note => self.on_note(note, tie, Toward::Heirs),
-                        }
+                        self.on_note(note, tie, Toward::Heirs);
                     }
                 }
             }
@@ -257,9 +272,9 @@ impl Heir {
         None
     }
 
-    /// Whether the youngest edge has said that it cannot use this shard of the ledger.
-    pub(super) fn lacks(&self, shard: usize) -> bool {
-        self.tie.shards_up.lock().get(shard) == Some(&false)
+    /// Whether the youngest edge has said that it can use this shard of the ledger.
+    pub(super) fn can_use(&self, shard: usize) -> bool {
+        self.tie.shards_up.lock().get(shard) == Some(&true)
     }
 
     /// An heir passes the tie to its own, so it has died only if all of them have.
@@ -274,6 +289,10 @@ impl Heir {
             loop {
                 let Ok(received) = timeout(PULSE_GAP, self.tie.line.receive_any()).await else {
                     silent_gaps += 1;
+                    // The tie has passed to an edge of 0.4.0, for which no earlier word holds.
+                    if silent_gaps >= STALE_GAPS && !processes.iter().any(lives) {
+                        self.tie.shards_up.lock().clear();
+                    }
                     if silent_gaps >= HEIRS_SILENT_GAPS
                         && can_replace()
                         && let Some(process) = processes.iter().find(|process| lives(process))

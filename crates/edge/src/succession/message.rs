@@ -55,7 +55,7 @@ pub(crate) enum Note {
     /// In place of an offer: whether a reload was enough.
     #[prost(bool, tag = "11")]
     Reloaded(bool),
-    /// Replaces what the offer said of the ledger, until the heir is ready. On a tie it answers a pulse, with only the
+    /// Replaces what the offer said of the ledger, until the heir is ready. On a tie it is an heir's pulse, with only the
     /// youngest edge's `up`.
     #[prost(message, tag = "13")]
     Shards(Shards),

@@ -21,6 +21,7 @@ on_new_stores!(
     an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
     an_heir_refuses_another_ledger,
     an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on,
+    nor_does_it_take_an_idle_store_with_an_open_loss,
     a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off,
     restarts_siblings_and_heirs_raise_no_alarm,
     a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm,
@@ -255,6 +256,39 @@ async fn an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on(st
     let with_no_ledger = Ledger::open(&unready.location(), options()).await.unwrap();
     let _elder = machine.take_over(&with_no_ledger, &location).await;
     pay(&machine.start_after(start.elder, &location).await, &attempt("new")).await;
+}
+
+async fn is_refused_with_no_testimony(machine: &Machine, location: &str) -> bool {
+    let start = Start { witnesses: Some(machine.folder()), elder: Some(Vec::new()), ..Start::default() };
+    matches!(Ledger::open_with(location, options(), &start).await, Err(Error::Refuted(_)))
+}
+
+async fn nor_does_it_take_an_idle_store_with_an_open_loss(store: fn() -> Store) {
+    let store = store();
+    let (machine, location) = ledger_on(&store).await;
+    Operator::open(&location).await.unwrap().change_identity().await.unwrap();
+    assert!(is_refused_with_no_testimony(&machine, &location).await);
+    let _elder = open(&location).await;
+    assert!(!is_refused_with_no_testimony(&machine, &location).await);
+}
+
+#[tokio::test]
+async fn an_heir_with_no_testimony_creates_no_ledger_and_no_witness() {
+    let machine = Machine::new();
+    let file = machine.0.path().join("named.db");
+    assert!(is_refused_with_no_testimony(&machine, file.to_str().unwrap()).await);
+    assert_eq!(fs::read_dir(machine.0.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn an_heir_with_no_testimony_must_reach_each_shard_that_has_slots() {
+    let stores = Simulated::new(3);
+    init(&stores.location_of([0, 1])).await;
+    let _elder = open(&stores.location_of([0, 1])).await;
+    let machine = Machine::new();
+    assert!(!is_refused_with_no_testimony(&machine, &stores.location()).await);
+    let _home = stores.stall(1).await;
+    assert!(is_refused_with_no_testimony(&machine, &stores.location()).await);
 }
 
 async fn an_heir_refuses_another_ledger(store: fn() -> Store) {

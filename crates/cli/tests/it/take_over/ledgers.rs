@@ -31,7 +31,7 @@ async fn vacant_site() -> Site {
     site
 }
 
-async fn start_0_4_0(site: &Site, name: &str, command: &Command) -> Process {
+pub(super) async fn start_0_4_0(site: &Site, name: &str, command: &Command) -> Process {
     let mut old = Command::new(std::env::var("LARKWIRE_0_4_0").expect("LARKWIRE_0_4_0"));
     old.args(command.as_std().get_args())
         .env_remove("LARKWIRE_LEDGER")

@@ -4,6 +4,7 @@ mod copies;
 mod hangs;
 mod ledgers;
 mod open_work;
+mod rollbacks;
 mod reloads;
 mod site;
 mod two_paths;

@@ -14,7 +14,7 @@ use super::site::{Site, fetch, payment, request, until};
 pub(super) const SOON: Duration = Duration::from_secs(40);
 
 /// The ledger commits nothing until this is dropped.
-fn stall_ledger(site: &Site) -> rusqlite::Connection {
+pub(super) fn stall_ledger(site: &Site) -> rusqlite::Connection {
     let lock = rusqlite::Connection::open(site.stage.file("ledger.db")).unwrap();
     lock.execute_batch("BEGIN IMMEDIATE").unwrap();
     lock
