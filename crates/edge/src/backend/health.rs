@@ -56,6 +56,16 @@ pub(crate) struct Backend {
     is_mute: AtomicBool,
 }
 
+/// What an edge tells its heir of a backend that is out.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct FailedProbe {
+    /// The one that `OPTIONS` names. It is empty if none is known.
+    #[prost(string, tag = "1")]
+    pub(super) host: String,
+    #[prost(bool, tag = "2")]
+    is_mute: bool,
+}
+
 const NO_TRIAL: u8 = 0;
 const SAFE_TRIAL: u8 = 1;
 const ANY_TRIAL: u8 = 2;
@@ -251,18 +261,28 @@ impl Backend {
         }
     }
 
-    /// The host that its `OPTIONS` names, if it is out for failing that. It is empty if it knows none.
-    pub(super) fn failing_host(&self) -> Option<String> {
-        let is_out = self.liveness() == Health::Failing && !self.config().settings.has_health_check();
-        is_out.then(|| self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default())
+    /// What an heir knows it by. Pools that share a URL share its health only if they ask it the same.
+    pub(super) fn service(&self) -> String {
+        let settings = &self.config().settings;
+        let name = settings.server_name.as_ref().map_or("", |name| name.as_str());
+        let path = settings.health_path.as_ref().map_or("", |path| path.as_str());
+        let grpc = settings.grpc_health.as_ref().map(|service| format!("grpc:{service}")).unwrap_or_default();
+        format!("{} {name} {path}{grpc}", self.name)
     }
 
-    /// Takes on an elder's verdict, until it passes a probe. A health check judges for itself.
-    pub(super) fn inherit_failure(&self, host: &str) {
-        if !self.config().settings.has_health_check() {
-            *self.served_host.lock() = host.parse().ok();
-            self.set_health(Health::Failing, &"the edge before this one had taken it out");
-        }
+    pub(super) fn failure(&self) -> Option<FailedProbe> {
+        (self.liveness() == Health::Failing).then(|| FailedProbe {
+            host: self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default(),
+            is_mute: self.is_mute(),
+        })
+    }
+
+    /// Takes on an elder's verdict, until it passes a probe.
+    pub(super) fn inherit_failure(&self, failure: &FailedProbe) {
+        *self.served_host.lock() = failure.host.parse().ok();
+        self.set_health(Health::Failing, &"the edge before this one had taken it out");
+        self.ignores_probes.fetch_or(failure.is_mute, Relaxed);
+        self.set_mute(failure.is_mute);
     }
 
     /// Probes a whole `pool` that has had no requests.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::closing::Closing;
+use super::health::FailedProbe;
 use super::monitor;
 use super::pool::Pool;
 use super::roster::Roster;
@@ -56,22 +57,22 @@ impl Backends {
         rosters.iter().filter_map(Weak::upgrade).filter(|roster| roster.is_in_use()).collect()
     }
 
-    /// What an heir's probes could not find out: the URLs that fail `OPTIONS`, each with the host that it names.
-    pub(crate) fn failing(&self) -> BTreeMap<String, String> {
+    /// What an heir's probes could not find out about the backends that are out.
+    pub(crate) fn failing(&self) -> BTreeMap<String, FailedProbe> {
         /// They travel in one note, with all else that an edge offers its heir.
         const MOST_BYTES: usize = 32 << 10;
         let mut bytes = 0;
         (self.rosters().iter().flat_map(|roster| roster.members()))
-            .filter_map(|member| Some((member.backend.name.clone(), member.backend.failing_host()?)))
-            .take_while(|(url, host)| {
-                bytes += url.len() + host.len();
+            .filter_map(|member| Some((member.backend.service(), member.backend.failure()?)))
+            .take_while(|(service, failure)| {
+                bytes += service.len() + failure.host.len();
                 bytes <= MOST_BYTES
             })
             .collect()
     }
 
     /// Probes every backend, so that an heir sends nothing to one that its elder has taken out.
-    pub(crate) async fn survey(&self, failing: &BTreeMap<String, String>) {
+    pub(crate) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>) {
         join_all(self.rosters().iter().map(|roster| roster.survey(failing))).await;
     }
 

@@ -18,7 +18,7 @@ use super::connection::Dialer;
 use super::descriptors::{self, Idle};
 use super::discovery::Sources;
 use super::endpoint::{Endpoint, Identity, Listing};
-use super::health::{Backend, Health, SURVEY_LIMIT};
+use super::health::{Backend, FailedProbe, Health, SURVEY_LIMIT};
 use super::lineup::{Lineup, Seat};
 use super::pool::Pool;
 use super::upstream::Upstream;
@@ -117,14 +117,14 @@ impl Roster {
     }
 
     /// Waits for its first lookups, and probes what they give.
-    pub(super) async fn survey(&self, failing: &BTreeMap<String, String>) {
+    pub(super) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>) {
         if let Some(pool) = self.pools.first().and_then(Weak::upgrade) {
             let _ = timeout(SURVEY_LIMIT, pool.is_filled()).await;
         }
         let backends: Vec<_> = self.members().iter().map(|member| member.backend.clone()).collect();
         for backend in &backends {
-            if let Some(host) = failing.get(&backend.name) {
-                backend.inherit_failure(host);
+            if let Some(failure) = failing.get(&backend.service()) {
+                backend.inherit_failure(failure);
             }
         }
         Backend::survey(&backends).await;
@@ -313,7 +313,12 @@ fn twin_among<'a>(
 ) -> Option<&'a Backend> {
     let url = endpoint.url();
     let mut backends = others.iter().map(|member| &*member.backend);
-    backends.find(|it| it.name == url && it.config().settings.has_same_health_check(&config.settings))
+    backends.find(|it| {
+        let settings = &it.config().settings;
+        it.name == url
+            && settings.server_name == config.settings.server_name
+            && settings.has_same_health_check(&config.settings)
+    })
 }
 
 /// A backend that is listed twice has both weights.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use prost::{Message, Oneof};
 
+use crate::backend::FailedProbe;
 use crate::listed_name::ListedName;
 
 pub(crate) const VERSION: u32 = 1;
@@ -118,9 +119,9 @@ pub(crate) struct Offer {
     /// What it has found for the names in its directory.
     #[prost(message, repeated, tag = "30")]
     pub(crate) listed_names: Vec<ListedName>,
-    /// The URLs of backends that have no health check and fail their probe, each with the host that the probe names.
-    #[prost(btree_map = "string, string", tag = "40")]
-    pub(crate) failing_backends: BTreeMap<String, String>,
+    /// The backends that fail their probe, by URL, server name and health check.
+    #[prost(btree_map = "string, message", tag = "41")]
+    pub(crate) failing_backends: BTreeMap<String, FailedProbe>,
 }
 
 #[derive(Clone, PartialEq, Message)]

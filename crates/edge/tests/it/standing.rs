@@ -132,6 +132,50 @@ async fn an_heir_sends_no_payment_to_a_lone_backend_that_its_elder_had_taken_out
 }
 
 #[tokio::test]
+async fn an_heir_sends_no_write_to_a_backend_that_its_elder_knew_to_be_silent() {
+    let (_listener, frozen) = frozen();
+    let settings = one_route(&[&frozen], "pool.health_path = '/health'\nhead_timeout = '5s'");
+    let folder = folder();
+    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = elder.local_addr();
+    let write = async || {
+        let phone = connect(address, folder.path()).await.unwrap();
+        phone.send(request("POST", "/", &[], "here")).await.unwrap().status()
+    };
+    while write().await != 503 {}
+    let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
+    let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
+    elder.next_call().await;
+    assert_eq!(write().await, 503);
+}
+
+#[tokio::test]
+async fn a_canary_is_not_proven_by_a_pool_with_another_server_name() {
+    let mut ingress = Mock::start();
+    let mut exchanges = ingress.take_exchanges();
+    tokio::spawn(async move {
+        let mut hung = Vec::new();
+        while let Some(exchange) = exchanges.recv().await {
+            match String::from_utf8_lossy(&exchange.head).contains("hung.test") {
+                true => hung.push(exchange),
+                false => drop(exchange.ok("canary").await),
+            }
+        }
+    });
+    let stable = saying("stable");
+    let settings = format!(
+        "[pool.main]\nbackends = ['{}']\n[pool.well]\nbackends = ['{}']\nhealth_path = '/health'\n\
+         server_name = 'well.test'\n[[route]]\npool = 'main'\n[[route.canary]]\npool = 'well'\npercent = 100",
+        stable.url, ingress.url
+    );
+    let site = Site::start(&settings).await;
+    let write = || site.ask(request("POST", "/", &[], "here"));
+    eventually("its first probe", async || write().await.body == "canary").await;
+    site.edge.reload(&config(site.folder.path(), &settings.replace("well", "hung"))).unwrap();
+    assert_eq!(site.ask(payment()).await.body, "stable");
+}
+
+#[tokio::test]
 async fn event_streams_leave_a_place_for_a_payment() {
     let (site, mut backend) = Site::with_mock("pool.max_open = 8").await;
     let mut exchanges = backend.take_exchanges();

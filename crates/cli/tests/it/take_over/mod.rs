@@ -4,8 +4,8 @@ mod copies;
 mod hangs;
 mod ledgers;
 mod open_work;
-mod rollbacks;
 mod reloads;
+mod rollbacks;
 mod site;
 mod two_paths;
 
