@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """An earlier attempt's failure frees no later attempt. The backend's clock is 2 s ahead, and the export leaves out open rows.
+The earlier attempt goes through an edge of 0.4.0, which leaves no note of it.
 
 --control has the right time.
 """
@@ -27,13 +28,15 @@ def shows():
     sql("ALTER DATABASE larkwire SET timezone = 'Africa/Lagos'")
     sql(f"CREATE TABLE charges (idempotency_key text, charged_at {kind}, failed_at {kind})")
     backend = Backend()
-    edge = Edge(backend, stores, BINARY, routes="[[route]]\nrefused_statuses = [503]\n").pays()
+    routes = "[[route]]\nrefused_statuses = [503]\n"
+    earlier = Edge(backend, stores, os.environ["LARKWIRE_0_4_0"], routes=routes).pays()
+    edge = Edge(backend, stores, BINARY, routes=routes).pays()
 
     backend.before = lambda _: (
         sql(f"INSERT INTO charges VALUES ('{sent}', NULL, now() + '{0 if CONTROL else 2} s')") and (503,)
     )
     time.sleep(1.05 - time.time() % 1)
-    need(edge.pay(sent).status == 503, "a refusal")
+    need(earlier.pay(sent).status == 503, "a refusal")
     time.sleep(0.1)
     backend.before = lambda _: sql(f"INSERT INTO charges VALUES ('{sent}')") and None
     backend.after = lambda _: "drop"
