@@ -707,14 +707,23 @@ async fn a_write_that_a_proxy_sent_once_and_the_edge_refused_is_not_processed() 
 }
 
 /// The mock stands for a sidecar that has passed the payment on, lost its connection, and does not name itself.
-#[tokio::test]
-async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
+async fn result_after_a_sidecars(status: u16) -> Result<http::StatusCode, Outcome> {
     let (site, mut sidecar) = Site::with_mock("").await;
     let client = behind(&site, async |write| write.forward().await).await;
-    let own = "HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n";
-    let (result, _) = tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(own).await });
-    let result = result.map(|it| it.status()).map_err(|it| it.outcome());
-    assert_eq!(result, Err(Outcome::OutcomeUnknown));
+    let own = format!("HTTP/1.1 {status} Failed\r\ncontent-length: 0\r\n\r\n");
+    let (result, _) = tokio::join!(client.send(keyed()), async { sidecar.next().await.respond(&own).await });
+    result.map(|it| it.status()).map_err(|it| it.outcome())
+}
+
+#[tokio::test]
+async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
+    assert_eq!(result_after_a_sidecars(503).await, Err(Outcome::OutcomeUnknown));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1202")]
+async fn nor_is_such_a_proxys_500() {
+    assert_eq!(result_after_a_sidecars(500).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
 }
 
 #[tokio::test]
