@@ -163,8 +163,9 @@ async fn a_canary_is_not_proven_by_a_pool_with_another_server_name() {
         }
     });
     let stable = saying("stable");
+    // The mock would answer `/health` by itself, for any host.
     let settings = format!(
-        "[pool.main]\nbackends = ['{}']\n[pool.well]\nbackends = ['{}']\nhealth_path = '/health'\n\
+        "[pool.main]\nbackends = ['{}']\n[pool.well]\nbackends = ['{}']\nhealth_path = '/alive'\n\
          server_name = 'well.test'\n[[route]]\npool = 'main'\n[[route.canary]]\npool = 'well'\npercent = 100",
         stable.url, ingress.url
     );
