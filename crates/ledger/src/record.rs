@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::claimant::Claimant;
+use crate::key::KeyId;
 use crate::seal::{Fingerprint, Lock, Owner};
 use crate::token::Token;
 use crate::{Error, Key, Response};
@@ -105,13 +106,16 @@ pub(crate) struct Freeing {
     pub(crate) ledger: u64,
 }
 
-/// That note in whole. Edges read only its start.
+/// That note in whole.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FreeingOf {
     pub(crate) freeing: Freeing,
     /// The claim that was to be freed. It still stands if the command was cut off.
     #[serde(deserialize_with = "or_default")]
     pub(crate) claim: Option<Token>,
+    /// The freed row's address and lock, which tell whose handle made it.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) lock: Option<(KeyId, Lock)>,
 }
 
 pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(

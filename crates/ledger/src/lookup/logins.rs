@@ -17,7 +17,7 @@ use crate::charter::Scope;
 use crate::clock::{MAX_LEAD, SILENCE};
 use crate::format1::{self, OldClaim, OldResult};
 use crate::key::KeyId;
-use crate::record::{ClaimRecord, SettledRecord};
+use crate::record::{ClaimRecord, FreeingOf, SettledRecord};
 use crate::seal::Lock;
 use crate::shards::Halt;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
@@ -62,17 +62,49 @@ impl Lookup<'_> {
     }
 
     /// An attempt that hears of its payment from the `row` at its address is tied to that, as if it had made the claim.
-    /// Returns false, and ties nothing, if the handle is another user's already.
-    pub(super) async fn tie_to_row(&self, row: &Row, status: &Status) -> Result<bool, Halt> {
+    /// It is refused, and nothing is tied, if the handle may be another user's already.
+    pub(super) async fn tie_to_row(&self, row: &Row, status: &Status) -> Result<Result<(), Status>, Halt> {
         if !tells_of_payment(status) || self.own_note().is_none() {
+            return Ok(Ok(()));
+        }
+        let Some(lock) = lock_of(row)? else { return Ok(Ok(())) };
+        // No note is written again: on PostgreSQL, one of two batches that write the same note at once fails.
+        let matched = Tie::Matched(lock.serial());
+        if lock.is_of_handle(self.id, &self.attempt.caller) {
+            // The note of a running claim is its holder's to write.
+            if *status != Status::Running && !self.has_noted(Tie::WhileRowStands).await? {
+                self.note_login(Tie::WhileRowStands).await?;
+            }
+        } else if !self.has_noted(matched).await? {
+            match self.judge_other_logins().await? {
+                Status::Absent => self.note_login(matched).await?,
+                refusal => return Ok(Err(refusal)),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Whether the stamp of a freeing may stand in for the attempt's, which is too old or `is_void`. The operator spoke of
+    /// one user's row, and a handle with such a stamp may have run for another user and lost its note.
+    pub(super) async fn is_freed_by(&self, note: FreeingOf, is_void: bool) -> Result<bool, Halt> {
+        if self.own_note().is_none() {
             return Ok(true);
         }
-        let Some(lock) = lock_of(row)? else { return Ok(true) };
-        if !self.has_shown(&lock).await? && self.judge_other_logins().await? == Status::Taken {
-            return Ok(false);
+        if let Some((id, lock)) = note.lock
+            && (lock.is_of_handle(id, &self.attempt.caller)
+                || self.has_noted(Tie::Matched(lock.serial())).await?)
+        {
+            return Ok(true);
         }
-        self.note_login(Tie::Matched(lock.serial())).await?;
-        Ok(true)
+        Ok(!is_void && !self.has_text_for_others().await?)
+    }
+
+    /// Expiry keeps the address of an app's own key, so this needs no note.
+    async fn has_text_for_others(&self) -> Result<bool, Halt> {
+        let text = KeyId::in_any_scope(self.key.bare().text());
+        let pages = Table::ALL.map(|table| Page { rows: 2, ..Page::new(table, text.clone()) });
+        let (rows, _) = self.read_pages(pages.into()).await?;
+        Ok(rows.iter().any(|(id, _)| *id != self.id))
     }
 
     /// The same for a row of format 1.
@@ -205,27 +237,50 @@ impl Lookup<'_> {
 
     async fn follow_trail(&self) -> Result<Status, Halt> {
         let text = KeyId::in_any_scope(self.key.bare().text());
-        let ranges = match self.trail() {
+        let notes = match self.trail() {
             None => return Ok(Status::Absent),
-            Some(Trail::Text) => vec![text],
+            Some(Trail::Text) => return self.judge_rows(text, |_, _| true).await,
             Some(Trail::Notes(notes)) => {
                 match self.others_in(vec![Page::new(Table::Results, notes)]).await? {
-                    Ok(notes) if notes.iter().any(|(_, note)| says(note, Tie::ForGood)) => {
-                        return Ok(Status::Taken);
-                    }
-                    Ok(notes) => {
-                        notes.iter().map(|(note, _)| note.moved_to(&text)).map(|id| id..=id).collect()
-                    }
+                    Ok(notes) => notes,
                     Err(status) => return Ok(status),
                 }
             }
         };
-        let pages = ranges.iter().flat_map(|range| Table::ALL.map(|table| Page::new(table, range.clone())));
-        Ok(match self.others_in(pages.collect()).await? {
-            Ok(others) if others.is_empty() => Status::Absent,
-            Ok(_) => Status::Taken,
-            Err(status) => status,
-        })
+        for (address, note) in notes {
+            if says(&note, Tie::ForGood) {
+                return Ok(Status::Taken);
+            }
+            // A note outlasts a claim that came to nothing, and its user may have made another payment since.
+            let is_own = |id, lock: &Lock| {
+                lock.is_of_handle(id, &self.attempt.caller) || says(&note, Tie::Matched(lock.serial()))
+            };
+            let id = address.moved_to(&text);
+            match self.judge_rows(id..=id, is_own).await? {
+                Status::Absent => {}
+                status => return Ok(status),
+            }
+        }
+        Ok(Status::Absent)
+    }
+
+    /// Whether another user's row in `range` is the handle's. One that has lost its lock may be.
+    async fn judge_rows(
+        &self,
+        range: RangeInclusive<KeyId>,
+        is_own: impl Fn(KeyId, &Lock) -> bool,
+    ) -> Result<Status, Halt> {
+        let pages = Table::ALL.map(|table| Page::new(table, range.clone()));
+        let rows = match self.others_in(pages.into()).await? {
+            Ok(rows) => rows,
+            Err(status) => return Ok(status),
+        };
+        for (id, row) in rows {
+            if lock_of(&row)?.is_none_or(|lock| is_own(id, &lock)) {
+                return Ok(Status::Taken);
+            }
+        }
+        Ok(Status::Absent)
     }
 
     /// Only an attempt with a stamp is a handle's.
@@ -248,7 +303,8 @@ impl Lookup<'_> {
                 let answers =
                     try_join_all(pages.iter().map(|page| self.ask(shard, Op::Read(page.clone())))).await?;
                 for (page, (view, outcome)) in std::mem::take(&mut pages).iter().zip(answers) {
-                    match self.judge_absence(shard, &view) {
+                    // A handle is no older than its stamp, even if its key is.
+                    match rules::judge_absence(self.stamp, true, self.layout.memory(shard, &view)) {
                         Status::Absent => {}
                         status => return Ok(Err(status)),
                     }

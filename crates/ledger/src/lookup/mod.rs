@@ -158,8 +158,8 @@ impl<'a> Lookup<'a> {
             Finding::Status(status) => status,
             Finding::InDoubt(_) => &Status::InDoubt,
         };
-        if !self.tie_to_row(&row, status).await? {
-            return Ok(Decision::Refused(Status::Taken));
+        if let Err(refusal) = self.tie_to_row(&row, status).await? {
+            return Ok(Decision::Refused(refusal));
         }
         match (finding, reclaim) {
             (Finding::Status(status), _) => Ok(Decision::Refused(status)),
@@ -168,7 +168,7 @@ impl<'a> Lookup<'a> {
                 if doubt.record.is_deduplicated || doubt.record.reclaimed =>
             {
                 // The claim's edge may have died before it looked for the handle under other users.
-                if self.judge_other_logins().await? == Status::Taken {
+                if self.judge_other_logins().await? != Status::Absent {
                     return Ok(Decision::Refused(Status::InDoubt));
                 }
                 let draft = self.bid(payment, reclaim).take_over(&self.shards.drivers[shard], *doubt);
@@ -239,6 +239,10 @@ impl<'a> Lookup<'a> {
             let (_, outcome) = self.ask(shard, Op::Key(self.id.of_freeing(), KeyOp::Read)).await?;
             let Some(Row::Settled(note)) = outcome.into_row() else { continue };
             let Freeing { time, ledger } = record::read(&note.record)?;
+            if !Box::pin(self.is_freed_by(record::read(&note.record)?, is_void)).await? {
+                self.drawn_at = self.drawn_at.map(|own| time.max(own));
+                continue;
+            }
             for own in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
                 *own = time.max(*own);
             }

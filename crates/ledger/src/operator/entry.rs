@@ -9,6 +9,7 @@ use crate::hash::hash;
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
+use crate::seal::Lock;
 use crate::store::{ClaimRow, KeyOp, Row, Settled};
 use crate::token::Token;
 use crate::{Error, Key, Response};
@@ -258,5 +259,12 @@ impl Unsettled {
             Heritage::Old(lock) => lock.settle(status, response),
         };
         KeyOp::Settle { token: self.token, row }
+    }
+
+    pub(super) fn lock(&self) -> Lock {
+        match &self.heritage {
+            Heritage::Terms(terms) => terms.lock.clone(),
+            Heritage::Old(old) => old.lock.clone(),
+        }
     }
 }

@@ -10,6 +10,7 @@ pub use self::entry::{Entry, Resolution, ResolveError, State, StoredError, Unset
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
 use crate::record::{Freeing, FreeingOf, Stored};
+use crate::seal::Lock;
 use crate::shards::Stores;
 use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled, Table};
 use crate::token::Token;
@@ -83,7 +84,8 @@ impl Operator {
                     Some(Row::Claim(row)) if row.token == claim.token => {}
                     _ => return Err(Error::Superseded.into()),
                 }
-                self.note_freeing(self.places(&claim.key)?.0, now, Some(claim.token)).await?;
+                let lock = (claim.address, claim.lock());
+                self.note_freeing(self.places(&claim.key)?.0, now, Some(claim.token), lock).await?;
                 KeyOp::Release { token: claim.token }
             }
         };
@@ -120,9 +122,10 @@ impl Operator {
         id: KeyId,
         Stamp { ledger, time }: Stamp,
         claim: Option<Token>,
+        lock: (KeyId, Lock),
     ) -> Result<(), Error> {
         let note = Settled {
-            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim }),
+            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim, lock: Some(lock) }),
             at: 0,
             is_kept: false,
             is_old: false,

@@ -1,6 +1,6 @@
 //! On a per-user host, handles with the app's own keys go from one login to another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Attempt, Decision, Key, Ledger, Payment, Reclaim, Stamp, Status};
@@ -21,24 +21,24 @@ mod sharded {
     on_shards!(a_payment_without_a_note_is_found_after_its_slot_has_moved);
 }
 
-async fn per_user(location: &str) -> Ledger {
+pub(crate) async fn per_user(location: &str) -> Ledger {
     let ledger = open(location).await;
     Operator::open(location).await.unwrap().make_per_user("a", "sub").await.unwrap();
     ledger
 }
 
-struct Handle {
+pub(crate) struct Handle {
     order: usize,
     secret: String,
     stamp: Option<Stamp>,
 }
 
 impl Handle {
-    fn prepare(ledger: &Ledger, order: usize, number: usize) -> Self {
+    pub(crate) fn prepare(ledger: &Ledger, order: usize, number: usize) -> Self {
         Self { order, secret: format!("secret {number} for order {order}"), stamp: ledger.stamp() }
     }
 
-    fn under(&self, user: usize) -> Attempt {
+    pub(crate) fn under(&self, user: usize) -> Attempt {
         let user = format!("user-{user}");
         let key = Key::new("a", Some(user.as_bytes()), self.order.to_string().as_bytes()).unwrap();
         Attempt {
@@ -52,7 +52,7 @@ impl Handle {
 }
 
 /// Leaves the store as if an edge of 0.4.0 had done the `work`: with no notes, which are short, and a run with no mark.
-async fn at_0_4_0<T>(store: &Store, work: impl Future<Output = T>) -> T {
+pub(crate) async fn at_0_4_0<T>(store: &Store, work: impl Future<Output = T>) -> T {
     store.execute("CREATE TABLE earlier AS SELECT id FROM results").await.unwrap();
     let done = work.await;
     let sql = "DELETE FROM results WHERE length(record) < 32 AND id NOT IN (SELECT id FROM earlier);
@@ -70,8 +70,6 @@ struct Purchase {
     cents: u8,
     /// The user under whom it has run, or has heard of its payment.
     bound: Option<usize>,
-    /// Those under whom an attempt has come to nothing.
-    tried: BTreeSet<usize>,
 }
 
 async fn each_handle_hears_of_one_payment_whoever_is_signed_in(store: fn() -> Store) {
@@ -92,12 +90,7 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
         let edge = &edges[random.random_range(0..2)];
         if step % 4 == 0 {
             let handle = Handle::prepare(edge, seed, step);
-            purchases.push(Purchase {
-                handle,
-                cents: random.random_range(0..2),
-                bound: None,
-                tried: BTreeSet::new(),
-            });
+            purchases.push(Purchase { handle, cents: random.random_range(0..2), bound: None });
         }
         let chosen = random.random_range(0..purchases.len());
         let purchase = &mut purchases[chosen];
@@ -108,13 +101,8 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
         let attempt = purchase.handle.under(user);
         let row = rows.get(&user).cloned();
         let is_anothers = purchase.bound.is_some_and(|bound| bound != user);
-        // That user has paid since, and it may have been for this purchase.
-        let may_be_anothers = purchase.bound.is_none()
-            && purchase.tried.iter().any(|other| *other != user && rows.contains_key(other));
-        let check = |status: &Status, expected: Status| {
-            let is_right = *status == expected || may_be_anothers && *status == Status::Taken;
-            assert!(is_right, "seed {seed}, step {step}: {status:?} in place of {expected:?}");
-        };
+        let check =
+            |status: &Status, expected: Status| assert_eq!(*status, expected, "seed {seed}, step {step}");
 
         if random.random_bool(0.4) {
             let expected = match row {
@@ -162,7 +150,6 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
                 }
             }
         }
-        purchase.tried.insert(user);
         edge.flush().await.unwrap();
     }
 }

@@ -105,6 +105,7 @@ mod stalls;
 mod stranded;
 mod streams;
 mod support;
+mod ties;
 mod tls_files;
 mod upgrades;
 mod witnesses;

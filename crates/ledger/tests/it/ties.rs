@@ -1,0 +1,117 @@
+//! What ties a handle to a user on a per-user host, and what is left of that once its notes are gone.
+
+use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::{Ledger, Reclaim, Status};
+
+use crate::logins::{Handle, per_user};
+use crate::support::*;
+
+on_new_stores!(
+    a_freeing_revives_only_the_handle_whose_row_was_freed,
+    a_freeing_revives_any_handle_for_a_key_that_no_other_user_has,
+    a_freeing_does_not_excuse_the_loss_of_another_users_payment,
+    an_expired_handle_gets_nothing_from_another_users_row,
+    a_refused_attempt_does_not_tie_its_handle_to_a_later_payment,
+    retries_write_no_note_again,
+);
+
+async fn expire(store: &Store, edge: &Ledger) {
+    store.age(30 * DAY).await;
+    until("expiry", async || store.results().await == 0).await;
+    edge.flush().await.unwrap();
+}
+
+async fn free(store: &Store) {
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+}
+
+async fn a_freeing_revives_only_the_handle_whose_row_was_freed(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let [guests, members] = [0, 1].map(|number| Handle::prepare(&edge, 1, number));
+    pay(&edge, &guests.under(0)).await;
+    leave_in_doubt(&edge, &members.under(1)).await;
+    expire(&store, &edge).await;
+    free(&store).await;
+    assert_eq!(edge.status(&guests.under(1)).await, Ok(Status::TooOld));
+    assert_eq!(refusal(&edge, &guests.under(1)).await, Status::TooOld);
+    pay(&edge, &members.under(1)).await;
+}
+
+async fn a_freeing_revives_any_handle_for_a_key_that_no_other_user_has(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let [first, second] = [0, 1].map(|number| Handle::prepare(&edge, 1, number));
+    leave_in_doubt(&edge, &first.under(0)).await;
+    expire(&store, &edge).await;
+    free(&store).await;
+    pay(&edge, &second.under(0)).await;
+}
+
+async fn a_freeing_does_not_excuse_the_loss_of_another_users_payment(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let [guests, members] = [0, 1].map(|number| Handle::prepare(&edge, 1, number));
+    leave_in_doubt(&edge, &members.under(1)).await;
+    store.back_up();
+    pay(&edge, &guests.under(0)).await;
+    edge.close().await.unwrap();
+    store.restore();
+    Operator::after_restore(&store.location(), &[]).await.unwrap();
+    accept_loss(&store.location()).await;
+    let edge = open(&store.location()).await;
+    let retry = edge.claim(&guests.under(1), &payment(), Reclaim::InDoubt).await;
+    assert_eq!(refused(retry.unwrap()), Status::WrongLedger);
+    free(&store).await;
+    assert_eq!(refusal(&edge, &guests.under(1)).await, Status::WrongLedger);
+    pay(&edge, &members.under(1)).await;
+}
+
+async fn an_expired_handle_gets_nothing_from_another_users_row(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let guests = Handle::prepare(&edge, 1, 0);
+    // This claim is as an edge leaves it that dies before it has looked under the guest.
+    leave_in_doubt(&edge, &guests.under(3)).await;
+    store.execute("CREATE TABLE aside AS SELECT * FROM unsettled; DELETE FROM unsettled").await.unwrap();
+    pay(&edge, &guests.under(0)).await;
+    expire(&store, &edge).await;
+    pay(&edge, &Handle::prepare(&edge, 1, 1).under(1)).await;
+    leave_in_doubt(&edge, &Handle::prepare(&edge, 1, 2).under(2)).await;
+    let retry =
+        async |user| refused(edge.claim(&guests.under(user), &payment(), Reclaim::InDoubt).await.unwrap());
+    assert_eq!(retry(1).await, Status::TooOld);
+    assert_eq!(retry(2).await, Status::TooOld);
+    store.execute("INSERT INTO unsettled SELECT * FROM aside").await.unwrap();
+    assert_eq!(retry(3).await, Status::InDoubt);
+}
+
+async fn a_refused_attempt_does_not_tie_its_handle_to_a_later_payment(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let [anns, bobs] = [0, 1].map(|number| Handle::prepare(&edge, 1, number));
+    claim(&edge, &anns.under(1)).await.release().await.unwrap();
+    pay(&edge, &bobs.under(1)).await;
+    assert_eq!(edge.status(&anns.under(0)).await, Ok(Status::Absent));
+    pay(&edge, &anns.under(0)).await;
+}
+
+async fn retries_write_no_note_again(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let attempts = [0, 1].map(|number| Handle::prepare(&edge, 1, number).under(0));
+    let running = claim(&edge, &attempts[0]).await;
+    assert_eq!(refusal(&edge, &attempts[1]).await, Status::Running);
+    let mark = store.now().await + DAY;
+    store.execute(&format!("UPDATE results SET settled_at = {mark}")).await.unwrap();
+    for attempt in &attempts {
+        assert_eq!(refusal(&edge, attempt).await, Status::Running);
+    }
+    running.complete(&receipt("done")).await.unwrap();
+    for attempt in &attempts {
+        assert_eq!(refusal(&edge, attempt).await, Status::Completed(receipt("done")));
+    }
+    assert_eq!(store.number(&format!("SELECT count(*) FROM results WHERE settled_at = {mark}")).await, 2);
+}
