@@ -412,3 +412,11 @@ async fn state_that_earlier_releases_saved_still_leads_to_their_edge() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1393")]
+async fn a_first_launch_finds_its_city_among_400() {
+    let fleet = Fleet::new(400, 400, LinkSpec::city());
+    let time = fleet.arrivals("among 400 cities", &fleet.first_launches(40), 0).await;
+    assert!(time < Duration::from_secs(5), "known bug F1393: {time:?}");
+}

@@ -145,3 +145,30 @@ fn what_the_edge_sends_to_a_quiet_phone_in_an_outage_arrives_soon_after_it() {
         assert_all_within(ms(1_500), times);
     }
 }
+
+/// The longest that 650 kB of a download take, just after its link has gone from 150 kB/s to 1,000.
+fn wait_once_a_crawl_ends(queue: Duration) -> Duration {
+    let waits = (10..30).map(|end| {
+        let fast = LinkSpec::clean().rates;
+        let rates = Rates { down_kbit: 1_200, ..fast };
+        let rate_changes = vec![RateChange { at: secs(end), rates: fast }];
+        let mut net = Net::with_phone(LinkSpec { rates, rate_changes, queue, ..LinkSpec::clean() });
+        net.ask(0, Ask::download(1 << 40));
+        net.run(secs(end));
+        let start = net.now;
+        let before = net.flows[0].delivered;
+        while net.flows[0].delivered - before < 650_000 && net.now - start < secs(30) {
+            net.run(ms(20));
+        }
+        net.now - start
+    });
+    dbg!(waits.max().unwrap())
+}
+
+#[test]
+#[should_panic(expected = "known bug F1392")]
+fn a_link_with_a_short_buffer_is_soon_used_in_full_once_it_stops_crawling() {
+    assert!(wait_once_a_crawl_ends(LinkSpec::clean().queue) < secs(2));
+    let wait = wait_once_a_crawl_ends(ms(20));
+    assert!(wait < secs(2), "known bug F1392: {wait:?}");
+}
