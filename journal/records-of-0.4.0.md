@@ -13,7 +13,7 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J15 | Two cases with curl, across the migration of a ledger of 0.2.0 | An identical retry gets 403 (F1276), and so does another user's equal key (F1277). |
 | J16 | A case with an edge that awaits the migration | It refuses payments, and `/ready` is 200 (F1278). The fleet's share of failures was not measured again. |
 | J28 | Unread responses of 300 kB, in virtual time | 1,000 that are asked for together bring 33 to 37 MiB. 600 that are asked for in turn bring 77 (F1281). |
-| J29 | An outage of 40 s, and a network that dies in a handshake | 17 probes leave in the outage's second half (F1282), and one connection ID shows on both networks (F1289). Challenges were not tried, nor the timing by a packet number's length (F1290). |
+| J29 | An outage of 40 s, and a network that dies in a handshake | 17 probes leave in the outage's second half (F1282), and one connection ID shows on both networks (F1289). Challenges were not tried. A test counts the work that a packet number's length adds (F1290). |
 | J50 | A case with two issuers on a per-user host | The second user 17 gets 403 (F1279). |
 | J58 | A case in which 3,000 keys expire on PostgreSQL | Each takes 1,004 bytes, and 35 once the table is rewritten (F1280). |
 | J64 | Not tried again | It was [fixed as F934](bugs/bug-F934-unread-body-reaches-another-caller.md), and the manual's warning is gone. |
@@ -22,6 +22,23 @@ Every case named here showed its bug, and passed with its trigger left out. All 
 | J69 | A small unmarked response among 60 large ones, with a path like theirs and unlike | It does not show: the small one came first, in 142 to 161 ms. A test now holds that. |
 | J103 | A case that kills an edge as it dials its backend | The payment is in doubt (F1273). Ejection by chance was not tried. |
 | J106 | 200 TLS connections with no request, at a small edge | A new one is refused (F1283). The closing of idle phones was not tried. |
+
+## Tails and failures that nobody explained
+
+These trials were in virtual time, so they say nothing of a lack of CPU.
+
+| Entry | Tried | Result |
+| --- | --- | --- |
+| J37 | A download whose link goes from 150 kB/s to 1,000 | With a buffer of 20 ms, the next 650 kB take up to 4.4 s, against 1.5 s (F1392). The slow climb of the ceiling that loss sets is the likely cause. A stay of ten seconds did not show. |
+| J37 | 2,416 seeds of bursts after a crawl on `city` | Five had a burst of 4 to 6 s. Each was a time with no acknowledgement, at full pace. We guess at a run of lost probes. |
+| J45 | The three tests with other seeds | Repair held in 190. A light load waited 0.8 to 3.9 s in 6 of 600 (F1390): in the one traced, random loss set ever lower ceilings. A slow policer was sent over twice its rate in 5 of 100 (F1391). No fix was built. |
+| J38 | 600 seeds of a phone at a sick edge, on `city` | It does not show. The first read took at most 0.9 s, and none came there after 2 s. Real edges were not tried. |
+| J32, J33 | 200 seeds each of pauses of 5 and 60 s, with reads and payments | Nothing failed. The worst wait was 0.7 s with three edges, and 0.5 s beyond a pause of 5 s with one. These edges have no ledger, so a key that a frozen edge holds was not tried. |
+| J42 | `payments::no_later_refusal_clears_the_doubt_about_a_payment` | `taken` after a lost attempt gives that outcome, as it must. Whether the campaign's run went so is still inferred. |
+| J30 | 40 first launches among 400 cities | The p95 is over 5 s (F1393). The read at a lost edge was not timed in a real fleet. |
+| J8 | The two tests of a lost zone and of a near edge's return, in `balancing` | They pass. The ledger's doubts, a node's return and equally near zones were not tried. |
+| J18, J34, J35, J39, J40, J41, J43, J44, J46 | Not tried | Each needs real load on a quiet machine. They stay unexplained or unfixed, with no test. |
+| J104 | Not tried | It stays unexplained, with no test. |
 
 ## Tests that were loosened, dropped or left out of CI
 

@@ -13,3 +13,4 @@ The outside test of the phone found it. The edge's machine was up, and its ports
 **Next.** Count only reports that come from the edge's own address. A firewall on the edge's machine would still pass for a dead edge.
 
 **Tests.** Expected to fail: `evidence::a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open` and `closed_ports`.
+The read's half is `evidence::a_read_waits_at_a_closed_port_until_its_edge_has_restarted`, which passes. Its first form opened the port to the same server, whose handler never answers that attempt.
