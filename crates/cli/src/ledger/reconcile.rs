@@ -107,9 +107,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
             }
         }
         // Only two machines' clocks would say which attempt a failure is of.
-        if matches!(resolution, Ok(Resolution::DidNotRun { .. }))
-            && operator.was_forwarded_before(claim).await?
-        {
+        if resolution.as_ref().is_ok_and(is_a_failure) && operator.was_forwarded_before(claim).await? {
             resolution = Err(FORWARDED_BEFORE.into());
         }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
@@ -140,6 +138,13 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
         doubts.len()
     );
     Ok(if refused == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn is_a_failure(resolution: &Resolution) -> bool {
+    match resolution {
+        Resolution::DidNotRun { .. } => true,
+        Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status) => *status >= FIRST_ERROR,
+    }
 }
 
 impl Args {

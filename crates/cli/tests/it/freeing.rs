@@ -108,6 +108,17 @@ async fn no_record_frees_a_key_that_was_forwarded_before() {
 }
 
 #[tokio::test]
+async fn only_a_success_settles_a_key_that_was_freed_before() {
+    let desk = Desk::with_doubts(&[A]).await;
+    desk.run(&format!("resolve {A} --did-not-run")).await.unwrap();
+    desk.doubt(&attempt(HOST, A)).await;
+    desk.refuses(&format!("key,status\n{A},402\n"), "--final-status 402", "forwarded before").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&format!("key,status\n{A},201\n"), "--final-status 402").await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Unstored { status: 201 });
+}
+
+#[tokio::test]
 async fn only_a_failure_that_was_recorded_since_the_claim_frees_it() {
     let desk = Desk::with_doubts(&[]).await;
     let just_before = now().to_string();

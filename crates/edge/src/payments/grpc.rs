@@ -7,6 +7,7 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName};
 
 use super::coding;
+use super::stored::MAX_STORED_BYTES;
 
 pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");
 pub(super) const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
@@ -15,6 +16,7 @@ const PLAIN: u8 = 0;
 const COMPRESSED: u8 = 1;
 /// gRPC-Web puts its trailers in a last frame.
 const TRAILERS: u8 = 0x80;
+const COMPRESSED_TRAILERS: u8 = TRAILERS | COMPRESSED;
 /// Each compressed message takes a decoder of its own.
 const MAX_DECODED_MESSAGES: usize = 1024;
 /// More than fit into a stored response.
@@ -56,32 +58,49 @@ impl Framing {
         })
     }
 
-    /// The status in a whole body's last frame.
-    pub(super) fn status_in(self, body: &[u8]) -> Status {
-        match self {
-            Self::Native => Status::Unread,
+    /// The status in the last frame of a whole body, which came under `headers`.
+    pub(super) fn status_in(self, headers: &HeaderMap, body: &[u8]) -> Status {
+        let Some(trailers) = self.trailers_in(headers, body) else { return Status::Unread };
+        let trailers = String::from_utf8_lossy(&trailers);
+        let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
+        let status = fields.find(|(name, _)| STATUS == name.trim());
+        status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
+    }
+
+    fn trailers_in(self, headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
+        if self == Self::Native {
+            return None;
+        }
+        let mut body = coding::decode(
+            &coding::applied(headers),
+            Bytes::copy_from_slice(body),
+            MAX_STORED_BYTES.max(body.len()),
+        )?;
+        if self == Self::WebText {
             // Each piece that was flushed has padding of its own.
-            Self::WebText => {
-                let groups: Result<Vec<_>, _> = body.chunks(4).map(|group| STANDARD.decode(group)).collect();
-                groups.map_or(Status::Unread, |groups| Self::Web.status_in(&groups.concat()))
-            }
-            Self::Web => {
-                let Some((TRAILERS, trailers)) = frames(body).and_then(|mut frames| frames.pop()) else {
-                    return Status::Unread;
-                };
-                let trailers = String::from_utf8_lossy(trailers);
-                let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
-                let status = fields.find(|(name, _)| STATUS == name.trim());
-                status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
-            }
+            let groups: Result<Vec<_>, _> = body.chunks(4).map(|group| STANDARD.decode(group)).collect();
+            body = groups.ok()?.concat();
+        }
+        match frames(&body)?.pop()? {
+            (TRAILERS, trailers) => Some(trailers.to_vec()),
+            (COMPRESSED_TRAILERS, trailers) => coding::decode(
+                &coding_of_frames(headers)?,
+                Bytes::copy_from_slice(trailers),
+                MAX_STORED_BYTES,
+            ),
+            _ => None,
         }
     }
+}
+
+fn coding_of_frames(headers: &HeaderMap) -> Option<[Vec<u8>; 1]> {
+    Some([headers.get(ENCODING)?.as_bytes().to_ascii_lowercase()])
 }
 
 /// A request's body as it would be with no `grpc-encoding`. `None` unless it has one, and decodes to at most `limit` bytes.
 pub(super) fn decode(headers: &HeaderMap, body: &[u8], limit: usize) -> Option<Vec<u8>> {
     Framing::of(headers)?;
-    let codings = [headers.get(ENCODING)?.as_bytes().to_ascii_lowercase()];
+    let codings = coding_of_frames(headers)?;
     let frames = frames(body)?;
     if frames.len() > MAX_DECODED_MESSAGES {
         return None;

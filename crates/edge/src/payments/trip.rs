@@ -155,7 +155,7 @@ fn grpc_status(Ended { response, is_all }: &Ended) -> grpc::Status {
     match sections.find_map(|fields| fields.get(grpc::STATUS)) {
         Some(code) => grpc::Status::parse(code.as_bytes()),
         None => match grpc::Framing::of(response.headers()) {
-            Some(framing) if *is_all => framing.status_in(data),
+            Some(framing) if *is_all => framing.status_in(response.headers(), data),
             Some(_) => grpc::Status::Unread,
             None => grpc::Status::NotGrpc,
         },
