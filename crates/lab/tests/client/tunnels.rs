@@ -181,6 +181,22 @@ async fn the_end_of_an_outage_of_minutes_is_noticed_soon() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug F1367")]
+async fn little_is_sent_once_an_outage_has_ended_the_connection() {
+    let mut world = world(3);
+    let phone = world.connected_phone().await;
+    (0..3).for_each(|edge| world.kill(edge));
+    let mut sent = Vec::new();
+    for _ in 0..500 {
+        drop(phone.fetch(get()));
+        sent.push(phone.radio.bytes_sent());
+        pass(1000).await;
+    }
+    let rate = (phone.radio.bytes_sent() - sent[400]) / 100;
+    assert!(rate < 1000, "known bug F1367: {rate} bytes a second");
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_a_tunnel_writes_leave_first_and_then_the_newest_tiles() {
     let world = world(1);
     let phone = world.connected_phone().await;
