@@ -8,9 +8,8 @@
 
 use std::ops::RangeInclusive;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use serde::Serialize;
-use tokio::time::timeout;
 
 use super::Lookup;
 use crate::charter::Scope;
@@ -24,7 +23,7 @@ use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
 use crate::{Error, Status, record, rules};
 
 /// The tables whose rows have locks, in the order in which rows move. One that has expired belongs to a stale handle.
-const LOCKED: [Table; 3] = [Table::Unsettled, Table::Results, Table::Old];
+pub(super) const LOCKED: [Table; 3] = [Table::Unsettled, Table::Results, Table::Old];
 /// A text with so many rows in one table is crowded.
 const CROWD: usize = 4;
 
@@ -47,18 +46,14 @@ pub(super) enum Tie {
     Matched([u8; 16]),
 }
 
-/// What one page of other users' rows comes to.
-enum Search {
-    Found,
-    GoesOn(Page),
-    Ended,
-}
-
 impl Lookup<'_> {
     /// For an attempt that has written its claim. It may run only if this gives [`Status::Absent`].
     pub(super) async fn tie_to_login(&self) -> Result<Status, Halt> {
-        self.note_login(Tie::WhileRowStands).await?;
-        self.judge_other_logins().await
+        // Only the look for other notes has to wait until this one is committed.
+        match try_join(self.note_login(Tie::WhileRowStands), Box::pin(self.has_unnoted_row())).await? {
+            ((), true) => Ok(Status::Taken),
+            ((), false) => self.follow_trail().await,
+        }
     }
 
     /// An attempt that hears of its payment from the `row` at its address is tied to that, as if it had made the claim.
@@ -169,7 +164,7 @@ impl Lookup<'_> {
 
     /// [`Status::Absent`], unless the handle may have run for another user.
     pub(super) async fn judge_other_logins(&self) -> Result<Status, Halt> {
-        if self.own_note().is_some() && Box::pin(self.has_unnoted_row()).await? {
+        if Box::pin(self.has_unnoted_row()).await? {
             return Ok(Status::Taken);
         }
         // This comes last, so that it also judges what expired or was lost during the search.
@@ -178,15 +173,25 @@ impl Lookup<'_> {
 
     /// Edges up to 0.4.0 leave no notes. Only its secret, tried on every user's row of the text, finds what a handle paid there.
     async fn has_unnoted_row(&self) -> Result<bool, Halt> {
-        let pages = LOCKED.map(|table| Page::new(table, KeyId::in_any_scope(self.key.bare().text())));
-        let starts = pages.clone().map(|page| Page { rows: CROWD, ..page });
+        if self.own_note().is_none() {
+            return Ok(false);
+        }
+        let text = KeyId::in_any_scope(self.key.bare().text());
+        let pages = LOCKED.map(|table| Page { rows: CROWD, ..Page::new(table, text.clone()) });
         for shard in self.holders(self.route) {
-            let answers = try_join_all(starts.iter().map(|page| self.try_secret(shard, page))).await?;
-            if answers.iter().any(|answer| matches!(answer, Search::Found)) {
-                return Ok(true);
+            let answers =
+                try_join_all(pages.iter().map(|page| self.ask(shard, Op::Read(page.clone())))).await?;
+            let mut is_crowded = false;
+            for (page, (_, outcome)) in pages.iter().zip(answers) {
+                let rows = outcome.into_rows()?;
+                for (id, row) in rows.iter().filter(|(id, _)| *id != self.id) {
+                    if lock_of(row)?.is_some_and(|lock| lock.is_of_handle(*id, &self.attempt.caller)) {
+                        return Ok(true);
+                    }
+                }
+                is_crowded |= page.after(&rows).is_some();
             }
-            let is_crowded = answers.iter().any(|answer| matches!(answer, Search::GoesOn(_)));
-            if is_crowded && self.may_be_unnoted(shard).await? && self.search(shard, &pages).await? {
+            if is_crowded && self.may_be_unnoted(shard).await? && self.search(shard).await? {
                 return Ok(true);
             }
         }
@@ -203,36 +208,6 @@ impl Lookup<'_> {
         let slack = if charter.shards.len() > 1 { MAX_LEAD } else { SILENCE };
         let until = (heard + lag + slack).max(charter.migration.map_or(0, |old| old.until));
         Ok(self.attempt.stamp.is_some_and(|stamp| stamp.millis() <= until))
-    }
-
-    /// Tries the secret on all of each page's range.
-    async fn search(&self, shard: usize, pages: &[Page]) -> Result<bool, Halt> {
-        let turn = timeout(self.shards.drivers[shard].options.timeout, self.shards.searches.acquire());
-        let _turn = turn.await.map_err(|_| {
-            Error::Unavailable(
-                "too many handles have to be looked for among the rows of an earlier release; upgrade every edge".into(),
-            )
-        })?;
-        for mut page in pages.iter().cloned() {
-            loop {
-                match self.try_secret(shard, &page).await? {
-                    Search::Found => return Ok(true),
-                    Search::GoesOn(next) => page = next,
-                    Search::Ended => break,
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    async fn try_secret(&self, shard: usize, page: &Page) -> Result<Search, Halt> {
-        let rows = self.ask(shard, Op::Read(page.clone())).await?.1.into_rows()?;
-        for (id, row) in rows.iter().filter(|(id, _)| *id != self.id) {
-            if lock_of(row)?.is_some_and(|lock| lock.is_of_handle(*id, &self.attempt.caller)) {
-                return Ok(Search::Found);
-            }
-        }
-        Ok(page.after(&rows).map_or(Search::Ended, Search::GoesOn))
     }
 
     async fn follow_trail(&self) -> Result<Status, Halt> {
@@ -334,7 +309,7 @@ fn tells_of_payment(status: &Status) -> bool {
     )
 }
 
-fn lock_of(row: &Row) -> Result<Option<Lock>, Error> {
+pub(super) fn lock_of(row: &Row) -> Result<Option<Lock>, Error> {
     Ok(Some(match (row, format1::is_old(row)) {
         (Row::Claim(row), false) => ClaimRecord::read(&row.record)?.terms.lock,
         (Row::Claim(row), true) => OldClaim::read(&row.record)?.lock.lock,

@@ -16,7 +16,6 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select_ok, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 pub use self::growth::{Growth, Share, init};
 pub(crate) use self::layout::Layout;
@@ -24,6 +23,7 @@ pub(crate) use self::steering::Steering;
 pub(crate) use self::stores::Stores;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
+use crate::lookup::search::Searches;
 use crate::memo::Memo;
 use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
 use crate::witness::{Keeper, check_in_use};
@@ -31,8 +31,6 @@ use crate::{Error, Options, Start};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
 const TRIES: usize = 16;
-/// How many lookups may read a crowded text at once. Their pages share batches with all other payments.
-const SEARCHES: usize = 4;
 
 /// One process's lines to the shards.
 pub(crate) struct Shards {
@@ -41,8 +39,7 @@ pub(crate) struct Shards {
     noted_hosts: Memo<(i64, KeyId)>,
     /// For the rows of format 1.
     pub(crate) crowded: Memo<KeyId>,
-    /// The turns at reading every user's row of one text.
-    pub(crate) searches: Semaphore,
+    pub(crate) searches: Searches,
     /// No shard is ever removed, so a list that was too short stays so, even if a backup brings an older charter back.
     too_short: OnceLock<Error>,
     /// What has been logged, and still holds.
@@ -77,7 +74,7 @@ impl Shards {
             drivers,
             noted_hosts: Memo::default(),
             crowded: Memo::default(),
-            searches: Semaphore::new(SEARCHES),
+            searches: Searches::default(),
             too_short: OnceLock::new(),
             troubles: Mutex::default(),
             is_unnamed: start.is_unnamed,

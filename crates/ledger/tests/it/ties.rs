@@ -1,9 +1,10 @@
 //! What ties a handle to a user on a per-user host, and what is left of that once its notes are gone.
 
+use futures_util::future::join_all;
 use larkwire_ledger::operator::{Operator, Resolution};
 use larkwire_ledger::{Ledger, Reclaim, Status};
 
-use crate::logins::{Handle, per_user};
+use crate::logins::{Handle, at_0_4_0, per_user};
 use crate::support::*;
 
 on_new_stores!(
@@ -13,6 +14,7 @@ on_new_stores!(
     an_expired_handle_gets_nothing_from_another_users_row,
     a_refused_attempt_does_not_tie_its_handle_to_a_later_payment,
     retries_write_no_note_again,
+    handles_of_any_age_share_the_search_of_a_crowded_key,
 );
 
 async fn expire(store: &Store, edge: &Ledger) {
@@ -114,4 +116,29 @@ async fn retries_write_no_note_again(store: fn() -> Store) {
         assert_eq!(refusal(&edge, attempt).await, Status::Completed(receipt("done")));
     }
     assert_eq!(store.number(&format!("SELECT count(*) FROM results WHERE settled_at = {mark}")).await, 2);
+}
+
+async fn handles_of_any_age_share_the_search_of_a_crowded_key(store: fn() -> Store) {
+    // More than one page holds.
+    const USERS: usize = 1100;
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let paid = Vec::from_iter((0..USERS).map(|user| Handle::prepare(&edge, 1, user)));
+    let attempts = Vec::from_iter(paid.iter().enumerate().map(|(user, handle)| handle.under(user)));
+    pay_all(&edge, &attempts).await;
+    store.execute("DELETE FROM results WHERE length(record) < 32").await.unwrap();
+    at_0_4_0(&store, store.age(DAY / 2)).await;
+    edge.flush().await.unwrap();
+
+    let batches = async || store.number("SELECT max(sequence) FROM runs").await;
+    let before = batches().await;
+    let ask = async |(number, handle): (usize, &Handle)| {
+        let fresh = Handle::prepare(&edge, 1, USERS + number).under(USERS);
+        let resumed = handle.under(USERS);
+        let answers = tokio::join!(edge.status(&fresh), edge.status(&resumed));
+        assert_eq!(answers, (Ok(Status::Absent), Ok(Status::Taken)));
+    };
+    join_all(paid.iter().enumerate().map(ask)).await;
+    let spent = batches().await - before;
+    assert!(spent < USERS as i64, "{spent} batches");
 }

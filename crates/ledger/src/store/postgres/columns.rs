@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures_util::future::join;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
@@ -49,10 +50,12 @@ pub(super) async fn commit(
     let arguments: [&(dyn ToSql + Sync); _] =
         [&connection.replicated, &headers, &follow, kinds, keys, last_keys, tokens, numbers, records];
     let ticks = batches.iter().flat_map(|batch| &batch.ops).any(|op| matches!(op, Op::Tick { .. }));
-    let (rows, ended) = connection.commit(apply, ticks, &arguments).await?;
+    // Both are sent at once, in this order.
+    let (committed, last_unnoted) =
+        join(connection.commit(apply, ticks, &arguments), last_unnoted(connection, batches)).await;
+    let (rows, ended) = committed?;
     let last_batches = last_batches(connection, batches).await?;
-    let last_unnoted = last_unnoted(connection, batches).await?;
-    answers(batches, &order, &rows, ended, &last_batches, last_unnoted).ok_or(Error::Damaged)
+    answers(batches, &order, &rows, ended, &last_batches, last_unnoted?).ok_or(Error::Damaged)
 }
 
 /// The function is part of the format, and reads no run. What was confirmed before it began is there after it too.
@@ -65,7 +68,7 @@ async fn last_unnoted(connection: &Connection, batches: &[&Batch]) -> Result<Opt
     if !batches.iter().any(|batch| batch.asks_for_unnoted()) {
         return Ok(None);
     }
-    let rows = connection.query(&crate::store::last_unnoted("larkwire.runs")).await?;
+    let rows = connection.query_behind(&crate::store::last_unnoted("larkwire.runs")).await?;
     Ok(rows.first().map(|row| row.get(0)))
 }
 

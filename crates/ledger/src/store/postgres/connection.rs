@@ -309,6 +309,11 @@ impl Connection {
         self.within_timeout(self.login.query(sql)).await
     }
 
+    /// The same for one that is sent behind a batch, and so shares that batch's timeout.
+    pub(super) async fn query_behind(&self, sql: &str) -> Result<Vec<Row>, Error> {
+        self.login.query(sql).await
+    }
+
     /// The sequence number of each of these runs that the store knows.
     pub(super) async fn last_batches(&self, runs: &[i64]) -> Result<HashMap<i64, i64>, Error> {
         if runs.is_empty() {
