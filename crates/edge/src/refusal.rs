@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
 use larkwire::Body;
-use larkwire::payment::{VERDICT, Verdict};
+use larkwire::payment::{REASON, VERDICT, Verdict};
 
 /// What a client is told.
 pub(crate) type Answer = Result<Response<Body>, Refusal>;
@@ -103,6 +103,7 @@ impl From<Refusal> for Response<Body> {
             StatusCode::from_u16(refusal.status).expect("the table holds valid statuses");
         let headers = response.headers_mut();
         headers.insert(VERDICT, refusal.verdict.into());
+        headers.insert(REASON, HeaderValue::from_static(refusal.reason));
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         if matches!(refusal.verdict, Verdict::Running | Verdict::Unavailable) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode};
-use larkwire_runtime::payment::{VERDICT, Verdict};
+use larkwire_runtime::payment::{REASON, VERDICT, Verdict};
 use larkwire_runtime::shedding::SHEDDING;
 
 /// The name and value of the field that marks the answer to a head which cannot be read, for answers that other layers
@@ -20,6 +20,7 @@ pub(super) fn unreadable(status: StatusCode) -> Response<()> {
 pub(super) fn busy() -> Response<Bytes> {
     let text = "edge_busy: The edge is overloaded. This attempt was not processed.\n";
     let mut response = answer(StatusCode::SERVICE_UNAVAILABLE, Verdict::Unavailable, text);
+    response.headers_mut().insert(REASON, HeaderValue::from_static("edge_busy"));
     response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
     response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
     response

@@ -22,7 +22,8 @@ pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
     pub(super) route: Arc<Route>,
     pub(super) origin: Origin,
-    /// Its client is of 0.1.0 or 0.2.0, and tells the app that a payment with the verdict `stale` was not processed.
+    /// Its client may tell the app that a payment with the verdict `stale` was not processed. Those up to 0.2.0 always do,
+    /// and those up to 0.4.0 if the body is late or a proxy has changed it.
     pub(super) takes_stale_for_unsent: bool,
     /// The headers that say what it does, how its body is written, and how a replay may be.
     pub(super) formats: HeaderMap,
@@ -118,7 +119,7 @@ impl Proof {
             attempt,
             route: route.clone(),
             origin,
-            takes_stale_for_unsent: is_early_client,
+            takes_stale_for_unsent: self.stamp.is_some(),
             formats,
             peer,
             allowance: head.allowance.clone(),

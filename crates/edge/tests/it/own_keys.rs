@@ -123,3 +123,17 @@ async fn send_an_expired_drawn_key(is_prepared: bool) {
     let error = site.client().send(bare()).await.unwrap_err();
     assert_eq!((error.outcome(), backend.requests()), (Outcome::OutcomeUnknown, 1));
 }
+
+/// Phones up to 0.4.0 take `stale` for not processed, unless they can read its body.
+#[tokio::test]
+async fn the_head_alone_says_that_a_key_may_be_lost() {
+    let (site, _backend) = Site::with_mock("").await;
+    lose_commits(&site).await;
+    let stamp = stamp(&site).await;
+    let of_a_phone = with(payment(), &[("larkwire-stamp", &stamp), ("larkwire-drawn", "no")]);
+    for (request, verdict) in [(of_a_phone, Verdict::Unknown), (payment(), Verdict::Stale)] {
+        let answer = site.ask(request).await;
+        assert_eq!(answer.gist(), (412, Some(verdict)));
+        assert_eq!(answer.headers["larkwire-reason"], "may_be_lost");
+    }
+}

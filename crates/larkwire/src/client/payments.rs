@@ -170,7 +170,7 @@ impl Question {
         let answer = link.send(&head, profile, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
         match Verdict::from_headers(answer.headers()) {
-            Some(Verdict::Unavailable) => return Err(Failure::unavailable(answer).await),
+            Some(Verdict::Unavailable) => return Err(Failure::unavailable(answer, true).await),
             Some(_) => {
                 return Err(Failure {
                     error: edge_error(Outcome::NotProcessed, answer).await,

@@ -12,7 +12,7 @@ use http::{HeaderMap, Response, StatusCode};
 use super::backoff::{doubled, jittered};
 use super::link::Link;
 use crate::deadline::Deadline;
-use crate::payment::SLOTS;
+use crate::payment::{REASON, SLOTS};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.
@@ -69,11 +69,15 @@ impl Failure {
     }
 
     /// For an edge's word that it cannot take a request or a question now. The reason decides whether to wait or move.
-    pub(super) async fn unavailable(refusal: Response<Body>) -> Self {
+    pub(super) async fn unavailable(refusal: Response<Body>, needs_ledger: bool) -> Self {
         let wait = retry_after(refusal.headers());
         let names_slots = refusal.headers().contains_key(SLOTS);
         let error = edge_error(Outcome::NotProcessed, refusal).await;
-        let is_ledger_down = error.refusal().is_some_and(|(_, reason)| reason.starts_with(b"ledger_down:"));
+        let is_ledger_down = match Reason::of(&error) {
+            Reason::LedgerDown => true,
+            Reason::NotKnown => needs_ledger && error.status() == Some(StatusCode::SERVICE_UNAVAILABLE),
+            Reason::CannotServe | Reason::StaleStamp | Reason::MayBeLost => false,
+        };
         let remedy = match error.status() {
             // Another edge would grant a new burst.
             Some(StatusCode::TOO_MANY_REQUESTS) => Remedy::AskAgain(wait.max(Duration::from_secs(1))),
@@ -81,6 +85,37 @@ impl Failure {
             _ => Remedy::BackOff(wait),
         };
         Self { error, remedy }
+    }
+}
+
+/// Why an edge has refused, as far as that decides anything which its verdict does not.
+#[derive(Clone, Copy)]
+pub(super) enum Reason {
+    LedgerDown,
+    /// The edge or its backends are overloaded, down or set up wrongly.
+    CannotServe,
+    StaleStamp,
+    MayBeLost,
+    /// It may be any of the others.
+    NotKnown,
+}
+
+impl Reason {
+    /// For an [`edge_error`]. Edges up to 0.4.0 name it only in the body, which a proxy may compress, replace or delay.
+    pub(super) fn of(error: &Error) -> Self {
+        let Some((headers, body)) = error.refusal() else { return Self::NotKnown };
+        let name = match headers.get(REASON) {
+            Some(name) => name.as_bytes(),
+            None => body.split(|&byte| byte == b':').next().unwrap_or_default(),
+        };
+        match name {
+            b"ledger_down" => Self::LedgerDown,
+            b"edge_busy" | b"no_room" | b"backend_busy" | b"route_busy" | b"no_backends"
+            | b"backend_down" | b"ledger_unnamed" | b"ledger_settings" => Self::CannotServe,
+            b"wrong_ledger" | b"too_old" => Self::StaleStamp,
+            b"may_be_lost" => Self::MayBeLost,
+            _ => Self::NotKnown,
+        }
     }
 }
 
@@ -172,7 +207,7 @@ pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Er
 }
 
 /// The body of an edge's own answer, which starts with its reason. It is empty if it comes late.
-pub(super) async fn explanation(response: Response<Body>) -> Bytes {
+async fn explanation(response: Response<Body>) -> Bytes {
     let (wait, limit) = EXPLANATION;
     Deadline::after(wait)
         .bound(response.into_body().bytes(limit))
@@ -181,7 +216,7 @@ pub(super) async fn explanation(response: Response<Body>) -> Bytes {
         .unwrap_or_default()
 }
 
-pub(super) fn refused(outcome: Outcome, status: StatusCode, explanation: &[u8]) -> Error {
+fn refused(outcome: Outcome, status: StatusCode, explanation: &[u8]) -> Error {
     let cause = match explanation.trim_ascii() {
         [] => format!("the edge answered {status}"),
         words => format!("the edge answered {status}: {}", words.escape_ascii()),

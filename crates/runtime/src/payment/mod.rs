@@ -53,6 +53,8 @@ pub const SLOTS: HeaderName = HeaderName::from_static("larkwire-slots");
 pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
 /// Response header: a [`Verdict`]. The edge strips it from backends' responses.
 pub const VERDICT: HeaderName = HeaderName::from_static("larkwire-verdict");
+/// Response header: why the edge answers by itself, such as `ledger_down`. The body says it too, but proxies change bodies.
+pub const REASON: HeaderName = HeaderName::from_static("larkwire-reason");
 
 /// The shortest secret that an edge takes, and the shortest key unless the route names its user. Shorter
 /// ones would collide among many clients.

@@ -10,7 +10,7 @@ use super::strangers::in_doubt;
 use crate::client::link::Link;
 use crate::client::payments::{self, Ledger};
 use crate::client::repeat::{Hop, Past, Safeguard};
-use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused, retry_after};
+use crate::client::retry::{Failure, Reason, Remedy, edge_error, retry_after};
 use crate::client::worth::{Terms, Worth};
 use crate::payment::{self, Verdict};
 use crate::{Body, Outcome};
@@ -47,7 +47,10 @@ impl Call {
             {
                 (NotProcessed, Remedy::Resend)
             }
-            Verdict::Unavailable => return Err(Box::pin(Failure::unavailable(response)).await),
+            Verdict::Unavailable => {
+                let needs_ledger = self.handle.is_some() || is_query(&self.head);
+                return Err(Box::pin(Failure::unavailable(response, needs_ledger)).await);
+            }
             _ if is_query(&self.head) => return Ok(response),
             Verdict::Stale => return Err(Box::pin(self.stale(response)).await),
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
@@ -98,18 +101,20 @@ impl Call {
     }
 
     async fn stale(&self, refusal: Response<Body>) -> Failure {
-        let (status, reason) = (refusal.status(), explanation(refusal).await);
+        let error = edge_error(Outcome::NotProcessed, refusal).await;
         // An earlier call may have used the app's own key, and no stamp can speak for that one.
-        if reason.starts_with(b"may_be_lost:") {
-            return Failure {
-                error: refused(Outcome::OutcomeUnknown, status, &reason),
-                remedy: Remedy::None,
-            };
+        let may_be_lost = match Reason::of(&error) {
+            Reason::StaleStamp => false,
+            Reason::MayBeLost => true,
+            Reason::NotKnown | Reason::LedgerDown | Reason::CannotServe => !self.key_is_drawn,
+        };
+        if may_be_lost {
+            return Failure { error: error.with_outcome(Outcome::OutcomeUnknown), remedy: Remedy::None };
         }
         // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
         let worth_trying = self.may_restamp() || self.policy.refusals == 0;
         let remedy = if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None };
-        Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
+        Failure { error, remedy }
     }
 
     /// For a response with no verdict that is not the result.
