@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 
+use crate::charter::Scope;
 use crate::claim::Doubt;
 use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::safeguard::Safeguard;
-use crate::seal::{Caller, Fingerprint, Lock, Owner, RecordKey};
+use crate::seal::{Caller, Fingerprint, Lock, Login, Owner, RecordKey};
 use crate::store::{ClaimRow, Row};
 use crate::{Attempt, Error, Payment, Response, Stamp, Status};
 
@@ -87,12 +88,14 @@ pub(crate) fn was_given_out(stamp: Stamp, last_heard: Option<i64>) -> bool {
 pub(crate) fn judge_row(
     view: &View,
     id: KeyId,
+    scope: Scope,
     row: Row,
     attempt: &Attempt,
     payment: Option<&Payment>,
     loss: Option<Status>,
 ) -> Result<Finding, Error> {
     let caller = attempt.caller.as_user(attempt.key.named_user());
+    let is_own_address = scope == Scope::PerUser;
     let status = match row {
         Row::Kept(_) => Status::Forgotten,
         Row::Claim(row) if record::is_old(&row.record) => Status::Taken,
@@ -100,7 +103,16 @@ pub(crate) fn judge_row(
             let record = ClaimRecord::read(&row.record)?;
             match admit(&record.terms.lock, &record.terms.fingerprint, id, &caller, payment) {
                 Ok(_) if is_running(view, &row) => Status::Running,
-                Ok(key) => return Ok(Finding::InDoubt(Box::new(Doubt { token: row.token, record, key }))),
+                Ok(key) => {
+                    let is_shown = is_own_address || record.terms.lock.has_credentials_of(id, &caller);
+                    match judge_login(record.owner, &key, attempt, is_shown) {
+                        Login::Payer => {
+                            return Ok(Finding::InDoubt(Box::new(Doubt { token: row.token, record, key })));
+                        }
+                        Login::Another => Status::Taken,
+                        Login::Unproven => Status::InDoubt,
+                    }
+                }
                 Err(status) => status,
             }
         }
@@ -110,7 +122,11 @@ pub(crate) fn judge_row(
                 Ok(key) => match loss {
                     // Its correction, and a retry that ran, may be among the lost commits.
                     Some(loss) if record.can_be_corrected() => loss,
-                    _ => replay(record, &key, id, attempt, payment)?,
+                    _ => {
+                        let is_shown = is_own_address || record.lock.has_credentials_of(id, &caller);
+                        let login = judge_login(record.owner, &key, attempt, is_shown);
+                        replay(record, &key, id, attempt, login, payment)?
+                    }
                 },
                 Err(status) => status,
             }
@@ -135,22 +151,32 @@ fn admit(
     }
 }
 
+/// Records up to 0.4.0 have no `owner`. Their user `is_shown` only by their address, or by the credentials that made them.
+pub(crate) fn judge_login(owner: Option<Owner>, key: &RecordKey, attempt: &Attempt, is_shown: bool) -> Login {
+    let Some(user) = attempt.key.named_user() else { return Login::Payer };
+    match owner.map_or(Login::Unproven, |owner| owner.compare(Owner::new(key, user))) {
+        Login::Unproven if is_shown => Login::Payer,
+        login => login,
+    }
+}
+
 /// The answer to an attempt that has opened a result.
 pub(crate) fn replay(
     record: SettledRecord,
     key: &RecordKey,
     id: KeyId,
     attempt: &Attempt,
+    login: Login,
     payment: Option<&Payment>,
 ) -> Result<Status, Error> {
     if record.lock.is_anonymous() {
         return Ok(Status::Taken);
     }
-    // A handle's secret opens the record under any login.
-    if let (Some(owner), Some(user)) = (record.owner, attempt.key.named_user())
-        && owner.is_another_than(Owner::new(key, user))
-    {
-        return Ok(Status::Unstored { status: record.status });
+    match login {
+        Login::Payer => {}
+        // It may be the payer, who would take "it ran" for a success.
+        Login::Unproven if record.status >= 400 => return Ok(Status::Taken),
+        Login::Another | Login::Unproven => return Ok(Status::Unstored { status: record.status }),
     }
     // Callers who share their headers may differ only in the query or the body, which a question lacks.
     let is_sure = payment.is_some()

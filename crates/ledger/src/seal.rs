@@ -70,6 +70,10 @@ impl Caller {
         Self { credentials: Vec::new(), secret: self.secret }
     }
 
+    fn without_secret(&self) -> Self {
+        Self { credentials: self.credentials.clone(), secret: None }
+    }
+
     /// The hash of its retry secret.
     pub(crate) fn secret(&self) -> Option<&[u8; 32]> {
         self.secret.as_ref().map(|proof| &proof.hash)
@@ -130,6 +134,11 @@ impl Lock {
         !self.is_anonymous() && self.open(id, &caller.by_secret()).is_some()
     }
 
+    /// Whether the first caller had the same credentials.
+    pub(crate) fn has_credentials_of(&self, id: KeyId, caller: &Caller) -> bool {
+        !self.is_anonymous() && self.open(id, &caller.without_secret()).is_some()
+    }
+
     /// Tells one payment under a key from any that follows, once the key has been freed.
     pub(crate) fn serial(&self) -> [u8; 16] {
         self.check
@@ -182,9 +191,22 @@ impl Owner {
         }
     }
 
-    pub(crate) fn is_another_than(self, other: Self) -> bool {
-        self.naming == other.naming && self.name != other.name
+    pub(crate) fn compare(self, other: Self) -> Login {
+        match (self.naming == other.naming, self.name == other.name) {
+            (true, true) => Login::Payer,
+            (true, false) => Login::Another,
+            (false, _) => Login::Unproven,
+        }
     }
+}
+
+/// Who is signed in for an attempt that has opened a record. A handle's secret opens it under any login.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Login {
+    /// The user who made the record, or anyone on a route that names no users.
+    Payer,
+    Another,
+    Unproven,
 }
 
 /// The secret of one record.

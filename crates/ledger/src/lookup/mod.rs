@@ -357,7 +357,7 @@ impl<'a> Lookup<'a> {
         payment: Option<&Payment>,
     ) -> Result<Finding, Error> {
         let loss = rules::judge_loss(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view));
-        rules::judge_row(view, self.id, row, self.attempt, payment, loss)
+        rules::judge_row(view, self.id, self.scope, row, self.attempt, payment, loss)
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {

@@ -13,6 +13,8 @@ on_new_stores!(
     each_handle_hears_of_one_payment_whoever_is_signed_in,
     a_crowd_is_searched_only_for_a_handle_that_may_have_met_an_earlier_release,
     a_doubt_is_not_taken_over_if_its_handle_has_paid_for_another_user,
+    on_a_shared_host_only_its_payer_takes_a_doubt_over,
+    a_row_that_names_no_user_needs_the_credentials_that_made_it,
 );
 
 mod sharded {
@@ -49,6 +51,41 @@ impl Handle {
             key_may_be_older: true,
         }
     }
+}
+
+/// One handle's attempt at a key that a shared host takes.
+fn signed_in(text: &str, user: &str, token: &str) -> Attempt {
+    let anonymous = attempt(text);
+    let key = Key::new(anonymous.key.host(), Some(user.as_bytes()), anonymous.key.text()).unwrap();
+    Attempt { key: key.named_by("sub"), caller: caller(token, "the handle's secret"), ..anonymous }
+}
+
+async fn on_a_shared_host_only_its_payer_takes_a_doubt_over(store: fn() -> Store) {
+    let store = store();
+    let edge = open(&store.location()).await;
+    let retry = async |attempt| edge.claim(&attempt, &payment(), Reclaim::InDoubt).await.unwrap();
+    leave_in_doubt(&edge, &signed_in("ride", "alice", "first")).await;
+    assert_eq!(refused(retry(signed_in("ride", "bob", "his")).await), Status::Taken);
+    let namesake = signed_in("ride", "alice", "foreign");
+    let namesake = Attempt { key: namesake.key.issued_by(b"another issuer"), ..namesake };
+    assert_eq!(refused(retry(namesake).await), Status::InDoubt);
+    assert!(granted(retry(signed_in("ride", "alice", "renewed")).await).is_reclaimed());
+}
+
+/// Edges up to 0.4.0 wrote such rows on every route.
+async fn a_row_that_names_no_user_needs_the_credentials_that_made_it(store: fn() -> Store) {
+    let store = store();
+    let edge = open(&store.location()).await;
+    let retry = async |attempt| edge.claim(&attempt, &payment(), Reclaim::InDoubt).await.unwrap();
+    let unnamed = |text| Attempt { key: key(text), ..signed_in(text, "alice", "hers") };
+    pay(&edge, &unnamed("paid")).await;
+    assert!(matches!(refused(retry(signed_in("paid", "bob", "his")).await), Status::Unstored { .. }));
+    assert!(matches!(edge.status(&signed_in("paid", "bob", "his")).await, Ok(Status::Unstored { .. })));
+    assert_eq!(refused(retry(signed_in("paid", "alice", "hers")).await), paid());
+
+    leave_in_doubt(&edge, &unnamed("doubt")).await;
+    assert_eq!(refused(retry(signed_in("doubt", "bob", "his")).await), Status::InDoubt);
+    assert!(granted(retry(signed_in("doubt", "alice", "hers")).await).is_reclaimed());
 }
 
 /// Leaves the store as if an edge of 0.4.0 had done the `work`: with no notes, which are short, and a run with no mark.
