@@ -83,6 +83,10 @@ async fn a_row_that_names_no_user_needs_the_credentials_that_made_it(store: fn()
     assert!(matches!(edge.status(&signed_in("paid", "bob", "his")).await, Ok(Status::Unstored { .. })));
     assert_eq!(refused(retry(signed_in("paid", "alice", "hers")).await), paid());
 
+    let declined = larkwire_ledger::Response { status: 402, ..receipt("declined") };
+    claim(&edge, &unnamed("declined")).await.complete(&declined).await.unwrap();
+    assert_eq!(refused(retry(signed_in("declined", "alice", "renewed")).await), Status::Taken);
+
     leave_in_doubt(&edge, &unnamed("doubt")).await;
     assert_eq!(refused(retry(signed_in("doubt", "bob", "his")).await), Status::InDoubt);
     assert!(granted(retry(signed_in("doubt", "alice", "hers")).await).is_reclaimed());
