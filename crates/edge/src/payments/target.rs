@@ -1,11 +1,42 @@
 //! One form for all the ways to write a path, and a query or a form.
 
 use http::Uri;
-use percent_encoding::percent_decode;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode, percent_encode};
+
+/// What backends leave bare in a `location`, and a [`Uri`] may refuse.
+const UNFIT: &AsciiSet = &CONTROLS.add(b'"').add(b'<').add(b'>').add(b'`');
 
 /// The canonical path and query.
 pub(super) fn target(uri: &Uri) -> [Vec<u8>; 2] {
     [path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes())]
+}
+
+/// Where a `location` leads from the path `base` (RFC 3986, section 5.2). One with no path gives `None`.
+pub(super) fn resolve(location: &[u8], base: &str) -> Option<Uri> {
+    let location = percent_encode(location, UNFIT).to_string();
+    if location.starts_with("//") {
+        return format!("https:{location}").parse().ok();
+    }
+    let (path, rest) = location.split_at(location.find(['?', '#']).unwrap_or(location.len()));
+    if path.is_empty() {
+        return None;
+    }
+    if path.starts_with('/') || path.split('/').next()?.contains(':') {
+        return location.parse().ok();
+    }
+    let mut segments = Vec::from_iter(base.split('/').skip(1));
+    segments.pop();
+    for segment in path.split('/') {
+        match segment {
+            "." => {}
+            ".." => _ = segments.pop(),
+            name => segments.push(name),
+        }
+    }
+    if matches!(path.rsplit('/').next()?, "." | "..") {
+        segments.push("");
+    }
+    format!("/{}{rest}", segments.join("/")).parse().ok()
 }
 
 /// An escaped slash is not a slash, so segments are decoded one by one.

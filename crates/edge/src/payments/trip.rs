@@ -101,8 +101,8 @@ async fn send(claim: &Claim, head: &mut Head, body: Whole, route: &Route) -> Res
 /// Where a redirect leads, if that is the request's own URL but for a final slash, and so on the same route.
 /// A backend may not know the scheme and port that the client used, and may spell escapes otherwise.
 fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<Uri> {
-    let to = Uri::try_from(redirect.headers().get(LOCATION)?.as_bytes()).ok()?;
     let from = Uri::try_from(head.target()).ok()?;
+    let to = super::target::resolve(redirect.headers().get(LOCATION)?.as_bytes(), from.path())?;
     let mut other = from.path().strip_suffix('/').map_or_else(|| format!("{}/", from.path()), str::to_owned);
     if let Some(query) = from.query() {
         other = format!("{other}?{query}");

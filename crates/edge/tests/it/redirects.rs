@@ -119,6 +119,11 @@ async fn it_is_followed_in_the_clients_spelling_if_the_backend_has_another() {
         ("/u/ann%40x.test/pay", "/u/ann@x.test/pay/", "/u/ann%40x.test/pay/"),
         ("/caf%c3%a9/", "/caf%C3%A9", "/caf%c3%a9"),
         ("/pay?a[]=1", "/pay/?a%5B%5D=1", "/pay/?a[]=1"),
+        ("/v1/pay", "pay/", "/v1/pay/"),
+        ("/v1/pay", "./pay/", "/v1/pay/"),
+        ("/v1/pay/?to=/a", "../pay?to=/a", "/v1/pay?to=/a"),
+        ("/pay", "//api.test/pay/", "/pay/"),
+        ("/pay?a=%22x%22", "/pay/?a=\"x\"", "/pay/?a=%22x%22"),
     ] {
         let (site, mut backend) = Site::with_mock("refused_statuses = [308]").await;
         let answer = site.send(at(from));
@@ -168,5 +173,15 @@ async fn any_other_redirect_is_stored_even_if_it_is_listed() {
         assert_eq!(answer.await.unwrap().gist(), (308, None));
         assert_eq!(site.ask(payment()).await.gist(), (308, Some(Replayed)));
         assert_eq!(backend.requests(), hops.len());
+    }
+}
+
+#[tokio::test]
+async fn a_relative_redirect_to_another_place_is_not_followed() {
+    for to in ["../pay/", "v1/pay/", "//other.test/v1/pay/", "pay", ".", "?a=1"] {
+        let (site, mut backend) = Site::with_mock("refused_statuses = [308]").await;
+        let answer = site.send(at("/v1/pay"));
+        backend.next().await.respond(redirect(308, to)).await;
+        assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((308, None), 1), "{to}");
     }
 }
