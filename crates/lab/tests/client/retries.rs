@@ -98,7 +98,9 @@ async fn a_backends_own_503_is_a_response() {
 #[tokio::test(start_paused = true)]
 async fn a_phone_leaves_an_edge_that_turns_it_away_only_for_one_that_serves_it() {
     let world = World::new(2, async |visit: Visit, request: Request<Body>| {
-        if visit.edge == 0 || request.method() == "POST" { verdict(Verdict::Unavailable) } else { ok() }
+        let mut refusal = verdict(Verdict::Unavailable);
+        refusal.headers_mut().insert(larkwire::payment::REASON, "backend_down".parse().unwrap());
+        if visit.edge == 0 || request.method() == "POST" { refusal } else { ok() }
     });
     let phone = world.phone_at(0).await;
     let error = phone.fetch(post()).await.unwrap().unwrap_err();
