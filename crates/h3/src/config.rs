@@ -103,6 +103,7 @@ impl Config {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timeouts {
     /// How long the peer's head may take. On a client it starts again whenever the upload advances.
+    /// On a server, the latest outage that it has noticed does not count.
     pub head: Duration,
     /// How long a body may make no progress, in either direction, while it is being waited for.
     pub body_stall: Duration,

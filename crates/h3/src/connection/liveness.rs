@@ -310,15 +310,21 @@ impl Connection {
 
     fn sweep(&mut self, now: Instant) {
         let outage = self.outage(now);
+        let pause_since = |since: Instant| {
+            outage.as_ref().map_or(Duration::ZERO, |it| it.end.saturating_duration_since(it.start.max(since)))
+        };
         let is_client = !self.is_server();
         for (&id, request) in &mut self.requests {
+            let Timeouts { head, body_stall } = request.timeouts;
+            if request.inbound.phase == Phase::Head
+                && let Some(opened) = request.opened
+                && outage.is_some()
+            {
+                put_off(&mut request.inbound.deadline, opened + pause_since(opened), head);
+            }
             // On a slow link a writer waits long for room, while what it wrote before is still arriving.
             let Some(acked_at) = self.quic.acknowledged_at(id) else { continue };
-            let Timeouts { head, body_stall } = request.timeouts;
-            let pause = outage
-                .as_ref()
-                .map_or(Duration::ZERO, |it| it.end.saturating_duration_since(it.start.max(acked_at)));
-            put_off(&mut request.outbound.deadline, acked_at + pause, body_stall);
+            put_off(&mut request.outbound.deadline, acked_at + pause_since(acked_at), body_stall);
             if is_client && request.is_upload() {
                 let limit = if request.inbound.phase == Phase::Head { head } else { body_stall };
                 put_off(&mut request.inbound.deadline, acked_at, limit);

@@ -220,6 +220,12 @@ impl Connection {
         self.peer_settings.as_ref()?.get(id)
     }
 
+    /// Whether the peer has named itself as Larkwire, in its transport parameters or its SETTINGS. No proxy passes
+    /// either on. Earlier releases may do so in SETTINGS alone, which a client has once it is connected.
+    pub fn peer_is_larkwire(&self) -> bool {
+        self.quic.peer_is_larkwire() || self.peer_settings.as_ref().is_some_and(Settings::are_larkwires)
+    }
+
     /// How many requests have a direction that is not over.
     pub fn open_requests(&self) -> usize {
         self.requests.len()

@@ -336,10 +336,8 @@ impl Connection {
             }
             Stop::Halt(Halt::Reset(code)) => {
                 // nginx also rejects requests that it has passed on, against RFC 9114 section 4.1.1.
-                let vouched = code == Code::REQUEST_REJECTED
-                    && !server
-                    && before_head
-                    && self.quic().peer_is_larkwire();
+                let vouched =
+                    code == Code::REQUEST_REJECTED && !server && before_head && self.peer_is_larkwire();
                 let failure = if vouched { Failure::refused } else { Failure::unknown };
                 (self.giving_up_code(id), failure(Cause::Reset(code)))
             }

@@ -337,3 +337,38 @@ async fn a_drain_sends_no_post_to_a_spare_connection_whose_edge_has_crashed_sinc
     world.drain(first).await;
     assert_eq!(phone.fetch(unkeyed_post()).await.unwrap().unwrap(), "ok");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_rejected_as_a_long_stall_ends_is_sent_again() {
+    for held_ms in [200, 1000, 5000] {
+        let world = World::new(1, async |visit: Visit, _| if visit.earlier == 0 { rejected() } else { ok() });
+        let phone = world.phone_of([0], |builder| builder.silence_limit(Duration::from_secs(60)));
+        phone.client.connect().await.unwrap();
+        pass(1000).await;
+        // The link holds the edge's first packets for the whole stall, and loses the rest.
+        phone.radio.suspend_sockets();
+        let write = phone.fetch(unkeyed_post());
+        enter_tunnel(&phone, held_ms, 26_000 - held_ms).await;
+        phone.radio.resume_sockets();
+        assert_eq!(write.await.unwrap().unwrap(), "ok");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_edge_is_known_by_its_settings_and_believed() {
+    // As an edge of 0.1.0, and any edge up to 0.4.0 that keeps to the standard.
+    for is_compact in [true, false] {
+        let mut world =
+            World::new(1, async |visit: Visit, _| if visit.earlier == 1 { rejected() } else { ok() });
+        let mut protocol = larkwire::proto::Config::server().standard();
+        protocol.quic.anonymous = true;
+        protocol.headers.compact = is_compact;
+        protocol.extra_settings = Stamp::to_settings(Some(stamp(1)));
+        world.start_with(0, |builder| builder.protocol(protocol));
+        let phone = world.connected_phone().await;
+        for request in [post(), unkeyed_post()] {
+            assert_eq!(phone.fetch(request).await.unwrap().unwrap(), "ok");
+        }
+        assert_eq!(world.seen().len(), 3);
+    }
+}

@@ -181,3 +181,17 @@ fn a_response_that_flows_on_a_slow_link_has_not_stalled() {
     }
     panic!("only {read} bytes came");
 }
+
+#[test]
+fn an_outage_does_not_count_against_a_head_but_the_time_around_it_does() {
+    let outage = larkwire_lab::link::Outage { at: 7 * SECOND, length: 40 * SECOND };
+    let link = LinkSpec { outages: vec![outage], ..LinkSpec::clean() };
+    let mut pair: Pair<Quic, Connection> = connect_with(link, Config::client(), Config::server());
+    let head = headers(&request("GET", &[]));
+    let [late, never] = [(); 2].map(|()| pair.client().unwrap().start(Dir::Bi, &head[..5]));
+    run(&mut pair, 10 * SECOND);
+    pair.client().unwrap().put(late, &head[5..]);
+    run(&mut pair, 50 * SECOND);
+    assert_eq!(heads(pair.server()), [(late, request("GET", &[]))]);
+    assert_eq!(pair.client().unwrap().take(never), Err(Code::REQUEST_REJECTED));
+}

@@ -108,13 +108,12 @@ impl Link {
                 let second = async move |options| Connection::connect(address, name, &options).await;
                 let connection = crate::connection::race(&options, first, second).await?;
                 // A proxy's settings say nothing of the edge behind it.
-                let announcement = if context.may_name_plain_servers
-                    || connection.inspect(|h3| h3.quic().peer_is_larkwire())
-                {
-                    Announcement::from_settings(|id| connection.peer_setting(id))
-                } else {
-                    None
-                };
+                let announcement =
+                    if context.may_name_plain_servers || connection.inspect(|h3| h3.peer_is_larkwire()) {
+                        Announcement::from_settings(|id| connection.peer_setting(id))
+                    } else {
+                        None
+                    };
                 (Wire::Quic(connection), announcement)
             }
         };
@@ -229,7 +228,7 @@ impl Link {
     /// Whether the peer has named itself as Larkwire, and so is no proxy.
     pub(super) fn peer_is_larkwire(&self) -> bool {
         match &self.wire {
-            Wire::Quic(connection) => connection.inspect(|h3| h3.quic().peer_is_larkwire()),
+            Wire::Quic(connection) => connection.inspect(|h3| h3.peer_is_larkwire()),
             Wire::Tcp(tcp) => tcp.peer_is_larkwire,
         }
     }
@@ -237,6 +236,16 @@ impl Link {
     /// How a response with these `headers` has come.
     pub(super) fn hop_of(&self, headers: &HeaderMap) -> Hop {
         if self.peer_is_larkwire() || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
+    }
+
+    /// How long a round trip that began now should take. A tunnel that is over says nothing of that.
+    pub(super) fn next_round_trip(&self) -> Duration {
+        /// Over TCP only the handshake is timed, and one that took longer has probably waited out an outage.
+        const LONGEST_OVER_TCP: Duration = Duration::from_secs(2);
+        match &self.wire {
+            Wire::Quic(connection) => connection.inspect(|h3| h3.quic().rtt_between_outages()),
+            Wire::Tcp(tcp) => tcp.rtt().min(LONGEST_OVER_TCP),
+        }
     }
 
     /// What a question for the edge itself is addressed to.

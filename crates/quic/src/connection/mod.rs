@@ -239,6 +239,11 @@ impl Quic {
         self.path.controller.rtt().into()
     }
 
+    /// The same, without the packets that waited out an outage.
+    pub fn rtt_between_outages(&self) -> Duration {
+        self.path.rtt.smoothed().into()
+    }
+
     /// The shortest round trip seen on this path.
     pub fn min_rtt(&self) -> Duration {
         self.path.rtt.min().into()

@@ -161,7 +161,7 @@ impl Resumption {
         let mut issuer = self.issuer.lock();
         issuer.server = h3.early_settings().map(|settings| KnownServer {
             settings,
-            is_larkwire: h3.quic().peer_is_larkwire(),
+            is_larkwire: h3.peer_is_larkwire(),
             certificates: h3.quic().peer_certificates().into(),
         });
         if h3.quic().early_data() == EarlyData::Accepted {

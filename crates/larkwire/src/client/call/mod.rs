@@ -601,7 +601,7 @@ impl Call {
 
     /// A refused request gives up a little before its deadline, since an attempt that met that would end in doubt.
     fn last_departure(&self, link: &Link) -> Instant {
-        self.deadline - DETOUR_TIMEOUT.min(self.timeouts.head / 4).max(2 * link.vitals().hearing.rtt)
+        self.deadline - DETOUR_TIMEOUT.min(self.timeouts.head / 4).max(2 * link.next_round_trip())
     }
 
     /// With no quick retry left, waits for its turn, or for those of others to find a better edge.
