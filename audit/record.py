@@ -1,6 +1,7 @@
 """What a scene writes down: what phones sent and got, what backends ran, and what was seen of the edges."""
 
 import json
+import re
 from collections import Counter, defaultdict
 from dataclasses import asdict, dataclass, field
 from functools import cached_property
@@ -130,6 +131,12 @@ class Record:
                 found[send.order.call].append(send)
         return found
 
+    @cached_property
+    def gateway_failures(self) -> dict[str, Json]:
+        """By key, the last runs that answered 502 or 504, as a proxy would that had lost the backend's answer."""
+        last = {run["key"].strip('"'): run for run in sorted(self.runs, key=lambda run: run["at"]) if run["key"]}
+        return {key: run for key, run in last.items() if run.get("answer", {}).get("status") in (502, 504)}
+
     def effects(self, call: str) -> list[Json]:
         return [run for run in self.runs_of[call] if not run["refused"]]
 
@@ -149,7 +156,12 @@ class Record:
     @staticmethod
     def load(folder: Path) -> "Record":
         sends = [Send(**{**line, "order": Order(**line["order"])}) for line in lines(folder / "sends.jsonl")]
-        return Record(sends, load_runs(folder), json.loads((folder / "facts.json").read_text()))
+        facts = json.loads((folder / "facts.json").read_text())
+        if facts["setup"]["released"]:
+            # The calls that today's edges forwarded, since those of 0.1.0 log no trace.
+            logs = "".join(log.read_text(errors="replace") for log in folder.glob("edge*.log"))
+            facts["forwarded_traces"] = re.findall(r'trace_id="(\w+)".* backend=', logs)
+        return Record(sends, load_runs(folder), facts)
 
 
 def save(folder: Path, sends: list[Send], facts: Json) -> None:

@@ -256,13 +256,46 @@ def doubts_settle(record: Record) -> Cases:
 
 
 def no_needless_doubt(record: Record) -> Cases:
-    """Restarts, an upgrade and faults of the ledger leave no payment in doubt."""
+    """Restarts, an upgrade and faults of the ledger leave no payment in doubt. Only its own 502 or 504 does."""
     if {"calm", "ledger-only"} & set(record.facts["marks"]):
-        yield unless(not record.facts["doubts"], f"{len(record.facts['doubts'])} in doubt")
+        needless = [doubt for doubt in record.facts["doubts"] if not gateway_failure(record, doubt)]
+        yield unless(not needless, f"{len(needless)} in doubt")
+
+
+def gateway_failure(record: Record, doubt: Json) -> Json | None:
+    """The run of that very claim, if it answered 502 or 504."""
+    run = record.gateway_failures.get(doubt["key"])
+    return run if run and run["at"] > doubt["claimed_at"] - 1 else None
+
+
+def gateways_leave_doubt(record: Record) -> Cases:
+    """At an edge of this release, a key whose run answered 502 or 504 is in doubt, and that is no phone's result."""
+    if {"forgetful", "hasty"} & set(record.facts["marks"]) or record.facts["stopped_by"]:
+        return
+    listed = {doubt["key"] for doubt in record.facts["doubts"]}
+    for key, run in record.gateway_failures.items():
+        if is_from_this_release(record, run):
+            sends = (send for send in record.sends if send.order.call == run["call"] and send.order.phase != "settled")
+            told = next((send for send in sends if send.answered), None)
+            yield unless(key in listed and not told, told or f"{key} is not in doubt")
+
+
+def is_from_this_release(record: Record, run: Json) -> bool:
+    if not record.facts["setup"]["released"] or any(fault["end"] < run["at"] for fault in record.faults("migration")):
+        return True
+    return dict(run["headers"])["traceparent"].split("-")[1] in record.facts["forwarded_traces"]
+
+
+def is_told_of_a_gateway_failure(record: Record, send: Send) -> bool:
+    """An edge told it of the doubt that its own run's 502 or 504 left."""
+    if send.outcome != "OutcomeUnknown" or not re.search("gateway_failed:|in_doubt:", send.ending.get("error", "")):
+        return False
+    runs = (gateway_failure(record, doubt) for doubt in record.facts["doubts"])
+    return any(run and run["send"] == send.order.send for run in runs)
 
 
 def doubts_have_causes(record: Record) -> Cases:
-    """Each doubt's response broke off, or a fault struck its edge, its backend or the way there while it ran."""
+    """Each doubt's response broke off or was 502 or 504, or a fault struck its edge, its backend or the way there."""
     if "forgetful" in record.facts["marks"]:
         return
     for doubt in record.facts["doubts"]:
@@ -275,7 +308,8 @@ def doubts_have_causes(record: Record) -> Cases:
         runs = (run for run in record.runs if run["key"] in (doubt["key"], f'"{doubt["key"]}"'))
         run = next((run for run in runs if start < run["at"] < end and (run["broken"] or not run["refused"])), None)
         is_harmed = any(harms(fault, doubt, run) for fault in faults)
-        yield unless(is_harmed or (run and is_unfinished(run)), f"{doubt['key']}, claimed at {doubt['claimed_at']}")
+        has_cause = is_harmed or (run and (is_unfinished(run) or run is gateway_failure(record, doubt)))
+        yield unless(has_cause, f"{doubt['key']}, claimed at {doubt['claimed_at']}")
 
 
 def harms(fault: Json, doubt: Json, run: Json | None) -> bool:
@@ -397,7 +431,7 @@ def nothing_fails(record: Record) -> Cases:
         if send.order.kind == "payment" and "calm" in marks and send.order.verb in ("keyed", "prepare"):
             yield unless(send.outcome == "Response", send)
         elif send.order.kind in ("tile", "ride", "post", "map", "events") and {"calm", "ledger-only"} & set(marks):
-            yield unless(send.answered, send)
+            yield unless(send.answered or is_told_of_a_gateway_failure(record, send), send)
         elif send.order.kind == "position" and "calm" in marks:
             yield unless(send.answered or send.replaced, send)
         # A response that differs from run to run cannot go on from another edge, once its head has come.
@@ -434,6 +468,7 @@ CORRECTNESS: list[Rule] = [
     doubts_settle,
     no_needless_doubt,
     doubts_have_causes,
+    gateways_leave_doubt,
     bounds,
     compression,
     quiet_logs,

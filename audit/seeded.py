@@ -105,6 +105,29 @@ def blame_another_edge(record: Record) -> None:
     record.facts.update(doubts=[DOUBT], faults=[{"name": "crash edge1", "pid": 2, "start": 0, "end": 1}])
 
 
+def fail_gateway(
+    status: int = 502, listed: bool = True, error: str | None = "gateway_failed:", age: float = 0, **changes: object
+) -> Seed:
+    """With no argument, a post gets a key, and is rightly left in doubt by its backend's 502."""
+
+    def seed(record: Record) -> None:
+        send, run = answered(record, "post"), run_of(record, "post")
+        record.facts.update(faults=[], doubts=[DOUBT | {"claimed_at": run["at"] + age}] * listed)
+        run["answer"]["status"] = status
+        run.update({"key": DOUBT["key"]} | changes)
+        if error:
+            send.endings = [{"outcome": "OutcomeUnknown", "error": error}]
+
+    return seed
+
+
+def store_during_upgrade(record: Record) -> None:
+    trace = dict(run_of(record, "post")["headers"])["traceparent"].split("-")[1]
+    fail_gateway(listed=False)(record)
+    record.facts["setup"]["released"] = True
+    record.facts["forwarded_traces"] = [trace]
+
+
 def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
 
@@ -181,6 +204,23 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.doubts_settle, "a doubt stays", stay_in_doubt),
     (rules.no_needless_doubt, "a doubt", lambda r: r.facts.update(doubts=[DOUBT])),
     (rules.doubts_have_causes, "another edge's fault", blame_another_edge),
+    *(
+        (rule, name, seed)
+        for rule in (rules.no_needless_doubt, rules.doubts_have_causes, rules.nothing_fails)
+        for name, seed in (
+            ("a doubt after 500", fail_gateway(500)),
+            ("a doubt after 503", fail_gateway(503)),
+            ("another key's 502", fail_gateway(key="other")),
+            ("an earlier claim's 502", fail_gateway(age=2)),
+        )
+    ),
+    (rules.nothing_fails, "another request's 502", fail_gateway(send="other")),
+    (rules.nothing_fails, "a timeout beside a 502", fail_gateway(error="timed out")),
+    (rules.nothing_fails, "a doubt that is not listed", fail_gateway(listed=False)),
+    (rules.gateways_leave_doubt, "no doubt after 502", fail_gateway(listed=False)),
+    (rules.gateways_leave_doubt, "no doubt after 504", fail_gateway(504, listed=False)),
+    (rules.gateways_leave_doubt, "a 502 as the result", fail_gateway(error=None)),
+    (rules.gateways_leave_doubt, "no doubt during an upgrade", store_during_upgrade),
     *((rules.bounds, name, peak(name)) for name in ("blocked_streams_peak", "decoder_peak_bytes", "resident")),
     (rules.compression, "11%", inflate),
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),

@@ -118,6 +118,20 @@ Stopping all shut-out edges at once sends such phones to new ones, and the upgra
 - *All phones behind a link share an address.* `larkwire link` gives each connection its own, so `rate_limits` counted 100 writes where it allowed 72. Its scene now has no link, and the rule is as it was. Early data needs one address too, so `returns` has none either.
 - *Rests of 30 times the usual only thin the load.* A scene ends after its longest rest, which was then 300 s.
 
+## After 0.4.0
+
+All 55 scenes were played on d8d3abd3 with seed 223580, on a busy machine. The run **failed** in 1,779 s: three rules broke, in four scenes, for three reasons.
+
+| Scenes | What broke | Reason |
+| --- | --- | --- |
+| `upgrade-sqlite`, `upgrade-at-once` | `nothing_fails`, 6 times | [F1435](bugs/bug-F1435-earlier-edge-taken-for-a-proxy.md) |
+| `long-tunnels` | `nothing_fails`, 17 times | [F1436](bugs/bug-F1436-rejected-as-a-tunnel-ends.md) |
+| The three upgrades | `doubts_have_causes` 56 times, `no_needless_doubt` twice, `nothing_fails` 21 times | The rules were behind the promise |
+
+**A backend's 502 or 504 now leaves a doubt.** The workload answers some POSTs with 502, and phones of 0.1.0 give every POST a key. Each of the 56 doubts had one run, from such a phone, which answered 502.
+The three rules now excuse a doubt only if that very claim's run answered 502 or 504. The new `gateways_leave_doubt` demands the doubt wherever an edge of this release forwarded the run.
+They have 19 more seeded violations, and the workload is unchanged. Judged again, the same records break only by the two bugs.
+
 ## What it leaves out
 
 - It runs on one machine, so there is one clock and no power cut. Loss and delay are made in user space.
