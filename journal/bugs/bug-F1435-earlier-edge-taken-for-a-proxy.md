@@ -11,3 +11,7 @@ Settings belong to one connection, so no HTTP proxy passes them on. A server sti
 **Cost.** None. Over TCP an earlier edge still cannot be told from a proxy.
 
 **Test.** `http3::an_earlier_edge_is_known_by_its_settings_and_believed`.
+
+**What is left (F1437).** Over TCP, an edge up to 0.2.0 neither names itself nor marks its answers. If no edge then confirms the payment, it ends as unknown.
+A proxy that sends the payment past the edge gives the same bytes, and its answer is in no ledger. Doubt is true of both, and the handle resumes.
+The test is `other_servers::over_tcp_an_earlier_edges_answer_counts_though_it_is_then_shut_out`.

@@ -195,3 +195,29 @@ async fn a_payment_is_prepared_at_a_server_that_takes_options_for_an_error() {
     assert!(client.prepare(&mut payment).await.unwrap().stamp().is_none());
     assert_eq!(client.send(payment).await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1437")]
+async fn over_tcp_an_earlier_edges_answer_counts_though_it_is_then_shut_out() {
+    use larkwire::payment::{Query, STAMP, VERDICT, Verdict};
+    let (client, url) = start(b"h2", async |stream| {
+        let mut connection = h2::server::handshake(stream).await.ok()?;
+        loop {
+            let (request, mut respond) = connection.accept().await?.ok()?;
+            let stamp = larkwire::payment::Stamp::from_settings(|_| Some(1))?;
+            let answer = match Query::from_headers(request.headers()) {
+                None => Response::builder().status(201),
+                Some(Query::Stamp) => Response::builder().status(204).header(STAMP, stamp.to_string()),
+                Some(_) => Response::builder().status(503).header(VERDICT, Verdict::Unavailable),
+            };
+            respond.send_response(answer.body(()).ok()?, true).ok()?;
+        }
+    })
+    .await;
+    let mut payment = post(&url, 0);
+    payment.extensions_mut().insert(larkwire::client::Keyed);
+    payment
+        .extensions_mut()
+        .insert(larkwire::Timeouts { head: Duration::from_secs(8), ..Default::default() });
+    fetch(&client, payment).await.expect("known bug F1437");
+}
