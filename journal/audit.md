@@ -132,6 +132,8 @@ All 55 scenes were played on d8d3abd3 with seed 223580, on a busy machine. The r
 The three rules now excuse a doubt only if that very claim's run answered 502 or 504. The new `gateways_leave_doubt` demands the doubt wherever an edge of this release forwarded the run.
 They have 19 more seeded violations, and the workload is unchanged. Judged again, the same records break only by the two bugs.
 
+With both fixes and the same seed, `upgrade-sqlite`, `upgrade-at-once` and `long-tunnels` were played once, and passed. A play of `steady` caught all 69 seeded violations.
+
 ## What it leaves out
 
 - It runs on one machine, so there is one clock and no power cut. Loss and delay are made in user space.
