@@ -8,4 +8,4 @@ The outside test of payments found it: `duplicate key` 29 times in 300 payments,
 
 **Test.** `ties::retries_write_no_note_again`.
 
-**Cost.** None. Two edges can still collide on a note's first write, as when a second handle for one order reaches both at once. That batch is sent again.
+**Cost.** None. Two edges can still collide on a note's first write, as when a second handle for one order reaches both at once. That batch is sent again. **This is open**, with `twice/second_handle_at_two_edges_breaks_a_batch.py`.

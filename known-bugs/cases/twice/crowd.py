@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 ISSUER = Ed25519PrivateKey.generate()
+EXPIRY = int(time.time()) + 3600
 Reply = collections.namedtuple("Reply", "status verdict body headers seconds")
 
 
@@ -20,7 +21,7 @@ def write_keys() -> None:
 
 
 def token(user: str) -> str:
-    signed = _text({"alg": "EdDSA", "kid": "1"}) + "." + _text({"sub": user, "exp": int(time.time()) + 3600})
+    signed = _text({"alg": "EdDSA", "kid": "1"}) + "." + _text({"sub": user, "exp": EXPIRY})
     return signed + "." + _text(ISSUER.sign(signed.encode()))
 
 
