@@ -122,11 +122,7 @@ pub(crate) fn judge_row(
                 Ok(key) => match loss {
                     // Its correction, and a retry that ran, may be among the lost commits.
                     Some(loss) if record.can_be_corrected() => loss,
-                    _ => {
-                        let is_shown = is_own_address || record.lock.has_credentials_of(id, &caller);
-                        let login = judge_login(record.owner, &key, attempt, is_shown);
-                        replay(record, &key, id, attempt, login, payment)?
-                    }
+                    _ => replay(record, &key, id, attempt, payment)?,
                 },
                 Err(status) => status,
             }
@@ -152,7 +148,7 @@ fn admit(
 }
 
 /// Records up to 0.4.0 have no `owner`. Their user `is_shown` only by their address, or by the credentials that made them.
-pub(crate) fn judge_login(owner: Option<Owner>, key: &RecordKey, attempt: &Attempt, is_shown: bool) -> Login {
+fn judge_login(owner: Option<Owner>, key: &RecordKey, attempt: &Attempt, is_shown: bool) -> Login {
     let Some(user) = attempt.key.named_user() else { return Login::Payer };
     match owner.map_or(Login::Unproven, |owner| owner.compare(Owner::new(key, user))) {
         Login::Unproven if is_shown => Login::Payer,
@@ -166,17 +162,14 @@ pub(crate) fn replay(
     key: &RecordKey,
     id: KeyId,
     attempt: &Attempt,
-    login: Login,
     payment: Option<&Payment>,
 ) -> Result<Status, Error> {
     if record.lock.is_anonymous() {
         return Ok(Status::Taken);
     }
-    match login {
-        Login::Payer => {}
-        // It may be the payer, who would take "it ran" for a success.
-        Login::Unproven if record.status >= 400 => return Ok(Status::Taken),
-        Login::Another | Login::Unproven => return Ok(Status::Unstored { status: record.status }),
+    // To refuse an unproven login too would keep the receipt from every payer whose token has been renewed.
+    if judge_login(record.owner, key, attempt, false) == Login::Another {
+        return Ok(Status::Unstored { status: record.status });
     }
     // Callers who share their headers may differ only in the query or the body, which a question lacks.
     let is_sure = payment.is_some()

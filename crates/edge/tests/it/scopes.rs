@@ -86,15 +86,11 @@ async fn on_a_shared_host_no_change_of_user_lets_a_key_run_again() {
         site.edge.reload(&config(site.folder.path(), &issuer.route(&backend, after))).unwrap();
 
         let only_claim = if after == EMAIL { "email" } else { "sub" };
-        // Under another naming, a fresh token does not show that its user is the payer.
-        let by_secret = if after.is_empty() { Replayed } else { Verdict::Completed };
         for site in [&site, &restarted] {
             for (retry, expected) in [
-                (with(payment(), &[("authorization", &token), SECRET]), Replayed),
                 (with(payment(), &[("authorization", &token)]), Replayed),
-                (with(issuer.payment_of("7"), &[SECRET]), by_secret),
-                (with(issuer.payment_of("8"), &[SECRET]), by_secret),
-                (question(to("/elsewhere", with(issuer.payment_of("7"), &[SECRET]))), by_secret),
+                (with(issuer.payment_of("7"), &[SECRET]), Replayed),
+                (question(to("/elsewhere", with(issuer.payment_of("7"), &[SECRET]))), Replayed),
                 (with(issuer.payment_of("7"), &[SECRET]).map(|_| "11 EUR".into()), Mismatch),
                 (to("/v2", with(issuer.payment_of("7"), &[SECRET])), Mismatch),
                 (issuer.payment_of("7"), Taken),

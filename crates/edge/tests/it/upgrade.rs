@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Absent, Completed, Replayed, Taken, Unavailable, Unknown};
+use larkwire::payment::Verdict::{Absent, Replayed, Taken, Unavailable, Unknown};
 use larkwire_edge::Edge;
 use larkwire_ledger::Migration;
 use larkwire_ledger::operator::{Operator, Resolution};
@@ -150,21 +150,12 @@ async fn an_old_record_is_replayed_to_its_secret_in_any_scope_and_spelling() {
         {
             let retry = |secret| with(under(&key, issuer.payment_of("7")), &[(SECRET.0, secret)]);
             let replay = site.ask(retry(SECRET.1)).await;
-            if rules.is_empty() || rules == SUB && key.contains("subject-7") {
-                assert_eq!(
-                    (replay.gist(), &*replay.body),
-                    ((201, Some(Replayed)), "paid"),
-                    "{key} {rules} {claim:?}"
-                );
-                assert_eq!(verdict(&site, question(retry(SECRET.1))).await, Some(Replayed), "{key} {rules}");
-            } else {
-                assert_eq!(replay.gist(), (410, Some(Completed)), "{key} {rules} {claim:?}");
-                assert_eq!(verdict(&site, question(retry(SECRET.1))).await, Some(Completed), "{key} {rules}");
-            }
-            if !rules.is_empty() {
-                let of_another = with(under(&key, issuer.payment_of("8")), &[SECRET]);
-                assert_eq!(verdict(&site, of_another).await, Some(Completed), "{key} {rules}");
-            }
+            assert_eq!(
+                (replay.gist(), &*replay.body),
+                ((201, Some(Replayed)), "paid"),
+                "{key} {rules} {claim:?}"
+            );
+            assert_eq!(verdict(&site, question(retry(SECRET.1))).await, Some(Replayed), "{key} {rules}");
             assert_eq!(verdict(&site, retry("the-secret-of-bob")).await, Some(Taken), "{key} {rules}");
         }
         assert_eq!(backend.requests(), 0);

@@ -151,23 +151,16 @@ impl Asker<'_> {
             Some(_) => Err(Status::Mismatch),
             None => Err(Status::Taken),
         };
-        // An old address holds its user, whatever the host's scope is now.
-        let is_shown = self.places.own().any(|own| own == id)
-            || lock.lock.has_credentials_of(id, &self.attempt.caller.in_person());
-        let replay = |record, key| {
-            let login = rules::judge_login(None, &key, self.attempt, is_shown);
-            rules::replay(record, &key, id, self.attempt, login, self.payment)
-        };
         Ok(match (opened, result) {
             // 0.2.0 noted only the first of a request's redirects, so to repeat one could run the payment at a second place.
             (Ok(key), Some(note)) if is_note && self.payment.is_some() && lock.is_of_last_release() => {
-                match replay(note, key)? {
+                match rules::replay(note, &key, id, self.attempt, self.payment)? {
                     Status::Completed(redirect) => Status::Redirected(Some(redirect)),
                     _ => Status::Redirected(None),
                 }
             }
             _ if is_note => Status::Redirected(None),
-            (Ok(key), Some(result)) => replay(result, key)?,
+            (Ok(key), Some(result)) => rules::replay(result, &key, id, self.attempt, self.payment)?,
             (Ok(_), None) => Status::InDoubt,
             (Err(status), _) => status,
         })

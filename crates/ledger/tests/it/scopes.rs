@@ -41,8 +41,7 @@ async fn on_a_shared_host_a_user_only_locks_the_response(location: &str) {
     // However a route names its users by now, the key is found.
     for other in [of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")] {
         assert_eq!(refusal(&ledger, &other).await, Status::Taken);
-        let expected = if other.key.user().is_some() { Status::Unstored { status: 201 } } else { paid() };
-        assert_eq!(refusal(&ledger, &with_secret(other)).await, expected);
+        assert_eq!(refusal(&ledger, &with_secret(other)).await, paid());
     }
     pay(&ledger, &of("b", "sub", "ann", LONG)).await;
     assert_eq!(refusal(&ledger, &of("a", "sub", "ann", "17")).await, Status::ShortKey);
