@@ -60,7 +60,7 @@ impl Call {
 }
 
 /// Whether proxies say this when they cannot pass a request on for now.
-fn is_a_gateways(status: StatusCode) -> bool {
+pub(super) fn is_a_gateways(status: StatusCode) -> bool {
     matches!(status.as_u16(), 408 | 429 | 502..=504 | 520..=530)
 }
 

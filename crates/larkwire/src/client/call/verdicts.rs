@@ -6,7 +6,7 @@ use http::{Response, StatusCode};
 
 use super::Call;
 use super::head::is_query;
-use super::strangers::in_doubt;
+use super::strangers::{in_doubt, is_a_gateways};
 use crate::client::link::Link;
 use crate::client::payments::{self, Ledger};
 use crate::client::repeat::{Hop, Past, Safeguard};
@@ -120,11 +120,13 @@ impl Call {
     /// For a response with no verdict that is not the result.
     fn doubt(&mut self, worth: Worth, response: Response<Body>) -> Failure {
         let status = response.status();
+        let may_pass =
+            status.is_server_error() || is_a_gateways(status) && self.safeguard() == Safeguard::Ledger;
         let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
         {
             // If the backend gave it through an edge, the ledger now has it, and the next attempt gets it as a replay.
             Remedy::Resend
-        } else if worth == Worth::Nothing && status.is_server_error() {
+        } else if worth == Worth::Nothing && may_pass {
             Remedy::BackOff(retry_after(response.headers()))
         } else {
             Remedy::None
