@@ -5,8 +5,8 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use brotli_decompressor::Decompressor;
 use bytes::Bytes;
 use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
-use http::HeaderMap;
-use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, ETAG};
+use http::{HeaderMap, HeaderName};
 use ruzstd::decoding::errors::{FrameDecoderError, ReadFrameHeaderError};
 use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 
@@ -20,6 +20,15 @@ const MAX_ZSTD_WINDOW: usize = 8 << 20;
 const MAX_BROTLI_WINDOW: usize = 16 << 20;
 /// A decoder's tables and buffers, and all of the window of gzip and deflate.
 const DECODER_BYTES: usize = 56 << 10;
+/// The headers that describe the coded bytes.
+static OF_CODED_BYTES: [HeaderName; 6] = [
+    CONTENT_ENCODING,
+    ETAG,
+    HeaderName::from_static("content-digest"),
+    HeaderName::from_static("content-md5"),
+    HeaderName::from_static("digest"),
+    HeaderName::from_static("repr-digest"),
+];
 
 pub(super) type Decoder = Box<dyn Read + Send>;
 type Source = BufReader<Decoder>;
@@ -40,6 +49,11 @@ pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
         })
     };
     weight_of(coding).or_else(|| weight_of(b"*")).is_some_and(|weight: f32| weight > 0.0)
+}
+
+/// Takes from the headers or trailers of a decoded body what is no longer true of it.
+pub(crate) fn forget_coded_bytes(fields: &mut HeaderMap) {
+    larkwire::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
 }
 
 /// `None` for a coding that is unknown. Reading fails on data that is damaged, cut short or followed by more.

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, ETAG};
+use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
@@ -25,15 +25,6 @@ const TRAILERS: &[u8] = b":trailers";
 /// The largest body that is decoded for a retry that cannot read its coding.
 const MAX_DECODED_BYTES: u64 = 128 << 20;
 const PIECE_BYTES: u64 = 8 * 1024;
-/// The headers that describe the coded bytes.
-static OF_CODED_BYTES: [HeaderName; 6] = [
-    CONTENT_ENCODING,
-    ETAG,
-    HeaderName::from_static("content-digest"),
-    HeaderName::from_static("content-md5"),
-    HeaderName::from_static("digest"),
-    HeaderName::from_static("repr-digest"),
-];
 
 pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Response {
     let field = |(name, value): (&HeaderName, &HeaderValue)| {
@@ -97,7 +88,7 @@ fn decoded(
     charge: impl Send + 'static,
 ) -> Response<Body> {
     for fields in std::iter::once(head.headers_mut()).chain(&mut trailers) {
-        larkwire::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
+        coding::forget_coded_bytes(fields);
     }
     if let Some(declared) = head.headers_mut().get_mut(CONTENT_LENGTH) {
         *declared = length.into();

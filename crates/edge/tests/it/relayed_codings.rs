@@ -157,3 +157,46 @@ async fn any_other_coding_that_it_did_not_ask_for_goes_under_the_mark() {
     let response = relay_whole("identity", "content-encoding: br\r\n", b"packed", false).await;
     assert_eq!(field(&response, "content-encoding"), Some("br, larkwire-end"));
 }
+
+fn gzip(text: &[u8]) -> Vec<u8> {
+    let mut packed = Vec::new();
+    flate2::read::GzEncoder::new(text, flate2::Compression::fast()).read_to_end(&mut packed).unwrap();
+    packed
+}
+
+#[tokio::test]
+async fn an_unpacked_body_has_no_digest_or_strong_validator_of_the_packed_one() {
+    for tag in ["\"v1\"", "W/\"v1\""] {
+        let gone = ["content-digest", "repr-digest", "content-md5", "digest", "last-modified"];
+        let fields = format!("content-encoding: gzip\r\netag: {tag}\r\n{}: x\r\n", gone.join(": x\r\n"));
+        let response = relay_whole("identity", &fields, &gzip(b"ride"), false).await;
+        assert_eq!(field(&response, "etag"), Some("W/\"v1\""));
+        assert_eq!(gone.map(|name| field(&response, name)), [None; 5]);
+    }
+}
+
+#[tokio::test]
+async fn stray_text_after_a_gzip_is_dropped_but_no_member_is() {
+    let packed = gzip(b"ride");
+    for (rest, expected) in [
+        (&b"\n"[..], Some("ride")),
+        (b"\0\0\r\n<!-- 3 ms -->", Some("ride")),
+        (&[b"\n", &packed[..], b"\n"].concat(), Some("rideride")),
+        (&packed[..1], None),
+        (&packed[..packed.len() - 1], None),
+        (&packed[1..], None),
+        (&[&packed[..packed.len() - 1], b"\n\n"].concat(), None),
+    ] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let response = site.open(request("GET", "/file", &[("larkwire-end", "?1")], ()));
+        let mut exchange = backend.next().await;
+        let head = "HTTP/1.1 200 \r\ncontent-encoding: gzip\r\ntransfer-encoding: chunked\r\n\r\n";
+        exchange
+            .write([format!("{head}{:x}\r\n", packed.len() + rest.len()).as_bytes(), &packed].concat())
+            .await;
+        let response = response.await.unwrap().unwrap();
+        exchange.write([rest, b"\r\n0\r\n\r\n"].concat()).await;
+        let read = end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await;
+        assert_eq!(read.ok().as_deref(), expected.map(str::as_bytes), "{rest:?}");
+    }
+}
