@@ -17,7 +17,7 @@ use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
 use crate::shards::readings::Judged;
 use crate::shards::{Halt, Layout, Shards};
-use crate::store::{KeyOp, Op, Outcome, Page, Row};
+use crate::store::{KeyOp, Op, Outcome, Page, Row, Table};
 use crate::{Attempt, Decision, Error, Key, Payment, Reclaim, Stamp, Status, record};
 
 /// One attempt, under one layout.
@@ -34,6 +34,8 @@ pub(crate) struct Lookup<'a> {
     stamp: Option<Stamp>,
     /// Its reading is from after this copy of the ledger was made, so it is a stamp of no ledger.
     is_refuted: bool,
+    /// Its reading is from before this copy was made, so the original may run a key that is absent here.
+    predates_copy: bool,
     /// The time in the key's own text, unless the stamp dates it.
     drawn_at: Option<u64>,
 }
@@ -53,7 +55,7 @@ impl<'a> Lookup<'a> {
     pub(crate) async fn new(
         shards: &'a Shards,
         layout: &'a Layout,
-        &Judged { attempt, is_refuted }: &Judged<'a>,
+        &Judged { attempt, is_refuted, predates_copy }: &Judged<'a>,
     ) -> Result<Self, Halt> {
         let claim = attempt.key.named_user().map(|user| user.claim);
         let scope = match layout.charter().scope(attempt.key.host(), claim) {
@@ -69,8 +71,19 @@ impl<'a> Lookup<'a> {
         let id = key.bare().id();
         let route = layout.route(id.slot());
         let drawn_at = if attempt.is_dated() { None } else { drawn_at(key.bare().text()) };
-        let mut lookup =
-            Self { shards, layout, attempt, scope, key, id, route, stamp: None, is_refuted, drawn_at };
+        let mut lookup = Self {
+            shards,
+            layout,
+            attempt,
+            scope,
+            key,
+            id,
+            route,
+            stamp: None,
+            is_refuted,
+            predates_copy,
+            drawn_at,
+        };
         if let Some(stamp) = attempt.stamp {
             lookup.stamp =
                 Some(if is_refuted { Stamp { ledger: 0, ..stamp } } else { lookup.vouch_for(stamp).await? });
@@ -112,6 +125,7 @@ impl<'a> Lookup<'a> {
         };
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in doubt by a crash.
         if self.route.from.is_some()
+            || self.predates_copy
             || self.judge_absence(shard, &known) != Status::Absent
             || self.shards.drivers[shard].check_takes_payments().is_err()
         {
@@ -217,7 +231,24 @@ impl<'a> Lookup<'a> {
         {
             return self.look_once().await;
         }
+        if matches!(look, Look::Empty(Status::Absent)) && self.predates_copy && !self.was_text_freed().await?
+        {
+            return Ok(Look::Empty(Status::WrongLedger));
+        }
         Ok(look)
+    }
+
+    /// Whether an operator has freed the key's text in any scope. A handle may come back under another login.
+    async fn was_text_freed(&self) -> Result<bool, Halt> {
+        let text = KeyId::in_any_scope(self.key.bare().text());
+        let notes = text.start().of_freeing()..=text.end().of_freeing();
+        let page = Page { rows: 1, ..Page::new(Table::Results, notes) };
+        for shard in self.holders(self.route) {
+            if !self.ask(shard, Op::Read(page.clone())).await?.1.into_rows()?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn look_once(&self) -> Result<Look, Halt> {

@@ -8,7 +8,7 @@ use crate::charter::{Charter, Membership, Slot};
 use crate::clock::{Mark, View};
 use crate::rules::Memory;
 use crate::safeguard::Safeguard;
-use crate::store::Seen;
+use crate::store::{Batches, Seen};
 use crate::{Error, Stamp};
 
 pub(crate) struct Layout {
@@ -162,6 +162,13 @@ impl Layout {
         Some(self.stores[shard].as_ref()?.batch)
     }
 
+    /// What a shard has of `run`, if that is this process's.
+    pub(super) fn own_batches(&self, shard: usize, run: i64) -> Option<Batches> {
+        let own = self.last_batch(shard)?;
+        let copied = self.stores[shard].as_ref()?.last_copied;
+        (own.run == run).then_some(Batches { copied, last: own.sequence })
+    }
+
     /// The shards whose loss an edge has found, and no operator has announced or accepted.
     pub(crate) fn noticed_losses(&self) -> impl Iterator<Item = usize> {
         (0..self.stores.len()).filter(|&shard| match self.view(shard) {
@@ -194,6 +201,7 @@ mod tests {
             membership: Some(Arc::new(Membership { index, charter: charter.clone() })),
             run: None,
             batch: Mark::default(),
+            last_copied: 0,
             needs_name: false,
         };
         let near = seen(0, 1, &newest);

@@ -6,13 +6,15 @@
 use super::layout::Layout;
 use crate::clock::Mark;
 use crate::driver::{Driver, IfLate};
-use crate::store::Op;
+use crate::store::{Batches, Op};
 use crate::{Attempt, Error};
 
 pub(crate) struct Judged<'a> {
     pub(crate) attempt: &'a Attempt,
     /// A shard that may have held its key lacks the batch that its reading names.
     pub(crate) is_refuted: bool,
+    /// Such a shard got that batch from a dump, so its original has it too.
+    pub(crate) predates_copy: bool,
 }
 
 pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
@@ -33,6 +35,7 @@ pub(crate) async fn judge<'a>(
         true => Vec::from_iter(0..attempt.reading.len() / 2),
         false => Vec::from_iter(holders(layout, attempt)),
     };
+    let mut predates_copy = false;
     for shard in judges {
         let Some(mark) = mark_of(attempt, shard) else { continue };
         // So old a stamp runs only a key that has been freed.
@@ -40,17 +43,21 @@ pub(crate) async fn judge<'a>(
             .stamp
             .zip(layout.view(shard))
             .is_some_and(|(stamp, view)| view.may_lack_runs_of(stamp.millis()));
-        if !is_outdated && !has(drivers, layout, shard, mark).await? {
-            return Ok(Judged { attempt, is_refuted: true });
+        if is_outdated {
+            continue;
+        }
+        match batches_with(drivers, layout, shard, mark).await? {
+            Some(batches) => predates_copy |= (1..=batches.copied).contains(&mark.sequence),
+            None => return Ok(Judged { attempt, is_refuted: true, predates_copy }),
         }
     }
-    Ok(Judged { attempt, is_refuted: false })
+    Ok(Judged { attempt, is_refuted: false, predates_copy })
 }
 
 /// The worst verdict, for an attempt whose true one needs other shards than its key's. Any answer under it but
 /// [`WrongLedger`](crate::Status::WrongLedger) stands without them.
 pub(crate) fn presume<'a>(layout: &Layout, attempt: &'a Attempt) -> Option<Judged<'a>> {
-    needs_other_shards(layout, attempt).then_some(Judged { attempt, is_refuted: true })
+    needs_other_shards(layout, attempt).then_some(Judged { attempt, is_refuted: true, predates_copy: false })
 }
 
 /// If a reading says nothing of the key's shard, the slot may have been on any shard then.
@@ -67,13 +74,22 @@ fn mark_of(attempt: &Attempt, shard: usize) -> Option<Mark> {
     (run != 0).then(|| Mark { run: run.cast_signed(), sequence: sequence.cast_signed() })
 }
 
-async fn has(drivers: &[Driver], layout: &Layout, shard: usize, mark: Mark) -> Result<bool, Error> {
-    let Some(driver) = drivers.get(shard) else { return Ok(false) };
+/// What a shard has of the run of `mark`, if it has that batch.
+async fn batches_with(
+    drivers: &[Driver],
+    layout: &Layout,
+    shard: usize,
+    mark: Mark,
+) -> Result<Option<Batches>, Error> {
+    let Some(driver) = drivers.get(shard) else { return Ok(None) };
+    let has_mark = |batches: &Batches| mark.is_within(Some(batches.last));
     // If the store loses a batch of this process, it changes its identity.
-    if layout.last_batch(shard).is_some_and(|own| own.run == mark.run && mark.is_within(Some(own.sequence))) {
-        return Ok(true);
+    if let Some(own) = layout.own_batches(shard, mark.run)
+        && has_mark(&own)
+    {
+        return Ok(Some(own));
     }
     driver.check()?;
     let (_, outcome) = driver.submit(Op::LastBatch(mark.run), IfLate::Drop).await?;
-    Ok(mark.is_within(outcome.into_numbers()?.pop()))
+    Ok(outcome.into_batches()?.filter(has_mark))
 }

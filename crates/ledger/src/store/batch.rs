@@ -92,7 +92,7 @@ pub(crate) enum Op {
     },
     /// Gives the number of kept addresses, and then their bytes.
     WeighKept,
-    /// Gives the sequence number of a run's last batch, if the store knows the run. Gatherers of 0.4.0 lack it.
+    /// Gives the numbers of a run's [`Batches`], if the store knows the run. A file gives only the last. Gatherers of 0.4.0 lack it.
     LastBatch(i64),
     /// Gives the time of the last batch of any run whose claims leave no note of their handles, or zero. Gatherers of
     /// 0.4.0 lack it.
@@ -132,6 +132,14 @@ pub(crate) enum KeyOp {
     Put(Settled),
     /// Adds a kept address.
     Keep(Day),
+}
+
+/// What a store has of one run, as sequence numbers.
+#[derive(Clone, Copy)]
+pub(crate) struct Batches {
+    /// The last that came with a dump, or zero.
+    pub(crate) copied: i64,
+    pub(crate) last: i64,
 }
 
 /// The first rows of one table in a range of addresses.
@@ -259,6 +267,14 @@ impl Outcome {
 
     pub(crate) fn into_rows(self) -> Result<Vec<(KeyId, Row)>, Error> {
         if let Self::Rows(rows) = self { Ok(rows) } else { Err(Error::Damaged) }
+    }
+
+    pub(crate) fn into_batches(self) -> Result<Option<Batches>, Error> {
+        match self.into_numbers()?[..] {
+            [] => Ok(None),
+            [last] => Ok(Some(Batches { copied: 0, last })),
+            [.., copied, last] => Ok(Some(Batches { copied, last })),
+        }
     }
 
     pub(crate) fn into_numbers(self) -> Result<Vec<i64>, Error> {

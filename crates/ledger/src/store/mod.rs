@@ -25,7 +25,7 @@ use futures_util::FutureExt;
 use futures_util::future::ready;
 
 pub(crate) use self::batch::{
-    Answer, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
+    Answer, Batches, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
 };
 use self::batch::{Batch, EXPIRY_STEP, Pending};
 pub use self::location::{check_location, default_path, join_locations};
@@ -59,6 +59,8 @@ pub(crate) struct Seen {
     /// The sender's run, unless it has just ended with the store's former identity.
     pub(crate) run: Option<i64>,
     pub(crate) batch: Mark,
+    /// The sender's last batch that came with a dump, or zero.
+    pub(crate) last_copied: i64,
     /// It takes new undated keys only from an edge whose settings name it.
     pub(crate) needs_name: bool,
 }
@@ -169,6 +171,9 @@ impl Session {
         };
         if view.identity == header.spare_identity {
             tracing::error!("the ledger has lost commits, so retries from before now are refused");
+            if let Store::Postgres(store) = &mut self.store {
+                store.note_loss();
+            }
         }
         self.header.version = view.version;
         if header.run == self.header.run {
@@ -182,7 +187,8 @@ impl Session {
         let run = (header.run == self.header.run).then_some(header.run);
         let batch = Mark { run: header.run, sequence: header.sequence };
         let needs_name = matches!(&self.store, Store::Sqlite(store) if store.needs_name());
-        let seen = Seen { view, membership, run, batch, needs_name };
+        let last_copied = if let Store::Postgres(store) = &self.store { store.last_copied() } else { 0 };
+        let seen = Seen { view, membership, run, batch, last_copied, needs_name };
         self.last = Some(seen.clone());
         Ok((seen, outcomes))
     }

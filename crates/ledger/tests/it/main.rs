@@ -71,6 +71,7 @@ macro_rules! on_shards {
 mod aging;
 mod copies;
 mod counts;
+mod dumps;
 mod elections;
 mod expiry;
 mod failover;

@@ -13,7 +13,9 @@ use super::connection::Connection;
 use crate::Error;
 use crate::clock::{Clock, RUN_LIFE, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{Answer, Batch, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Row, Settled};
+use crate::store::{
+    Answer, Batch, Batches, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Row, Settled,
+};
 use crate::token::Token;
 
 /// Operations as the arrays that the function takes.
@@ -59,7 +61,7 @@ pub(super) async fn commit(
 }
 
 /// The function is part of the format, and reads no run. What was confirmed before it began is there after it too.
-async fn last_batches(connection: &Connection, batches: &[&Batch]) -> Result<HashMap<i64, i64>, Error> {
+async fn last_batches(connection: &Connection, batches: &[&Batch]) -> Result<HashMap<i64, Batches>, Error> {
     let runs = batches.iter().flat_map(|batch| batch.runs_to_read());
     connection.last_batches(&Vec::from_iter(runs)).await
 }
@@ -155,7 +157,7 @@ fn answers(
     order: &[(usize, usize)],
     rows: &[tokio_postgres::Row],
     ended: SystemTime,
-    last_batches: &HashMap<i64, i64>,
+    last_batches: &HashMap<i64, Batches>,
     last_unnoted: Option<i64>,
 ) -> Option<Vec<Answer>> {
     let (state, rows) = rows.split_last()?;
@@ -177,7 +179,9 @@ fn answers(
             (_, Outcome::Rows(rows)) => rows.push((address?, key_row(row)??)),
             (Op::CountInDoubt | Op::WeighKept, outcome) => *outcome = Outcome::Numbers(numbers()?),
             (Op::LastBatch(run), outcome) => {
-                *outcome = Outcome::Numbers(Vec::from_iter(last_batches.get(run).copied()));
+                *outcome = Outcome::Numbers(
+                    last_batches.get(run).map_or_else(Vec::new, |it| vec![it.copied, it.last]),
+                );
             }
             (Op::LastUnnoted, outcome) => *outcome = Outcome::Numbers(vec![last_unnoted?]),
             (Op::Forget { .. }, outcome) => {

@@ -29,8 +29,8 @@ use tokio_util::either::Either;
 use super::activity::end_stranded_batches;
 use super::target::{Server, Target};
 use super::timeout::{SERVER_TIMEOUT, with_timeout};
-use super::{LOCK_SCHEMA, SCHEMA, failovers, senders};
-use crate::store::{FORMAT, IfMissing, Site, check_format};
+use super::{LOCK_SCHEMA, SCHEMA, failovers, home, senders};
+use crate::store::{Batches, FORMAT, IfMissing, Site, check_format};
 use crate::{Error, random};
 
 /// What the ledger relies on, whatever the server's, the database's or the role's defaults are.
@@ -101,6 +101,8 @@ pub(super) struct Connection {
     pub(super) objection: Option<Error>,
     /// The server's settings `larkwire.zone` and `larkwire.region`.
     pub(super) site: Site,
+    /// The ledger was restored from a dump.
+    is_copy: bool,
     login: Login,
     sweep: Statement,
     /// Whether its last commit succeeded.
@@ -188,7 +190,7 @@ impl Login {
         let streams = if replicated { senders::FINGERPRINT } else { "SELECT ''" };
         let fingerprint = format!("{streams}, clock_timestamp()");
         // These leave together and in this order, since the server may be far away.
-        let ((), (), sweep, fingerprint, checked_streams) = tokio::try_join!(
+        let ((), is_copy, sweep, fingerprint, checked_streams) = tokio::try_join!(
             biased;
             client.batch_execute(&settings).map_err(query_error),
             check_ledger(client, if_missing),
@@ -203,6 +205,7 @@ impl Login {
             replicated,
             objection: facts.has_unsafe_failovers.then(|| failovers::objection(&self.name, replicated)),
             site: facts.site.clone(),
+            is_copy,
             login: self,
             sweep,
             is_flowing: false.into(),
@@ -314,15 +317,25 @@ impl Connection {
         self.login.query(sql).await
     }
 
-    /// The sequence number of each of these runs that the store knows.
-    pub(super) async fn last_batches(&self, runs: &[i64]) -> Result<HashMap<i64, i64>, Error> {
+    /// The last batch of `run` that came with a dump, or zero.
+    pub(super) async fn last_copied(&self, run: i64) -> Result<i64, Error> {
+        if !self.is_copy {
+            return Ok(0);
+        }
+        Ok(self.last_batches(&[run]).await?.get(&run).map_or(0, |batches| batches.copied))
+    }
+
+    /// What the store has of each of these runs that it knows.
+    pub(super) async fn last_batches(&self, runs: &[i64]) -> Result<HashMap<i64, Batches>, Error> {
         if runs.is_empty() {
             return Ok(HashMap::new());
         }
         let runs = Vec::from_iter(runs.iter().map(i64::to_string)).join(",");
-        let rows =
-            self.query(&format!("SELECT id, sequence FROM larkwire.runs WHERE id IN ({runs})")).await?;
-        Ok(rows.iter().map(|row| (row.get("id"), row.get("sequence"))).collect())
+        let copied = if self.is_copy { home::COPIED } else { "NULL::bigint" };
+        let sql =
+            format!("SELECT id, coalesce({copied}, 0), sequence FROM larkwire.runs WHERE id IN ({runs})");
+        let rows = self.query(&sql).await?;
+        Ok(rows.iter().map(|row| (row.get(0), Batches { copied: row.get(1), last: row.get(2) })).collect())
     }
 
     /// The address at which the server was dialled, unless that was a Unix socket.
@@ -391,10 +404,11 @@ pub(super) fn commit_level(facts: &Facts) -> Result<&str, Error> {
     }
 }
 
-async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Error> {
+/// Returns whether the ledger is a [copy](home).
+async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<bool, Error> {
     let exists: bool = ask(client, &format!("SELECT {LEDGER_EXISTS}")).await?.get(0);
     match (exists, if_missing) {
-        (true, IfMissing::Ignore) => return Ok(()),
+        (true, IfMissing::Ignore) => return Ok(false),
         (true, _) => {}
         (false, IfMissing::Fail | IfMissing::Ignore) => {
             return Err(Error::Unavailable(
@@ -415,8 +429,13 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
             client.batch_execute(&create).await.map_err(query_error)?;
         }
     }
-    let format = ask(client, "SELECT format FROM larkwire.ledger").await?;
-    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)
+    let (format, is_copy) = tokio::try_join!(
+        biased;
+        ask(client, "SELECT format FROM larkwire.ledger"),
+        home::settle(client).map_err(query_error),
+    )?;
+    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
+    Ok(is_copy)
 }
 
 /// A login fails for good unless the network failed or the server asked for a later try.

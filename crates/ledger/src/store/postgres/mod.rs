@@ -5,6 +5,7 @@ mod columns;
 mod connection;
 mod failovers;
 mod gather;
+mod home;
 mod senders;
 mod servers;
 mod standby;
@@ -35,6 +36,10 @@ pub(super) struct Postgres {
     route: Option<Route>,
     has_used_a_gatherer: bool,
     client: Client,
+    /// The sender's last batch that came with a dump, or zero.
+    last_copied: i64,
+    /// A restore can leave a connection open, and only a new one looks for its [sign](home).
+    may_be_restored: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,17 +57,26 @@ enum Route {
 
 impl Postgres {
     pub(super) fn new(url: &str, if_missing: IfMissing, client: Client) -> Result<Self, Error> {
-        Ok(Self { servers: Servers::new(url, if_missing)?, route: None, has_used_a_gatherer: false, client })
+        Ok(Self {
+            servers: Servers::new(url, if_missing)?,
+            route: None,
+            has_used_a_gatherer: false,
+            client,
+            last_copied: 0,
+            may_be_restored: false,
+        })
     }
 
     pub(super) async fn send(&mut self, batch: Batch) -> Result<Pending, Error> {
         let route = match self.route.take() {
             Some(route) if batch.header.follows => route,
-            Some(route) => self.improve(route),
-            None => self.connect().await?,
+            Some(route) if !self.may_be_restored => self.improve(route),
+            _ => self.connect(batch.header.run).await?,
         };
         let route = match route {
-            Route::Gathered(pipeline) if !pipeline.can_carry(&batch) => self.connect().await?,
+            Route::Gathered(pipeline) if !pipeline.can_carry(&batch) => {
+                self.connect(batch.header.run).await?
+            }
             route => route,
         };
         let pending = match &route {
@@ -95,6 +109,14 @@ impl Postgres {
         self.route = None;
     }
 
+    pub(super) fn last_copied(&self) -> i64 {
+        self.last_copied
+    }
+
+    pub(super) fn note_loss(&mut self) {
+        self.may_be_restored = true;
+    }
+
     fn improve(&mut self, mut route: Route) -> Route {
         if let Route::Direct { search: Some(search), .. } = &mut route
             && let Some(link) = search.found()
@@ -107,9 +129,11 @@ impl Postgres {
         route
     }
 
-    async fn connect(&mut self) -> Result<Route, Error> {
+    async fn connect(&mut self, run: i64) -> Result<Route, Error> {
         let connection = Arc::new(self.servers.connect_to_primary().await?);
         let apply = connection.prepare_apply().await?;
+        self.last_copied = connection.last_copied(run).await?;
+        self.may_be_restored = false;
         let search = match self.client {
             // A gatherer of 0.4.0 would go on working.
             Client::Edge if connection.objection.is_some() => None,

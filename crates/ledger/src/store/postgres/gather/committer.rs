@@ -57,8 +57,9 @@ impl Committer {
     async fn drop_overtaken(&self, jobs: &mut Vec<Job>) -> Result<(), Error> {
         let runs = jobs.iter().flat_map(|job| &job.batches).map(|batch| batch.header.run);
         let runs = Vec::from_iter(runs);
-        for (run, sequence) in self.connection.last_batches(&runs).await? {
-            let is_overtaken = |batch: &Batch| batch.header.run == run && batch.header.sequence <= sequence;
+        for (run, batches) in self.connection.last_batches(&runs).await? {
+            let is_overtaken =
+                |batch: &Batch| batch.header.run == run && batch.header.sequence <= batches.last;
             jobs.retain(|job| !job.batches.iter().any(is_overtaken));
         }
         Ok(())

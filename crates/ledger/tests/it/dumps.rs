@@ -1,0 +1,186 @@
+//! A restored dump refuses the handles from before it, and nothing else is taken for one.
+
+use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::{Attempt, Decision, Key, Ledger, Reclaim, Response, Status};
+
+use crate::support::*;
+
+fn handle(name: &str, giver: &Ledger) -> Attempt {
+    Attempt { reading: giver.reading(), ..stamped(name, giver) }
+}
+
+fn copy_of(original: &Postgres) -> Postgres {
+    let copy = Postgres::start(&[]);
+    copy.call("pg_dump", &["--schema=larkwire", "--file=backup", &original.url()]);
+    copy.call("psql", &["-1", "-v", "ON_ERROR_STOP=1", "-f", "backup", &copy.url()]);
+    copy
+}
+
+async fn free(server: &Postgres) {
+    let mut operator = Operator::open(&server.url()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+}
+
+/// The later copies are made in the same way on new servers, and so have the same OIDs.
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_restored_dump_refuses_earlier_handles_that_it_lacks() {
+    let mut original = Postgres::start(&[]);
+    for round in 0..3 {
+        let edge = open(&original.url()).await;
+        let waiting = handle(&format!("waiting-{round}"), &edge);
+        let copy = copy_of(&original);
+        pay(&edge, &waiting).await;
+
+        let there = open(&copy.url()).await;
+        assert_eq!(there.status(&waiting).await.unwrap(), Status::WrongLedger);
+        assert_eq!(refusal(&there, &waiting).await, Status::WrongLedger);
+        assert_eq!(there.identity(), edge.identity());
+        let new = [attempt(&format!("undated-{round}")), handle(&format!("new-{round}"), &there)];
+        pay_all(&open(&copy.url()).await, &new).await;
+        original = copy;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_restored_dump_answers_what_it_holds_and_runs_what_was_freed() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    let [ran, before, after] = ["ran", "before", "after"].map(|name| handle(name, &edge));
+    pay(&edge, &ran).await;
+    leave_in_doubt(&edge, &before).await;
+    free(&original).await;
+    leave_in_doubt(&edge, &after).await;
+    edge.close().await.unwrap();
+    let copy = copy_of(&original);
+    free(&copy).await;
+
+    let there = open(&copy.url()).await;
+    assert_eq!(refusal(&there, &ran).await, paid());
+    pay(&there, &before).await;
+    let Decision::Claimed(claim) = there.claim(&after, &payment(), Reclaim::Never).await.unwrap() else {
+        panic!("a freed doubt was refused");
+    };
+    let declined = Response { status: 402, ..receipt("declined") };
+    claim.complete(&declined).await.unwrap();
+    assert_eq!(refusal(&there, &after).await, Status::Completed(declined));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_edge_that_outlasts_a_move_refuses_only_its_earlier_handles() {
+    let server = Postgres::start(&[]);
+    let edge = open(&server.url()).await;
+    let waiting = handle("waiting", &edge);
+    server.crash();
+    server.run(&["port=15433"]);
+    let aside = server.url().replace(&PORT.to_string(), "15433");
+    server.call("pg_dump", &["--schema=larkwire", "--file=backup", &aside]);
+    server.call("psql", &["-1", "-c", "DROP SCHEMA larkwire CASCADE", "-f", "backup", &aside]);
+    server.crash();
+    server.run(&[]);
+
+    until_status(&edge, &waiting, Status::WrongLedger).await;
+    pay_all(&edge, &[attempt("undated"), handle("new", &edge)]).await;
+    let travels = handle("travels", &edge);
+    pay(&open(&server.url()).await, &travels).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn upkeep_upgrades_and_failovers_end_no_handle() {
+    let server = Postgres::start(&[]);
+    let edge = open(&server.url()).await;
+    let waiting = handle("waiting", &edge);
+    edge.close().await.unwrap();
+    let assert_can_run = async |server: &Postgres, after: &str| {
+        let edge = open(&server.url()).await;
+        assert_eq!(edge.status(&waiting).await.unwrap(), Status::Absent, "after {after}");
+        edge.close().await.unwrap();
+    };
+    // The first leaves it as 0.4.0 makes it.
+    for sql in ["DROP TABLE larkwire.homes, larkwire.copied_runs", "VACUUM FULL", "VACUUM FREEZE"] {
+        server.admin().await.batch_execute(sql).await.unwrap();
+        assert_can_run(&server, sql).await;
+    }
+    server.crash();
+    server.run(&[]);
+    assert_can_run(&server, "a crash").await;
+
+    server.call("pg_ctl", &["stop", "-D", "data"]);
+    server.call("mv", &["data", "former"]);
+    server.call("initdb", &["--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "data"]);
+    let program = std::path::PathBuf::from(server.command("pg_upgrade").get_program());
+    let programs = program.parent().unwrap().to_str().unwrap();
+    server.call("pg_upgrade", &["-b", programs, "-d", "former", "-D", "data", "-U", "postgres"]);
+    server.run(&[]);
+    assert_can_run(&server, "pg_upgrade").await;
+
+    let standby = server.start_standby();
+    server.crash();
+    standby.call("pg_ctl", &["promote", "-D", "data"]);
+    pay(&open(&standby.url()).await, &waiting).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_login_that_may_make_no_table_still_pays() {
+    let server = Postgres::start(&[]);
+    init(&server.url()).await;
+    let grants = "DROP TABLE larkwire.homes, larkwire.copied_runs; CREATE ROLE edge LOGIN;
+        GRANT USAGE ON SCHEMA larkwire TO edge; GRANT ALL ON ALL TABLES IN SCHEMA larkwire TO edge";
+    server.admin().await.batch_execute(grants).await.unwrap();
+    for name in ["without the tables", "with them"] {
+        let edge = Ledger::open(&server.url().replace("postgres@", "edge@"), options()).await.unwrap();
+        pay(&edge, &handle(name, &edge)).await;
+        Operator::open(&server.url()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_doubt_that_is_freed_after_a_move_runs_under_a_new_login() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    Operator::open(&original.url()).await.unwrap().make_per_user("a", "sub").await.unwrap();
+    let doubt = handle("doubt", &edge);
+    let under = |user: &str| Attempt {
+        key: Key::new("a", Some(user.as_bytes()), b"doubt").unwrap().named_by("sub"),
+        caller: caller(user, "secret"),
+        ..doubt.clone()
+    };
+    leave_in_doubt(&edge, &under("guest")).await;
+    edge.close().await.unwrap();
+    let copy = copy_of(&original);
+    free(&copy).await;
+    pay(&open(&copy.url()).await, &under("member")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn only_the_shard_that_has_moved_refuses_earlier_handles() {
+    let stores = [Store::postgres(), Store::postgres()];
+    init(&listed(&stores)).await;
+    let handles = |name, giver: &Ledger| {
+        let fit = |it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it };
+        Vec::from_iter(many(name).into_iter().map(fit))
+    };
+    let edge = open(&listed(&stores)).await;
+    edge.flush().await.unwrap();
+    let earlier = handles("earlier", &edge);
+    edge.close().await.unwrap();
+    stores[1].back_up();
+    stores[1].restore();
+
+    let edge = open(&listed(&stores)).await;
+    for attempt in &earlier {
+        if edge.status(attempt).await.unwrap() != Status::WrongLedger {
+            pay(&edge, attempt).await;
+        }
+    }
+    assert!(stores[0].results().await > 0);
+    assert_eq!(stores[1].results().await, 0);
+    pay_all(&edge, &handles("new", &edge)).await;
+}
