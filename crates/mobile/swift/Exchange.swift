@@ -82,10 +82,8 @@ final class Exchange {
     /// The cookies that the app has put on the request. Linux's Foundation, and a redirect, put the storage's there too.
     private var ownCookies: [String] {
         let stored = storedCookies(for: request.url)
-        let pairs = cookiePairs(request.value(forHTTPHeaderField: "Cookie"))
-        if isAppleFoundation { return pairs.filter { !stored.contains($0) } }
-        // Linux's does so when the task is made, and the storage may have a newer value by now.
-        return pairs.filter { !stored.map(cookieName).contains(cookieName($0)) }
+        // One that the storage has since replaced looks like the app's own. Keeping both keeps a task with one user.
+        return cookiePairs(request.value(forHTTPHeaderField: "Cookie")).filter { !stored.contains($0) }
     }
 
     private func start() throws -> Call {

@@ -103,6 +103,27 @@ suspend fun installationInOkHttp() {
             assertEquals("$URL/header/authorization", unfollowed.use { it.header("Location") })
         }
     }
+    val thirdHost = origin.replace("127.0.0.1", "backup.test")
+    val detour = "/go/on?https:__${thirdHost}_go_on?https:__api.test_header_host"
+    val loopback = object : Dns { override fun lookup(hostname: String) = Dns.SYSTEM.lookup("127.0.0.1") }
+    test("and so is one by way of a third host") {
+        cutOff { phone, _ ->
+            assertEquals("200 $origin", installed(phone) { dns(loopback).callTimeout(20, TimeUnit.SECONDS) }.fetch(request(detour)))
+        }
+    }
+    if (returnsToEdge) test("a request that a third host sends back twice waits for an edge") {
+        cutOff { phone, isCut ->
+            var visits = 0
+            val circling = Interceptor { chain ->
+                val response = chain.proceed(chain.request())
+                if (chain.request().url().host() != "backup.test" || ++visits > 2) return@Interceptor response
+                isCut.set(visits < 2)
+                response.newBuilder().header("Location", URL + detour).build()
+            }
+            val http = installed(phone) { dns(loopback).addNetworkInterceptor(circling).connectTimeout(60, TimeUnit.SECONDS).readTimeout(60, TimeUnit.SECONDS) }
+            assertEquals("200 api.test" to 3, http.fetch(request(detour)) to visits)
+        }
+    }
     test("nothing with a key or a handle goes there") { name ->
         val handle = client.prepare(larkwire.Request("$URL/pay/$name", "POST"))
         cutOff { phone, _ ->

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,8 @@ final class Transport implements Interceptor {
     private Fallback fallback;
     /** The request in hand goes there. */
     private boolean isAtFallback;
+    /** The other hosts whose redirects have been moved there in this pass. */
+    private final Set<String> detours = new HashSet<>();
     /** Those whose trust the request in hand is held to, if it is left to OkHttp. */
     private final List<Eligibility> trusts = new ArrayList<>();
     /** What OkHttp may make of the response to the request in hand. */
@@ -268,6 +271,7 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response proceed(Chain chain, okhttp3.Request request, Way chosen) throws IOException {
         way = chosen;
+        detours.clear();
         wasAnswered = false;
         status = 0;
         isFollowUp = false;
@@ -281,11 +285,27 @@ final class Transport implements Interceptor {
         followUp = FollowUp.ANY;
         status = 0;
         okhttp3.Response response = isAtFallback ? proceedAs(chain, fallback.movedBack(request)) : chain.proceed(request);
-        okhttp3.Response shown = followUp.disguise(isAtFallback ? fallback.toFollow(response) : response);
+        okhttp3.Response shown = followUp.disguise(toFollow(response));
         heldHeaders = shown == response ? null : response.headers();
         status = response.code();
         wasAnswered = true;
         return shown;
+    }
+
+    /** Keeps a pass at the fallback, also if its redirects return to the app's own host by way of another. */
+    private okhttp3.Response toFollow(okhttp3.Response response) {
+        if (isAtFallback) {
+            return fallback.toFollow(response);
+        }
+        if (way != Way.FALLBACK || writes.isKeyed()) {
+            return response;
+        }
+        okhttp3.Response moved = fallback.toFollow(response);
+        // A host that sends it back a second time may be part of a circle that only an edge ends.
+        if (moved != response && detours.add(Exchange.authority(response.request().url()))) {
+            return moved;
+        }
+        return response;
     }
 
     private okhttp3.Response afterCache(Chain chain) throws IOException {
