@@ -168,6 +168,8 @@ async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
     assert_eq!(desk.status(A).await, Status::InDoubt);
     desk.refuses(&export, "--list doubts.json --count 1", "forwarded before").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.run(&format!("resolve {A} --did-not-run --claim {}", desk.claim_id().await)).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
 }
 
 #[tokio::test]

@@ -205,14 +205,23 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 
 #[tokio::test]
 async fn by_default_no_status_frees_the_key() {
-    let (site, mut backend) = Site::with_mock("backend_is_direct = true").await;
+    assert_no_status_frees_the_key("", &[502, 503, 504]).await;
+}
+
+#[tokio::test]
+async fn nor_does_any_from_a_direct_backend() {
+    assert_no_status_frees_the_key("backend_is_direct = true", &[502, 504]).await;
+}
+
+async fn assert_no_status_frees_the_key(route: &str, in_doubt: &[u16]) {
+    let (site, mut backend) = Site::with_mock(route).await;
     for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());
         backend.next().await.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
-        let expected = match status {
-            502 | 504 => [(502, Some(larkwire::payment::Verdict::Unknown)); 2],
-            _ => [(status, None), (status, Some(Replayed))],
+        let expected = match in_doubt.contains(&status) {
+            true => [(502, Some(larkwire::payment::Verdict::Unknown)); 2],
+            false => [(status, None), (status, Some(Replayed))],
         };
         assert_eq!([first.await.unwrap().gist(), site.ask(keyed()).await.gist()], expected);
     }

@@ -547,7 +547,21 @@ async fn end_after(bytes: usize, write: Write) -> Response<Body> {
 async fn a_proxys_clean_end_does_not_make_a_cut_upload_whole() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("stored");
-    _ = behind(&site, |write| end_after(8, write)).await.send(upload()).await;
+    for bytes in [8, 0] {
+        _ = behind(&site, move |write| end_after(bytes, write)).await.send(upload()).await;
+        assert_eq!(backend.requests(), 0, "known bug F1200: cut after {bytes} bytes");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1200")]
+async fn nor_does_it_for_an_app_that_names_no_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("stored");
+    let address = proxy(&site, |write| end_after(8, write)).await;
+    let mut upload = upload();
+    *upload.uri_mut() = format!("https://{address}/pay").parse().unwrap();
+    _ = phone(&site).build().unwrap().send(upload).await;
     assert_eq!(backend.requests(), 0, "known bug F1200");
 }
 
