@@ -851,3 +851,19 @@ async fn a_proxys_goaway_does_not_have_a_write_sent_again() {
     }
     assert!(taken.len() < 2, "known bug J47");
 }
+
+/// The question for its status takes what the limit allows, so the payment that follows is refused too.
+#[tokio::test]
+async fn a_payment_waits_out_a_proxys_rate_limit() {
+    for own in [429, 408] {
+        let (site, mut backend) = Site::with_mock("").await;
+        backend.always("paid");
+        let writes = Arc::new(AtomicUsize::new(0));
+        let client = behind(&site, move |write| {
+            let is_refused = writes.fetch_add(1, Relaxed) < 2;
+            async move { if is_refused { status(own) } else { write.forward().await } }
+        });
+        assert_eq!(client.await.send(keyed()).await.unwrap().status(), 200);
+        assert_eq!(backend.requests(), 1);
+    }
+}
