@@ -159,11 +159,22 @@ impl Edge {
         let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
         let count = settings.worker_count();
         let refused = |error| StartError::TakeOver(config.listen, error);
-        let inheritance = match start {
+        let mut inheritance = match start {
             Start::Fresh => None,
             Start::TakingOver => Inheritance::ask(config.listen, count).await.map_err(refused)?,
         };
-        let ledger = open_ledger(&config, inheritance.as_ref().map(|it| it.claim.testimony())).await?;
+        let opening = open_ledger(&config, inheritance.as_ref().map(|it| it.claim.testimony()));
+        let ledger = match &mut inheritance {
+            Some(Inheritance { claim, .. }) if claim.testimony().is_empty() => {
+                tracing::info!("waiting to see the running edge at work on this ledger");
+                tokio::select! {
+                    biased;
+                    error = claim.until_broken_off() => return Err(refused(error)),
+                    ledger = opening => ledger?,
+                }
+            }
+            _ => opening.await?,
+        };
         let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
         let terms = Terms::new(ledger.clone(), &config)?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));

@@ -64,6 +64,12 @@ pub(crate) struct FailedProbe {
     pub(super) host: String,
     #[prost(bool, tag = "2")]
     is_mute: bool,
+    /// See [`Backend::service`].
+    #[prost(string, tag = "3")]
+    pub(super) service: String,
+    /// The pools in which the same service has not failed. Their routes may name other hosts.
+    #[prost(string, repeated, tag = "4")]
+    pub(super) spared_pools: Vec<String>,
 }
 
 const NO_TRIAL: u8 = 0;
@@ -261,7 +267,12 @@ impl Backend {
         }
     }
 
-    /// What an heir knows it by. Pools that share a URL share its health only if they ask it the same.
+    /// What an heir knows it by.
+    pub(super) fn name_in(&self, pool: &str) -> String {
+        format!("{pool} {}", self.name)
+    }
+
+    /// What an heir knows it by in another pool, which must ask it the same.
     pub(super) fn service(&self) -> String {
         let settings = &self.config().settings;
         let name = settings.server_name.as_ref().map_or("", |name| name.as_str());
@@ -274,6 +285,8 @@ impl Backend {
         (self.liveness() == Health::Failing).then(|| FailedProbe {
             host: self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default(),
             is_mute: self.is_mute(),
+            service: self.service(),
+            spared_pools: Vec::new(),
         })
     }
 

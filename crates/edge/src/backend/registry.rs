@@ -61,11 +61,24 @@ impl Backends {
     pub(crate) fn failing(&self) -> BTreeMap<String, FailedProbe> {
         /// They travel in one note, with all else that an edge offers its heir.
         const MOST_BYTES: usize = 32 << 10;
+        let mut failing = Vec::new();
+        let mut spared: BTreeMap<String, Vec<String>> = BTreeMap::new();
+        for roster in self.rosters() {
+            for member in roster.members() {
+                match member.backend.failure() {
+                    Some(failure) => failing.push((member.backend.name_in(&roster.name), failure)),
+                    None => spared.entry(member.backend.service()).or_default().push(roster.name.clone()),
+                }
+            }
+        }
+        for (_, failure) in &mut failing {
+            failure.spared_pools = spared.get(&failure.service).cloned().unwrap_or_default();
+        }
         let mut bytes = 0;
-        (self.rosters().iter().flat_map(|roster| roster.members()))
-            .filter_map(|member| Some((member.backend.service(), member.backend.failure()?)))
-            .take_while(|(service, failure)| {
-                bytes += service.len() + failure.host.len();
+        failing
+            .into_iter()
+            .take_while(|(name, failure)| {
+                bytes += name.len() + prost::Message::encoded_len(failure);
                 bytes <= MOST_BYTES
             })
             .collect()

@@ -123,7 +123,10 @@ impl Roster {
         }
         let backends: Vec<_> = self.members().iter().map(|member| member.backend.clone()).collect();
         for backend in &backends {
-            if let Some(failure) = failing.get(&backend.service()) {
+            let service = backend.service();
+            let in_another_pool =
+                || failing.values().find(|it| it.service == service && !it.spared_pools.contains(&self.name));
+            if let Some(failure) = failing.get(&backend.name_in(&self.name)).or_else(in_another_pool) {
                 backend.inherit_failure(failure);
             }
         }
@@ -224,7 +227,10 @@ impl Roster {
                     let (member, is_judged) = match back {
                         Some(index) => (roll.left.swap_remove(index).0, false),
                         None => {
-                            let twin = twin_among(others, &endpoint, &config);
+                            // A change of trust does not undo a failed probe.
+                            let own = earlier.get(&wanted).map(|it| &*it.member.backend);
+                            let failed = own.filter(|it| it.liveness() == Health::Failing);
+                            let twin = failed.or_else(|| twin_among(others, &endpoint, &config));
                             (self.recruit(endpoint, &config, twin), twin.is_some())
                         }
                     };

@@ -96,13 +96,7 @@ impl Claim {
                 return Err(io::Error::other(lack));
             }
             if let Ok(note) = timeout(Duration::from_millis(20), self.line.receive()).await {
-                match note? {
-                    Note::Shards(shards) => {
-                        self.offer.shards_up = shards.up;
-                        self.offer.is_paying = shards.is_paying;
-                    }
-                    other => return Err(unexpected(other)),
-                }
+                self.on_news(note?)?;
             }
         }
         if payments.ledger.is_unnamed() && !self.offer.is_unnamed && self.offer.ledger.is_some() {
@@ -117,6 +111,22 @@ impl Claim {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Returns once the elder has gone, or has withdrawn its offer.
+    pub(crate) async fn until_broken_off(&mut self) -> io::Error {
+        loop {
+            if let Err(error) = self.line.receive().await.and_then(|note| self.on_news(note)) {
+                return error;
+            }
+        }
+    }
+
+    fn on_news(&mut self, note: Note) -> io::Result<()> {
+        let Note::Shards(shards) = note else { return Err(unexpected(note)) };
+        self.offer.shards_up = shards.up;
+        self.offer.is_paying = shards.is_paying;
+        Ok(())
     }
 
     /// Those that work for the elder, and any that this edge has elsewhere, which could turn out to be another store.

@@ -143,7 +143,7 @@ impl Kin {
                     Err(_) if silent_gaps < SILENT_GAPS => silent_gaps += 1,
                     Err(_) => {
                         tracing::warn!("the earlier edge hangs, so this one goes on without it");
-                        tie.line.send_at_once(&Note::Deposed(()));
+                        tie.line.introduce(&Note::Deposed(()));
                         server.disown(elder);
                         break;
                     }
@@ -305,6 +305,7 @@ impl Heir {
                 };
                 let Ok((note, handle)) = received else { return Parting::Died };
                 silent_gaps = 0;
+                let has_handle = handle.is_some();
                 if let Some(process) = handle {
                     processes.retain(lives);
                     match note {
@@ -317,7 +318,7 @@ impl Heir {
                     Note::Stopping(()) => return Parting::Stopping,
                     Note::Deposed(()) => {
                         // An heir of 0.4.0, which sends no handle, reads the tie no further.
-                        if processes.is_empty() {
+                        if !has_handle && !processes.iter().any(lives) {
                             self.tie.lost.cancel();
                         }
                         return Parting::Deposed;

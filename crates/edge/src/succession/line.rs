@@ -97,9 +97,12 @@ impl Line {
     }
 
     /// Gives the other end a handle on this process, by which it can end it. Linux has those since 5.3.
+    ///
+    /// If no handle can be sent, the note goes alone.
     pub(crate) fn introduce(&self, note: &Note) {
-        if let Ok(process) = pidfd_open(getpid(), PidfdFlags::empty()) {
-            _ = self.write(&note.to_bytes(), &[process.as_fd()]);
+        let process = pidfd_open(getpid(), PidfdFlags::empty());
+        if !process.is_ok_and(|process| self.write(&note.to_bytes(), &[process.as_fd()]).is_ok()) {
+            self.send_at_once(note);
         }
     }
 

@@ -119,7 +119,7 @@ pub(crate) struct Offer {
     /// What it has found for the names in its directory.
     #[prost(message, repeated, tag = "30")]
     pub(crate) listed_names: Vec<ListedName>,
-    /// The backends that fail their probe, by URL, server name and health check.
+    /// The backends that fail their probe, by pool and URL.
     #[prost(btree_map = "string, message", tag = "41")]
     pub(crate) failing_backends: BTreeMap<String, FailedProbe>,
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkwire_edge::{Config, Edge};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
@@ -174,6 +175,66 @@ async fn a_canary_is_not_proven_by_a_pool_with_another_server_name() {
     eventually("its first probe", async || write().await.body == "canary").await;
     site.edge.reload(&config(site.folder.path(), &settings.replace("well", "hung"))).unwrap();
     assert_eq!(site.ask(payment()).await.body, "stable");
+}
+
+#[tokio::test]
+async fn a_frozen_backend_stays_out_when_its_pool_gets_another_server_name() {
+    let play = async |is_reload: bool| {
+        let (_listener, frozen) = frozen();
+        let settings =
+            |name| one_route(&[&frozen], &format!("pool.server_name = '{name}'\nhead_timeout = '5s'"));
+        let folder = folder();
+        let elder = Edge::take_over(config(folder.path(), &settings("a.test")), || ()).await.unwrap();
+        let address = elder.local_addr();
+        let write = async || {
+            let phone = connect(address, folder.path()).await.unwrap();
+            phone.send(request("POST", "/", &[], "here")).await.unwrap().status()
+        };
+        while write().await != 503 {}
+        let mut _heir = None;
+        if is_reload {
+            elder.reload(&config(folder.path(), &settings("b.test"))).unwrap();
+        } else {
+            let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings("b.test");
+            _heir = Some(Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap());
+            elder.next_call().await;
+        }
+        write().await.as_u16()
+    };
+    assert_eq!(tokio::join!(play(true), play(false)), (503, 503));
+}
+
+#[tokio::test]
+async fn an_heir_does_not_hold_one_pools_failure_against_another_at_the_same_url() {
+    // It answers only `/well`, and so no probe.
+    let ingress = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", ingress.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = ingress.accept().await {
+            tokio::spawn(async move {
+                let mut start = [0; 10];
+                stream.read_exact(&mut start).await?;
+                if &start == b"POST /well" {
+                    stream.write_all(b"HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n").await?;
+                }
+                stream.read_to_end(&mut Vec::new()).await
+            });
+        }
+    });
+    let settings = format!(
+        "[pool.hung]\nbackends = ['{url}']\n[pool.well]\nbackends = ['{url}']\n\
+         [[route]]\npath = '/hung'\npool = 'hung'\nhead_timeout = '5s'\n[[route]]\npool = 'well'\n"
+    );
+    let folder = folder();
+    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = elder.local_addr();
+    let send =
+        async |request| connect(address, folder.path()).await.unwrap().send(request).await.unwrap().status();
+    while send(request("POST", "/hung", &[], "here")).await != 503 {}
+    let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
+    let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
+    elder.next_call().await;
+    assert_eq!(send(request("POST", "/well", &[], "here")).await, 200);
 }
 
 #[tokio::test]

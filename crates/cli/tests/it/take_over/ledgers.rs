@@ -7,7 +7,7 @@ use larkwire_ledger::operator::Operator;
 use tokio::process::Command;
 
 use super::copies::{back_up, client, drawn};
-use super::open_work::SOON;
+use super::open_work::{SOON, stall_ledger};
 use super::site::{Site, payment};
 use crate::postgres::Postgres;
 use crate::{ANY_PORT, databases, text};
@@ -211,6 +211,24 @@ async fn a_loss_that_0_4_0_has_announced_is_not_declared_again() {
     let _edge = site.take_over("restarted", "").await.unwrap();
     assert_eq!(pay(&site, "/lost").await, 412);
     assert_eq!(identity().await, announced);
+}
+
+#[tokio::test]
+#[ignore = "needs the program of 0.4.0"]
+async fn an_heir_goes_on_if_its_elder_of_0_4_0_dies_after_its_offer() {
+    let site = vacant_site().await;
+    let mut old = start_0_4_0(&site, "old", &site.command("old", "")).await;
+    assert_eq!(pay(&site, "/ride").await, 200);
+    // This keeps the old edge from moving the ledger's clock.
+    let stall = stall_ledger(&site);
+    let death = async {
+        site.logged("heir", "waiting to see").await;
+        old.kill().await.unwrap();
+        drop(stall);
+    };
+    let (heir, ()) = tokio::join!(site.take_over("heir", ""), death);
+    let _heir = heir.unwrap();
+    assert_eq!((pay(&site, "/ride").await, site.backend.count("/ride")), (200, 1));
 }
 
 #[tokio::test]
