@@ -4,6 +4,8 @@
 
 use prost::Message;
 
+#[path = "../../crates/edge/src/failed_probe.rs"]
+mod failed_probe;
 #[path = "../../crates/edge/src/listed_name.rs"]
 mod listed_name;
 #[allow(dead_code, reason = "only notes are read")]

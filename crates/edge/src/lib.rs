@@ -23,6 +23,7 @@ mod canary;
 mod config;
 mod directory;
 mod edge;
+mod failed_probe;
 mod followed_file;
 mod head;
 mod headers;

@@ -25,6 +25,7 @@ use super::probe::Probing;
 use super::transport::SendError;
 use super::{descriptors, grpc_health};
 use crate::config::{PoolConfig, RouteSettings};
+use crate::failed_probe::FailedProbe;
 use crate::head::Head;
 use crate::metrics::BackendMeter;
 use crate::progress::unless_stalled;
@@ -54,22 +55,6 @@ pub(crate) struct Backend {
     ignores_probes: AtomicBool,
     /// It has said nothing to requests either.
     is_mute: AtomicBool,
-}
-
-/// What an edge tells its heir of a backend that is out.
-#[derive(Clone, PartialEq, prost::Message)]
-pub(crate) struct FailedProbe {
-    /// The one that `OPTIONS` names. It is empty if none is known.
-    #[prost(string, tag = "1")]
-    pub(super) host: String,
-    #[prost(bool, tag = "2")]
-    is_mute: bool,
-    /// See [`Backend::service`].
-    #[prost(string, tag = "3")]
-    pub(super) service: String,
-    /// The pools in which the same service has not failed. Their routes may name other hosts.
-    #[prost(string, repeated, tag = "4")]
-    pub(super) spared_pools: Vec<String>,
 }
 
 const NO_TRIAL: u8 = 0;

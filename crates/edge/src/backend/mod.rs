@@ -45,7 +45,7 @@ use std::sync::Arc;
 
 use self::call::Call;
 pub(crate) use self::delivery::Delivery;
-pub(crate) use self::health::{FailedProbe, Health};
+pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
 pub(crate) use self::relay::Relayed;

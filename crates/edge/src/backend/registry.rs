@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::closing::Closing;
-use super::health::FailedProbe;
 use super::monitor;
 use super::pool::Pool;
 use super::roster::Roster;
 use crate::config::PoolConfig;
+use crate::failed_probe::FailedProbe;
 use crate::metrics::BackendMeters;
 
 #[derive(Default)]

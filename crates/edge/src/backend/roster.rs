@@ -18,11 +18,12 @@ use super::connection::Dialer;
 use super::descriptors::{self, Idle};
 use super::discovery::Sources;
 use super::endpoint::{Endpoint, Identity, Listing};
-use super::health::{Backend, FailedProbe, Health, SURVEY_LIMIT};
+use super::health::{Backend, Health, SURVEY_LIMIT};
 use super::lineup::{Lineup, Seat};
 use super::pool::Pool;
 use super::upstream::Upstream;
 use crate::config::PoolConfig;
+use crate::failed_probe::FailedProbe;
 use crate::metrics::BackendMeters;
 
 /// One that comes back sooner than this still has its idle connections.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use prost::{Message, Oneof};
 
-use crate::backend::FailedProbe;
+use crate::failed_probe::FailedProbe;
 use crate::listed_name::ListedName;
 
 pub(crate) const VERSION: u32 = 1;
