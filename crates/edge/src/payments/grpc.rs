@@ -7,7 +7,6 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName};
 
 use super::coding;
-use super::stored::MAX_STORED_BYTES;
 
 pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");
 pub(super) const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
@@ -19,6 +18,8 @@ const TRAILERS: u8 = 0x80;
 const COMPRESSED_TRAILERS: u8 = TRAILERS | COMPRESSED;
 /// Each compressed message takes a decoder of its own.
 const MAX_DECODED_MESSAGES: usize = 1024;
+/// The most of a response that is decoded to find its status.
+const MAX_DECODED_BYTES: usize = 64 * 1024;
 /// More than fit into a stored response.
 const MAX_FRAMES: usize = 16_384;
 
@@ -74,7 +75,7 @@ impl Framing {
         let mut body = coding::decode(
             &coding::applied(headers),
             Bytes::copy_from_slice(body),
-            MAX_STORED_BYTES.max(body.len()),
+            MAX_DECODED_BYTES.max(body.len()),
         )?;
         if self == Self::WebText {
             // Each piece that was flushed has padding of its own.
@@ -86,7 +87,7 @@ impl Framing {
             (COMPRESSED_TRAILERS, trailers) => coding::decode(
                 &coding_of_frames(headers)?,
                 Bytes::copy_from_slice(trailers),
-                MAX_STORED_BYTES,
+                MAX_DECODED_BYTES,
             ),
             _ => None,
         }

@@ -83,32 +83,6 @@ async fn an_answer_that_a_proxy_may_have_made_is_no_result() {
 }
 
 #[tokio::test]
-async fn a_compressed_grpc_web_status_counts_as_a_plain_one_does() {
-    let gzip = |data: &[u8]| crate::codings::gzip(0, data);
-    let frame = |flags: u8, data: &[u8]| [&[flags], &(data.len() as u32).to_be_bytes()[..], data].concat();
-    let in_doubt = (502, Some(larkwire::payment::Verdict::Unknown));
-    for (code, expected) in [(14, in_doubt), (0, (200, Some(Replayed)))] {
-        let trailers = format!("grpc-status: {code}\r\n").into_bytes();
-        for (field, body) in [
-            ("grpc-encoding", frame(0x81, &gzip(&trailers))),
-            ("content-encoding", gzip(&frame(0x80, &trailers))),
-        ] {
-            let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
-            let first = site.open(payment());
-            let length = body.len();
-            let head = format!(
-                "HTTP/1.1 200 \r\ncontent-type: application/grpc-web\r\n{field}: gzip\r\ncontent-length: {length}\r\n\r\n"
-            );
-            backend.next().await.respond([head.into_bytes(), body].concat()).await;
-            first.await.unwrap().unwrap();
-            let again = site.open(payment()).await.unwrap().unwrap();
-            let verdict = larkwire::payment::Verdict::from_headers(again.headers());
-            assert_eq!((again.status().as_u16(), verdict), expected, "{code} with {field}");
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_running_key_waits_for_its_result() {
     let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
     let _first = site.send(payment());

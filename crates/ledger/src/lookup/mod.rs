@@ -1,7 +1,7 @@
 //! The steps of one attempt: its address is read or claimed, and [`rules`] say what that comes to.
 
 mod logins;
-pub(crate) mod search;
+mod search;
 
 use futures_util::future::{try_join, try_join_all};
 use larkwire_runtime::payment::drawn_at;

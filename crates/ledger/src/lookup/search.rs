@@ -2,12 +2,6 @@
 //!
 //! A lookup has to see what was committed before it asked. So it shares only a search that has not begun.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Arc, Weak};
-
-use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
@@ -15,37 +9,13 @@ use super::Lookup;
 use super::logins::{LOCKED, lock_of};
 use crate::Error;
 use crate::key::KeyId;
-use crate::seal::Lock;
 use crate::shards::Halt;
+use crate::shards::searches::Candidate;
 use crate::store::{Op, Page, Row};
 
-/// How many searches may read at once. Their pages share batches with all other payments.
-const TURNS: usize = 4;
 const PAGE_ROWS: usize = 1024;
 /// How many locks a lookup tries before it lets other tasks run.
 const LOCKS_AT_ONCE: usize = 256;
-
-/// One process's searches.
-pub(crate) struct Searches {
-    turns: Semaphore,
-    /// Those that have not begun.
-    waiting: Mutex<BTreeMap<Subject, Weak<Search>>>,
-}
-
-/// A shard, and the first address of a text.
-type Subject = (usize, KeyId);
-
-struct Search {
-    /// The earliest stamp of the lookups that share it.
-    since: AtomicI64,
-    found: OnceCell<Vec<Candidate>>,
-}
-
-struct Candidate {
-    id: KeyId,
-    latest_stamp: i64,
-    lock: Lock,
-}
 
 impl Lookup<'_> {
     /// Whether the handle's secret opens any other user's row of its text.
@@ -95,33 +65,6 @@ impl Lookup<'_> {
             }
         }
         Ok(found)
-    }
-}
-
-impl Searches {
-    fn join(&self, subject: Subject, stamp: i64) -> Arc<Search> {
-        let mut waiting = self.waiting.lock();
-        if let Some(search) = waiting.get(&subject).and_then(Weak::upgrade) {
-            search.since.fetch_min(stamp, Ordering::SeqCst);
-            return search;
-        }
-        let search = Arc::new(Search { since: stamp.into(), found: OnceCell::new() });
-        waiting.insert(subject, Arc::downgrade(&search));
-        search
-    }
-
-    /// Lets no more lookups join `search`, and gives the earliest stamp of those that have.
-    fn begin(&self, search: &Arc<Search>) -> i64 {
-        self.waiting
-            .lock()
-            .retain(|_, other| other.upgrade().is_some_and(|other| !Arc::ptr_eq(&other, search)));
-        search.since.load(Ordering::SeqCst)
-    }
-}
-
-impl Default for Searches {
-    fn default() -> Self {
-        Self { turns: Semaphore::new(TURNS), waiting: Mutex::default() }
     }
 }
 

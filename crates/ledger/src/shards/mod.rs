@@ -7,6 +7,7 @@ mod growth;
 mod layout;
 mod moves;
 pub(crate) mod readings;
+pub(crate) mod searches;
 mod steering;
 mod stores;
 
@@ -19,11 +20,11 @@ use parking_lot::Mutex;
 
 pub use self::growth::{Growth, Share, init};
 pub(crate) use self::layout::Layout;
+use self::searches::Searches;
 pub(crate) use self::steering::Steering;
 pub(crate) use self::stores::Stores;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::lookup::search::Searches;
 use crate::memo::Memo;
 use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
 use crate::witness::{Keeper, check_in_use};
