@@ -23,3 +23,8 @@ CPU seconds to import the guard, the mean of five:
 
 Later, 77 tests on clusters ran three at a time on three cores, beside other builds, and all passed. Payments took longest to resume after a crash and a lost disk together: 36 s.
 After one fault they took at most 26 s, for a hung disk. That was a single run.
+
+## A saved disk cost the primary its lead
+
+Two of the upgrade's crash tests failed in the same second, on a busy disk. Their set-up pauses the primary to copy its disk. That took so long that a standby took over, and `larkwire-guard upgrade`
+rightly refused a shard in a failover. The set-up now waits for a healthy shard, and saves again if the lead has moved.

@@ -44,11 +44,23 @@ enum Disk {
     Old,
 }
 
+/// Saving pauses the node, which on a slow disk costs it the lead. The command rightly refuses a shard in a failover.
+async fn save_the_primary(run: &Run) -> String {
+    for _ in 0..3 {
+        let primary = run.ask("primary").await;
+        run.survive(&["save", &primary]).await;
+        run.until_healthy().await;
+        if run.ask("primary").await == primary {
+            return primary;
+        }
+    }
+    panic!("no primary kept the lead while it was saved");
+}
+
 /// The command and all three nodes die at that step. The command is then run again.
 async fn crash_at(release: &str, step: &str, disk: Disk) {
     let run = Run::on_release(release, &[]).await;
-    let primary = run.ask("primary").await;
-    run.survive(&["save", &primary]).await;
+    let primary = save_the_primary(&run).await;
     let stalls = NODES.map(|node| run.prefix_hook(node, "larkwire-guard", &STALL.replace("STEP", step)));
     let crash = async {
         until("it has got there", async || NODES.iter().any(|node| run.file(node, "stalled").exists())).await;
