@@ -6,3 +6,5 @@
 - **Fix.** Text and zeros after a member are skipped. Any other byte starts a member, so a cut or damaged one still fails.
 - **Test.** `relayed_codings::stray_text_after_a_gzip_is_dropped_but_no_member_is`.
 - **Cost.** The app does not get that text.
+
+[F1491](bug-F1491-revalidation-restores-the-strong-etag.md) removed the unpacking, and replaced its tests.

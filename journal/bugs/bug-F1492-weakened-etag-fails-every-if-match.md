@@ -1,7 +1,7 @@
-# F1492 (open)
+# F1492: the etag of an unpacked gzip failed every `if-match`
 
-Behind a proxy, a write whose `if-match` has the weak `etag` of an unpacked gzip gets 412. The outside test of unpacked responses found it.
+The outside test of unpacked responses found it, behind nginx.
 
-**Cause.** F1411's fix weakens the tag, and the backend compares strongly. That fix stays, since F1411 gave wrong bytes. No fix has been tried.
+**Cause.** F1411's fix weakened the tag, and the backend compares strongly.
 
-**Test.** known-bugs/cases/record/weakened_etag_fails_every_if_match.py.
+**Fix.** The edge no longer unpacks such a response, so the tag stays as it is. [F1491](bug-F1491-revalidation-restores-the-strong-etag.md) has the test and the cost.

@@ -52,7 +52,7 @@ pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
 }
 
 /// Takes from the headers or trailers of a decoded body what is no longer true of it.
-pub(crate) fn forget_coded_bytes(fields: &mut HeaderMap) {
+pub(super) fn forget_coded_bytes(fields: &mut HeaderMap) {
     larkwire::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
 }
 

@@ -10,7 +10,7 @@ use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
 use super::name::OPERATION_HEADERS;
-use super::{credentials, grpc};
+use super::{coding, credentials, grpc};
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers;
@@ -38,6 +38,10 @@ impl Keyed {
         if self.origin == Origin::Steerable {
             self.origin = Origin::Drawn;
         }
+    }
+
+    pub(super) fn accepts(&self, codings: &[Vec<u8>]) -> bool {
+        codings.iter().all(|coding| coding::is_accepted(&self.formats, coding))
     }
 
     /// Charges its connection for `bytes`.

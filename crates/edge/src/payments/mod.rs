@@ -251,7 +251,7 @@ impl Payments {
 
     /// A client gets a response only after the ledger has it, so that every later answer agrees.
     async fn store(&self, claim: Claim, ended: Ended, keyed: &Keyed, bid: &Bid) -> Buffered {
-        let mut receipt = Receipt::new(claim, &ended);
+        let mut receipt = Receipt::new(claim, &ended, keyed);
         match receipt.file(&self.ledger, &keyed.attempt, bid).await {
             Filing::Done => Ok(ended.response),
             Filing::Displaced => Err(Refusal::IN_DOUBT),

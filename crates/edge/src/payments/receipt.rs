@@ -7,6 +7,7 @@ use larkwire_ledger::{
     Attempt, Claim, Decision, Error, Ledger, Payment, Reclaim, Response, Settlement, Status,
 };
 
+use super::keyed::Keyed;
 use super::stored;
 use super::streaming::Ended;
 use super::unfinished::Unfinished;
@@ -37,9 +38,9 @@ pub(super) enum Filing {
 }
 
 impl Receipt {
-    pub(super) fn new(claim: Claim, ended: &Ended) -> Self {
+    pub(super) fn new(claim: Claim, ended: &Ended, keyed: &Keyed) -> Self {
         let status = ended.response.status().as_u16();
-        let response = ended.is_all.then(|| stored::from_response(&ended.response));
+        let response = ended.is_all.then(|| stored::from_response(&ended.response, keyed));
         let response = response.filter(|response| claim.would_keep(response));
         Self { settlement: claim.settlement(status, response.as_ref()), status, response }
     }

@@ -22,15 +22,20 @@ pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
 
 /// Parts the headers from the trailers. No field can have this name.
 const TRAILERS: &[u8] = b":trailers";
+/// Marks a record whose coding no request chose. It is the value of [`VERDICT`], which a replay of any release replaces.
+const UNASKED: &str = "unasked";
 /// The largest body that is decoded for a retry that cannot read its coding.
 const MAX_DECODED_BYTES: u64 = 128 << 20;
 const PIECE_BYTES: u64 = 8 * 1024;
 
-pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Response {
+pub(super) fn from_response(response: &Response<Buffer>, keyed: &Keyed) -> larkwire_ledger::Response {
     let field = |(name, value): (&HeaderName, &HeaderValue)| {
         (Bytes::copy_from_slice(name.as_ref()), Bytes::copy_from_slice(value.as_bytes()))
     };
     let mut headers: Vec<_> = response.headers().iter().map(field).collect();
+    if !keyed.accepts(&coding::applied(response.headers())) {
+        headers.push(field((&VERDICT, &HeaderValue::from_static(UNASKED))));
+    }
     if let Some(trailers) = &response.body().trailers {
         headers.push((TRAILERS.into(), Bytes::new()));
         headers.extend(trailers.iter().map(field));
@@ -39,13 +44,15 @@ pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Res
     larkwire_ledger::Response { status: response.status().as_u16(), headers, body }
 }
 
-/// The response to a retry. The first attempt chose the coding, and a retry may come from another library.
+/// The response to a retry. That may come from another library than the attempt which chose the coding. A coding that
+/// the backend applied unasked stays, since a client goes on with a broken response only if it gets the same bytes.
 pub(super) async fn replay(stored: larkwire_ledger::Response, keyed: &Keyed, turns: &Turns) -> Answer {
     // A record that an operator wrote may not be valid HTTP.
     let (mut head, trailers) = head_and_trailers(&stored).ok_or(Refusal::COMPLETED)?;
-    head.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+    let mark = head.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+    let was_asked_for = mark.is_none_or(|mark| mark != UNASKED);
     let codings = coding::applied(head.headers());
-    if !codings.iter().all(|coding| coding::is_accepted(&keyed.formats, coding)) {
+    if was_asked_for && !keyed.accepts(&codings) {
         let (applied, data) = (codings.clone(), stored.body.clone());
         if let Some(length) = turns.lane(keyed.peer).await.run(move || decoded_length(&applied, data)).await?
         {

@@ -77,7 +77,6 @@ impl Visit {
     /// Notes how the request will cross the edge.
     pub(super) fn forward(&mut self, head: &mut Head) {
         head.trail = self.line.as_ref().map(|line| line.trail.clone());
-        self.marking.prepare(head);
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }

@@ -1,11 +1,11 @@
 //! Which responses get an [end mark](end_mark).
 
-use http::header::ACCEPT_ENCODING;
+use http::header::{ACCEPT_ENCODING, CONTENT_LENGTH};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Response, StatusCode, Version};
+use http_body_util::{BodyStream, StreamBody};
 use larkwire::{Body, end_mark};
 
-use super::gunzip::gunzip;
 use super::route::values;
 use crate::head::Head;
 use crate::payments::coding::{applied, is_accepted};
@@ -24,14 +24,13 @@ pub(super) struct Offers {
 }
 
 impl Offers {
-    /// Whether `response` has a gzip that the phone does not read, and that no proxy can safely undo for it. One that
-    /// asked for the gzip itself would drop the length.
-    fn must_gunzip(&self, response: &Response<Body>) -> bool {
-        let loses_its_length = end_mark::relies_on_length(response) && is_accepted(&self.proxy, b"gzip");
-        applied(response.headers()) == [b"gzip"]
-            && !is_accepted(&self.phone, b"gzip")
+    /// Whether a proxy would undo `response`'s gzip, having asked for that itself. It would drop the length.
+    fn would_lose_its_length(&self, response: &Response<Body>) -> bool {
+        end_mark::relies_on_length(response)
             && response.status() != StatusCode::PARTIAL_CONTENT
-            && (end_mark::needs_mark(response) || loses_its_length)
+            && applied(response.headers()) == [b"gzip"]
+            && is_accepted(&self.proxy, b"gzip")
+            && !is_accepted(&self.phone, b"gzip")
     }
 }
 
@@ -67,9 +66,13 @@ impl Marking {
         }
     }
 
+    /// The app gets the backend's own bytes, of which its validators, digests and ranges speak.
     pub(super) fn apply(&self, mut response: Response<Body>) -> Response<Body> {
         match self {
-            Self::Asked(offers) if offers.must_gunzip(&response) => return end_mark::add(gunzip(response)),
+            Self::Asked(offers) if offers.would_lose_its_length(&response) => {
+                response.headers_mut().remove(CONTENT_LENGTH);
+                return end_mark::add(response.map(|body| Body::new(StreamBody::new(BodyStream::new(body)))));
+            }
             Self::Asked(_) => return end_mark::add(response),
             Self::Unframed => end_mark::keep_apart(&mut response),
             Self::Unasked => {}

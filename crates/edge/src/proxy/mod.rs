@@ -15,7 +15,6 @@ mod body;
 mod early;
 mod finish;
 mod forwarded;
-mod gunzip;
 mod marking;
 mod route;
 mod upstream;
@@ -131,7 +130,7 @@ impl Proxy {
             })
         };
         drop(live);
-        let mut job = route::job(&mut parts, &body, &peer, arrival, route);
+        let mut job = route::job(&mut parts, &body, &peer, arrival, route, &visit.marking);
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
         }

@@ -15,6 +15,7 @@ use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
 
+use super::marking::Marking;
 use super::{body, forwarded};
 use crate::admission;
 use crate::config::Networks;
@@ -89,6 +90,7 @@ pub(super) fn job(
     peer: &Peer,
     arrival: Arrival,
     route: Result<Arc<Route>, Refusal>,
+    marking: &Marking,
 ) -> Result<Job, Refusal> {
     let query = query(parts);
     if query == Some(Query::Stamp) {
@@ -133,7 +135,8 @@ pub(super) fn job(
     }
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
-    let head = Head::forward(parts, peer, flow);
+    let mut head = Head::forward(parts, peer, flow);
+    marking.prepare(&mut head);
     admission::admit(&route.gates, &head, keyed, arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::http2::Backend;
 use crate::payments::status_query;
-use crate::support::{Exchange, Mock, Site, connect, next_data, one_route, payment, soon};
+use crate::support::{Exchange, Mock, Site, connect, next_data, one_route, payment, soon, with};
 
 const PATIENT: &str = "running_wait = '1h'";
 const EVENTS: &str =
@@ -239,7 +239,7 @@ async fn json_shows_its_own_end_even_if_it_is_compressed_or_too_long_to_store() 
         ("identity", cut(json(200_000)), Unknown),
     ] {
         let (site, mut backend) = Site::with_mock(PATIENT).await;
-        let first = site.open(payment());
+        let first = site.open(with(payment(), &[("accept-encoding", coding)]));
         let head =
             format!("HTTP/1.0 201 \r\ncontent-type: application/json\r\ncontent-encoding: {coding}\r\n\r\n");
         let serve = async { begin(&mut backend, &head).await.write(&body).await };

@@ -3,9 +3,10 @@
 use std::io::Read;
 
 use http::Response;
+use http_body_util::BodyExt;
 use larkwire::{Body, end_mark};
 
-use crate::support::{Site, request};
+use crate::support::{Site, payment, request, with};
 
 /// The backend's `accept-encoding`, and the response as a proxy that always asks for gzip gets it. The body has not ended.
 async fn relay(phone: &[(&'static str, &str)], status: u16, fields: &str) -> (String, Response<Body>) {
@@ -69,13 +70,13 @@ async fn a_304_takes_nothing_from_a_stored_vary() {
 }
 
 #[tokio::test]
-async fn only_codings_that_the_phone_reads_are_offered_or_put_under_the_mark() {
+async fn only_codings_that_the_phone_reads_are_offered() {
     for (own, reads_gzip) in
         [(None, false), (Some("br"), false), (Some("*, gzip;q=0"), false), (Some("br, GZIP"), true)]
     {
         let phone = own.map(|own| ("accept-encoding", own));
         let (offer, response) = relay(phone.as_slice(), 200, "content-encoding: gzip\r\n").await;
-        let expected = if reads_gzip { ("gzip", "gzip, larkwire-end") } else { ("identity", "larkwire-end") };
+        let expected = (if reads_gzip { "gzip" } else { "identity" }, "gzip, larkwire-end");
         assert_eq!((&offer[..], field(&response, "content-encoding").unwrap()), expected);
     }
 }
@@ -130,26 +131,43 @@ async fn proxies_may_store_a_response_with_a_length_but_not_recode_it() {
 }
 
 #[tokio::test]
-async fn a_gzip_that_the_phone_did_not_ask_for_is_undone_and_marked() {
-    let text = b"ride ".repeat(100_000);
-    let mut packed = Vec::new();
-    flate2::read::GzEncoder::new(&text[..], flate2::Compression::fast()).read_to_end(&mut packed).unwrap();
-    for (proxys, has_length) in [("identity", false), ("gzip", false), ("gzip", true)] {
-        for (sent, expected) in
-            [(packed.repeat(2), Some(text.repeat(2))), (packed[..packed.len() - 1].into(), None)]
-        {
-            if has_length && expected.is_none() {
-                // Its failure could overtake its head.
-                continue;
-            }
-            let response = relay_whole(proxys, "content-encoding: gzip\r\n", &sent, has_length).await;
-            assert_eq!(field(&response, "content-encoding"), Some("larkwire-end"));
-            let read = end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await;
-            assert!(read.ok().as_deref() == expected.as_deref());
-        }
+async fn a_gzip_that_the_phone_did_not_ask_for_keeps_its_bytes_and_validators() {
+    let sent = [&gzip(&b"ride ".repeat(100_000))[..], b"\n"].concat();
+    let kept = ["etag", "content-digest", "repr-digest", "content-md5", "digest", "last-modified"];
+    let fields = format!("content-encoding: gzip\r\n{}: \"v1\"\r\n", kept.join(": \"v1\"\r\n"));
+    for (proxys, has_length, codings) in [
+        ("identity", false, "gzip, larkwire-end"),
+        ("gzip", false, "gzip, larkwire-end"),
+        ("gzip", true, "gzip, larkwire-end"),
+        ("identity", true, "gzip"),
+    ] {
+        let response = relay_whole(proxys, &fields, &sent, has_length).await;
+        assert_eq!(field(&response, "content-encoding"), Some(codings));
+        let response = end_mark::require(response).unwrap();
+        assert_eq!(field(&response, "content-encoding"), Some("gzip"));
+        assert_eq!(kept.map(|name| field(&response, name)), [Some("\"v1\""); 6]);
+        assert_eq!(response.into_body().bytes(usize::MAX).await.unwrap(), sent);
     }
-    let response = relay_whole("identity", "content-encoding: gzip\r\n", &packed, true).await;
-    assert_eq!(end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await.unwrap(), packed);
+}
+
+#[tokio::test]
+async fn such_a_gzip_gets_no_mark_at_its_end_if_it_is_cut() {
+    for framing in ["content-length: 2097152\r\n", "transfer-encoding: chunked\r\n\r\n200000"] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let fields = [("larkwire-end", "?1"), ("accept-encoding", "gzip")];
+        let response = site.open(request("GET", "/file", &fields, ()));
+        let mut exchange = backend.next().await;
+        exchange.write(format!("HTTP/1.1 200 \r\ncontent-encoding: gzip\r\n{framing}\r\nride")).await;
+        let (head, mut body) = response.await.unwrap().unwrap().into_parts();
+        exchange.shut_down().await;
+        // It hides the failure, as HAProxy 2.6 does.
+        let mut passed = Vec::new();
+        while let Some(Ok(frame)) = body.frame().await {
+            passed.extend(frame.into_data().unwrap());
+        }
+        let response = end_mark::require(Response::from_parts(head, passed.into())).unwrap();
+        assert!(response.into_body().bytes(usize::MAX).await.is_err(), "{framing}");
+    }
 }
 
 #[tokio::test]
@@ -164,39 +182,29 @@ fn gzip(text: &[u8]) -> Vec<u8> {
     packed
 }
 
+/// The coding and body of the replay of a receipt in gzip, to a retry with `again`.
+async fn replay(first: &[(&'static str, &str)], again: &[(&'static str, &str)]) -> (Option<String>, Vec<u8>) {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (response, packed) = (site.open(with(payment(), first)), gzip(b"paid"));
+    let head = format!("HTTP/1.1 200 \r\ncontent-encoding: gzip\r\ncontent-length: {}\r\n\r\n", packed.len());
+    backend.next().await.respond([head.as_bytes(), &packed].concat()).await;
+    assert_eq!(field(&response.await.unwrap().unwrap(), "larkwire-verdict"), None);
+    let replay = end_mark::require(site.open(with(payment(), again)).await.unwrap().unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(replay.headers().get_all("larkwire-verdict")), ["replayed"]);
+    let coding = field(&replay, "content-encoding").map(str::to_owned);
+    (coding, replay.into_body().bytes(usize::MAX).await.unwrap().into())
+}
+
+const ONLY_THE_PROXY_ASKS: &[(&str, &str)] = &[("larkwire-end", "?1"), ("accept-encoding", "gzip")];
+
 #[tokio::test]
-async fn an_unpacked_body_has_no_digest_or_strong_validator_of_the_packed_one() {
-    for tag in ["\"v1\"", "W/\"v1\""] {
-        let gone = ["content-digest", "repr-digest", "content-md5", "digest", "last-modified"];
-        let fields = format!("content-encoding: gzip\r\netag: {tag}\r\n{}: x\r\n", gone.join(": x\r\n"));
-        let response = relay_whole("identity", &fields, &gzip(b"ride"), false).await;
-        assert_eq!(field(&response, "etag"), Some("W/\"v1\""));
-        assert_eq!(gone.map(|name| field(&response, name)), [None; 5]);
+async fn a_receipt_that_was_packed_unasked_is_replayed_as_it_came() {
+    for fields in [&[], &[("larkwire-end", "?1")][..], ONLY_THE_PROXY_ASKS] {
+        assert_eq!(replay(fields, fields).await, (Some("gzip".into()), gzip(b"paid")), "{fields:?}");
     }
 }
 
 #[tokio::test]
-async fn stray_text_after_a_gzip_is_dropped_but_no_member_is() {
-    let packed = gzip(b"ride");
-    for (rest, expected) in [
-        (&b"\n"[..], Some("ride")),
-        (b"\0\0\r\n<!-- 3 ms -->", Some("ride")),
-        (&[b"\n", &packed[..], b"\n"].concat(), Some("rideride")),
-        (&packed[..1], None),
-        (&packed[..packed.len() - 1], None),
-        (&packed[1..], None),
-        (&[&packed[..packed.len() - 1], b"\n\n"].concat(), None),
-    ] {
-        let (site, mut backend) = Site::with_mock("").await;
-        let response = site.open(request("GET", "/file", &[("larkwire-end", "?1")], ()));
-        let mut exchange = backend.next().await;
-        let head = "HTTP/1.1 200 \r\ncontent-encoding: gzip\r\ntransfer-encoding: chunked\r\n\r\n";
-        exchange
-            .write([format!("{head}{:x}\r\n", packed.len() + rest.len()).as_bytes(), &packed].concat())
-            .await;
-        let response = response.await.unwrap().unwrap();
-        exchange.write([rest, b"\r\n0\r\n\r\n"].concat()).await;
-        let read = end_mark::require(response).unwrap().into_body().bytes(usize::MAX).await;
-        assert_eq!(read.ok().as_deref(), expected.map(str::as_bytes), "{rest:?}");
-    }
+async fn one_that_was_asked_for_is_unpacked_for_a_retry_whose_proxy_alone_asks() {
+    assert_eq!(replay(&[("accept-encoding", "gzip")], ONLY_THE_PROXY_ASKS).await, (None, b"paid".into()));
 }

@@ -45,7 +45,8 @@ async fn dense_requests() -> usize {
 /// The phone reads none of them, and each is 4 MiB once decoded.
 async fn unread_replays() -> usize {
     let (site, mut backend) = site().await;
-    let (first, coded) = (site.open(payment()), gzip(&"r".repeat(4 << 20), 0));
+    let first = site.open(with(payment(), &[("accept-encoding", "gzip")]));
+    let coded = gzip(&"r".repeat(4 << 20), 0);
     let head = format!("HTTP/1.1 200 \r\ncontent-encoding: gzip\r\ncontent-length: {}\r\n\r\n", coded.len());
     backend.next().await.respond([head.as_bytes(), &coded].concat()).await;
     first.await.unwrap().unwrap();
