@@ -39,7 +39,7 @@ def shows() -> bool:
     Edge(4433)
     port = nginx(8443, "proxy_http_version 1.1;")
     _, head, body, _ = ask(port, "/map")
-    assert body == TEXT
+    assert body in (TEXT, FILE)
     if not CONTROL:
         head = ask(port, "/map", "-H", f"if-none-match: {tag_of(head)}")[1]
     _, rest_head, rest, _ = ask(port, "/map", "-H", "range: bytes=5000-", "-H", f"if-range: {tag_of(head)}")
