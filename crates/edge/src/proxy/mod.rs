@@ -130,7 +130,8 @@ impl Proxy {
             })
         };
         drop(live);
-        let mut job = route::job(&mut parts, &body, &peer, arrival, route, &visit.marking);
+        let mut job =
+            route::job(&mut parts, &body, &peer, arrival, route, |head| visit.marking.prepare(head));
         if let Some(hearsay) = hearsay {
             visit.relay = Relay::Possible(hearsay);
         }

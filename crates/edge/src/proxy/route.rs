@@ -15,7 +15,6 @@ use larkwire::server::{Interim, Peer, UploadLimit};
 use larkwire::whole_writes::{self, TELL, UPLOAD};
 use larkwire::{Body, HeaderList, semantics};
 
-use super::marking::Marking;
 use super::{body, forwarded};
 use crate::admission;
 use crate::config::Networks;
@@ -90,7 +89,7 @@ pub(super) fn job(
     peer: &Peer,
     arrival: Arrival,
     route: Result<Arc<Route>, Refusal>,
-    marking: &Marking,
+    prepare: impl FnOnce(&mut Head),
 ) -> Result<Job, Refusal> {
     let query = query(parts);
     if query == Some(Query::Stamp) {
@@ -136,7 +135,7 @@ pub(super) fn job(
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
     let mut head = Head::forward(parts, peer, flow);
-    marking.prepare(&mut head);
+    prepare(&mut head);
     admission::admit(&route.gates, &head, keyed, arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
