@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crate::charter::{Charter, Membership, Slot};
-use crate::clock::{Mark, View};
+use crate::clock::{MAX_LEAD, Mark, View};
 use crate::rules::Memory;
 use crate::safeguard::Safeguard;
 use crate::store::{Batches, Seen};
@@ -165,8 +165,14 @@ impl Layout {
     /// What a shard has of `run`, if that is this process's.
     pub(super) fn own_batches(&self, shard: usize, run: i64) -> Option<Batches> {
         let own = self.last_batch(shard)?;
-        let copied = self.stores[shard].as_ref()?.last_copied;
+        let copied = self.stores[shard].as_ref()?.dump.map_or(0, |dump| dump.last_batch);
         (own.run == run).then_some(Batches { copied, last: own.sequence })
+    }
+
+    /// Whether a shard came from a dump that may be later than `stamp`, which another shard's clock may have dated.
+    pub(super) fn may_be_copied_since(&self, shard: usize, stamp: Stamp) -> bool {
+        let Some(Some(Seen { dump: Some(dump), .. })) = self.stores.get(shard) else { return false };
+        stamp.millis() <= dump.noticed_at + MAX_LEAD
     }
 
     /// The shards whose loss an edge has found, and no operator has announced or accepted.
@@ -201,7 +207,7 @@ mod tests {
             membership: Some(Arc::new(Membership { index, charter: charter.clone() })),
             run: None,
             batch: Mark::default(),
-            last_copied: 0,
+            dump: None,
             needs_name: false,
         };
         let near = seen(0, 1, &newest);

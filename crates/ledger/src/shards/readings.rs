@@ -13,7 +13,7 @@ pub(crate) struct Judged<'a> {
     pub(crate) attempt: &'a Attempt,
     /// A shard that may have held its key lacks the batch that its reading names.
     pub(crate) is_refuted: bool,
-    /// Such a shard got that batch from a dump, so its original has it too.
+    /// Such a shard came from a dump that may be later than the reading, so its original honours that too.
     pub(crate) predates_copy: bool,
 }
 
@@ -35,7 +35,8 @@ pub(crate) async fn judge<'a>(
         true => Vec::from_iter(0..attempt.reading.len() / 2),
         false => Vec::from_iter(holders(layout, attempt)),
     };
-    let mut predates_copy = false;
+    let mut predates_copy =
+        holders(layout, attempt).any(|shard| may_predate_unread_copy(layout, attempt, shard));
     for shard in judges {
         let Some(mark) = mark_of(attempt, shard) else { continue };
         // So old a stamp runs only a key that has been freed.
@@ -63,6 +64,16 @@ pub(crate) fn presume<'a>(layout: &Layout, attempt: &'a Attempt) -> Option<Judge
 /// If a reading says nothing of the key's shard, the slot may have been on any shard then.
 fn needs_other_shards(layout: &Layout, attempt: &Attempt) -> bool {
     !attempt.reading.is_empty() && holders(layout, attempt).any(|shard| mark_of(attempt, shard).is_none())
+}
+
+/// If a reading says nothing of a shard, only the stamp can show that it is later than that shard's dump.
+fn may_predate_unread_copy(layout: &Layout, attempt: &Attempt, shard: usize) -> bool {
+    if attempt.reading.is_empty() || mark_of(attempt, shard).is_some() {
+        return false;
+    }
+    // While the shard lacks the newest charter no reading names it, and to refuse them all would stop new payments.
+    layout.last_batch(shard).is_some()
+        && attempt.stamp.is_some_and(|stamp| layout.may_be_copied_since(shard, stamp))
 }
 
 fn holders(layout: &Layout, attempt: &Attempt) -> impl Iterator<Item = usize> {

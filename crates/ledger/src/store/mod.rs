@@ -59,10 +59,18 @@ pub(crate) struct Seen {
     /// The sender's run, unless it has just ended with the store's former identity.
     pub(crate) run: Option<i64>,
     pub(crate) batch: Mark,
-    /// The sender's last batch that came with a dump, or zero.
-    pub(crate) last_copied: i64,
+    pub(crate) dump: Option<Dump>,
     /// It takes new undated keys only from an edge whose settings name it.
     pub(crate) needs_name: bool,
+}
+
+/// The dump that a store was last restored from.
+#[derive(Clone, Copy)]
+pub(crate) struct Dump {
+    /// The sender's last batch that came with it, or zero.
+    pub(crate) last_batch: i64,
+    /// When the restored store was first opened, by the later of its clock and its machine's.
+    pub(crate) noticed_at: i64,
 }
 
 /// Where an edge or a server says that it is.
@@ -187,8 +195,8 @@ impl Session {
         let run = (header.run == self.header.run).then_some(header.run);
         let batch = Mark { run: header.run, sequence: header.sequence };
         let needs_name = matches!(&self.store, Store::Sqlite(store) if store.needs_name());
-        let last_copied = if let Store::Postgres(store) = &self.store { store.last_copied() } else { 0 };
-        let seen = Seen { view, membership, run, batch, last_copied, needs_name };
+        let dump = if let Store::Postgres(store) = &self.store { store.dump() } else { None };
+        let seen = Seen { view, membership, run, batch, dump, needs_name };
         self.last = Some(seen.clone());
         Ok((seen, outcomes))
     }

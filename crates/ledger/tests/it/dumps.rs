@@ -184,3 +184,47 @@ async fn only_the_shard_that_has_moved_refuses_earlier_handles() {
     assert_eq!(stores[1].results().await, 0);
     pay_all(&edge, &handles("new", &edge)).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reached_its_shard() {
+    let stores = [Store::postgres(), Store::postgres()];
+    let Store::Postgres(server) = &stores[1] else { unreachable!() };
+    init(&listed(&stores)).await;
+    let handles_in_an_outage = async |name| {
+        server.crash();
+        let giver = Ledger::open(&listed(&stores), options()).await.unwrap();
+        until("it has a stamp", async || giver.stamp().is_some()).await;
+        assert_eq!(giver.reading()[2..], [0, 0]);
+        let fit = |it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it };
+        let handles = Vec::from_iter(many(name).into_iter().map(fit));
+        server.run(&[]);
+        giver.close().await.ok();
+        handles
+    };
+    let earlier = handles_in_an_outage("earlier").await;
+    let edge = open(&listed(&stores)).await;
+    for attempt in &earlier {
+        until_status(&edge, attempt, Status::Absent).await;
+    }
+    edge.close().await.unwrap();
+    stores[1].back_up();
+    stores[1].restore();
+
+    let edge = open(&listed(&stores)).await;
+    for attempt in &earlier {
+        match edge.status(attempt).await.unwrap() {
+            Status::WrongLedger => assert_eq!(refusal(&edge, attempt).await, Status::WrongLedger),
+            _ => _ = pay(&edge, attempt).await,
+        }
+    }
+    assert!(stores[0].results().await > 0);
+    assert_eq!(stores[1].results().await, 0);
+    edge.close().await.unwrap();
+
+    for store in &stores {
+        store.age(DAY / 12).await;
+    }
+    let later = handles_in_an_outage("later").await;
+    pay_all(&open(&listed(&stores)).await, &later).await;
+}

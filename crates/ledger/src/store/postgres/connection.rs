@@ -30,7 +30,7 @@ use super::activity::end_stranded_batches;
 use super::target::{Server, Target};
 use super::timeout::{SERVER_TIMEOUT, with_timeout};
 use super::{LOCK_SCHEMA, SCHEMA, failovers, home, senders};
-use crate::store::{Batches, FORMAT, IfMissing, Site, check_format};
+use crate::store::{Batches, Dump, FORMAT, IfMissing, Site, check_format};
 use crate::{Error, random};
 
 /// What the ledger relies on, whatever the server's, the database's or the role's defaults are.
@@ -317,12 +317,18 @@ impl Connection {
         self.login.query(sql).await
     }
 
-    /// The last batch of `run` that came with a dump, or zero.
-    pub(super) async fn last_copied(&self, run: i64) -> Result<i64, Error> {
+    /// The dump that the store was restored from, as it concerns `run`.
+    pub(super) async fn dump(&self, run: i64) -> Result<Option<Dump>, Error> {
         if !self.is_copy {
-            return Ok(0);
+            return Ok(None);
         }
-        Ok(self.last_batches(&[run]).await?.get(&run).map_or(0, |batches| batches.copied))
+        let sql = format!(
+            "SELECT coalesce({}, 0), coalesce({}, 0) FROM (SELECT {run} AS id) AS runs",
+            home::COPIED,
+            home::COPIED_AT
+        );
+        let row = self.query(&sql).await?.pop().ok_or(Error::Damaged)?;
+        Ok(Some(Dump { last_batch: row.get(0), noticed_at: row.get(1) }))
     }
 
     /// What the store has of each of these runs that it knows.

@@ -18,6 +18,9 @@ const FINDINGS: &str =
 /// The last batch that the original had of the row of `runs`, as an expression. Only a copy may ask.
 pub(super) const COPIED: &str = "(SELECT sequence FROM larkwire.copied_runs WHERE id = runs.id)";
 
+/// When the copy was noticed, by the later of the ledger's clock and the machine's. No run has the ID zero.
+pub(super) const COPIED_AT: &str = "(SELECT sequence FROM larkwire.copied_runs WHERE id = 0)";
+
 const HOME: &str = "SELECT is_copy FROM larkwire.homes GROUP BY mark, is_copy
     HAVING count(*) FILTER (WHERE xmin = written_by) = 1 LIMIT 1";
 
@@ -78,7 +81,8 @@ fn settling() -> String {
                         RAISE 'it lacks a primary key, so a restore is under way or was cut short';
                     END IF;
                     DELETE FROM larkwire.copied_runs;
-                    INSERT INTO larkwire.copied_runs SELECT id, sequence FROM larkwire.runs;
+                    INSERT INTO larkwire.copied_runs SELECT id, sequence FROM larkwire.runs WHERE id <> 0;
+                    INSERT INTO larkwire.copied_runs SELECT 0, greatest(now, larkwire.wall()) FROM larkwire.ledger;
                     PERFORM set_config('larkwire.is_new_copy', 'true', true);
                 END IF;
                 DELETE FROM larkwire.homes;

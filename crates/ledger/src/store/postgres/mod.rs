@@ -23,7 +23,7 @@ pub use self::gather::Gatherer;
 use self::gather::{Pipeline, Search};
 use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
-use super::{Batch, IfMissing, Pending, Site};
+use super::{Batch, Dump, IfMissing, Pending, Site};
 use crate::Error;
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
@@ -36,8 +36,7 @@ pub(super) struct Postgres {
     route: Option<Route>,
     has_used_a_gatherer: bool,
     client: Client,
-    /// The sender's last batch that came with a dump, or zero.
-    last_copied: i64,
+    dump: Option<Dump>,
     /// A restore can leave a connection open, and only a new one looks for its [sign](home).
     may_be_restored: bool,
 }
@@ -62,7 +61,7 @@ impl Postgres {
             route: None,
             has_used_a_gatherer: false,
             client,
-            last_copied: 0,
+            dump: None,
             may_be_restored: false,
         })
     }
@@ -109,8 +108,8 @@ impl Postgres {
         self.route = None;
     }
 
-    pub(super) fn last_copied(&self) -> i64 {
-        self.last_copied
+    pub(super) fn dump(&self) -> Option<Dump> {
+        self.dump
     }
 
     pub(super) fn note_loss(&mut self) {
@@ -132,7 +131,7 @@ impl Postgres {
     async fn connect(&mut self, run: i64) -> Result<Route, Error> {
         let connection = Arc::new(self.servers.connect_to_primary().await?);
         let apply = connection.prepare_apply().await?;
-        self.last_copied = connection.last_copied(run).await?;
+        self.dump = connection.dump(run).await?;
         self.may_be_restored = false;
         let search = match self.client {
             // A gatherer of 0.4.0 would go on working.
