@@ -1,7 +1,7 @@
 //! A restored dump refuses the handles from before it, and nothing else is taken for one.
 
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Decision, Key, Ledger, Reclaim, Response, Status};
+use larkwire_ledger::{Attempt, Decision, Key, Ledger, Reclaim, Response, Start, Status};
 
 use crate::support::*;
 
@@ -227,4 +227,41 @@ async fn a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reach
     }
     let later = handles_in_an_outage("later").await;
     pay_all(&open(&listed(&stores)).await, &later).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_logical_replica_is_refused_until_it_stops_following() {
+    let (original, copy) = (Postgres::start(&["wal_level=logical"]), Postgres::start(&[]));
+    let elder = open(&original.url()).await;
+    copy.call("pg_dump", &["--schema=larkwire", "--schema-only", "--file=schema", &original.url()]);
+    copy.call("psql", &["-1", "-v", "ON_ERROR_STOP=1", "-f", "schema", &copy.url()]);
+    let (source, sink) = (original.admin().await, copy.admin().await);
+    source.batch_execute("CREATE PUBLICATION move FOR ALL TABLES").await.unwrap();
+    let subscribe = format!("CREATE SUBSCRIPTION move CONNECTION '{}' PUBLICATION move", original.url());
+    sink.batch_execute(&subscribe).await.unwrap();
+    let behind = "SELECT FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')";
+    until("the copy has every table", async || sink.query(behind, &[]).await.unwrap().is_empty()).await;
+
+    // A new edge, the heir of 0.4.0, and that of a later release.
+    for testimony in [None, Some(Vec::new()), Some(elder.testimony(PATIENT).await)] {
+        let start = Start { elder: testimony, ..Start::default() };
+        let Err(error) = Ledger::open_with(&copy.url(), options(), &start).await else {
+            panic!("the copy was taken for the ledger");
+        };
+        assert!(error.to_string().contains("logical replication"), "{error}");
+    }
+    let start = Start { elder: Some(elder.testimony(PATIENT).await), ..Start::default() };
+    let heir = Ledger::open_with(&original.url(), options(), &start).await.unwrap();
+    pay(&heir, &attempt("before")).await;
+
+    heir.close().await.unwrap();
+    elder.close().await.unwrap();
+    let results = "SELECT FROM larkwire.results";
+    let count = source.query(results, &[]).await.unwrap().len();
+    until("the copy has caught up", async || sink.query(results, &[]).await.unwrap().len() == count).await;
+    sink.batch_execute("DROP SUBSCRIPTION move").await.unwrap();
+    let there = open(&copy.url()).await;
+    assert_eq!(refusal(&there, &attempt("before")).await, paid());
+    pay(&there, &handle("after", &there)).await;
 }

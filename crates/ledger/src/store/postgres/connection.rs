@@ -65,6 +65,13 @@ const IS_READ_ONLY: &str = "current_setting('transaction_read_only')::boolean
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
 
+/// A subscriber takes writes, and has its original's clock and latest batches, so nothing else shows that it is a copy.
+const FOLLOWS_ANOTHER: &str = "EXISTS (
+    SELECT FROM pg_subscription_rel JOIN pg_subscription ON pg_subscription.oid = srsubid
+        JOIN pg_class ON pg_class.oid = srrelid
+    WHERE subenabled AND relnamespace = to_regnamespace('larkwire') AND relname IN ('ledger', 'runs')
+)";
+
 /// A connection to any server, not yet checked.
 pub(super) struct Login {
     server: usize,
@@ -412,7 +419,15 @@ pub(super) fn commit_level(facts: &Facts) -> Result<&str, Error> {
 
 /// Returns whether the ledger is a [copy](home).
 async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<bool, Error> {
-    let exists: bool = ask(client, &format!("SELECT {LEDGER_EXISTS}")).await?.get(0);
+    let row = ask(client, &format!("SELECT {LEDGER_EXISTS}, {FOLLOWS_ANOTHER}")).await?;
+    let exists: bool = row.get(0);
+    if row.get(1) {
+        return Err(Error::Unusable(
+            "it follows another ledger by logical replication, so a payment could run on both; name that one, or \
+             to move here, stop every edge, let this copy catch up and drop its subscription"
+                .into(),
+        ));
+    }
     match (exists, if_missing) {
         (true, IfMissing::Ignore) => return Ok(false),
         (true, _) => {}
