@@ -116,6 +116,9 @@ pub(crate) struct FreeingOf {
     /// The freed row's address and lock, which tell whose handle made it.
     #[serde(deserialize_with = "or_default")]
     pub(crate) lock: Option<(KeyId, Lock)>,
+    /// The row's handle had run for no other user, if its stamp is from this time on. Without it, that is not known.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) alone_since: Option<i64>,
 }
 
 pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(

@@ -46,6 +46,15 @@ pub(super) enum Tie {
     Matched([u8; 16]),
 }
 
+/// How far the stamp of a freeing stands in for a handle's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Excuse {
+    Nothing,
+    /// The handle still grows too old before any row that it has under another user expires.
+    Identity,
+    IdentityAndTime,
+}
+
 impl Lookup<'_> {
     /// For an attempt that has written its claim. It may run only if this gives [`Status::Absent`].
     pub(super) async fn tie_to_login(&self) -> Result<Status, Halt> {
@@ -79,19 +88,27 @@ impl Lookup<'_> {
         Ok(Ok(()))
     }
 
-    /// Whether the stamp of a freeing may stand in for the attempt's, which is too old or `is_void`. The operator spoke of
-    /// one user's row, and a handle with such a stamp may have run for another user and lost its note.
-    pub(super) async fn is_freed_by(&self, note: FreeingOf, is_void: bool) -> Result<bool, Halt> {
-        if self.own_note().is_none() {
-            return Ok(true);
+    /// For an attempt whose stamp is too old or `is_void`. The operator spoke of one user's row, and a handle with such a
+    /// stamp may have run for another user and lost its note.
+    pub(super) async fn excuse_by(&self, note: FreeingOf, is_void: bool) -> Result<Excuse, Halt> {
+        let (Some(trail), Some(stamp)) = (self.trail(), self.attempt.stamp) else {
+            return Ok(Excuse::IdentityAndTime);
+        };
+        let was_alone = note.alone_since.is_some_and(|since| stamp.millis() >= since);
+        if let Trail::Text = trail {
+            return Ok(if was_alone { Excuse::IdentityAndTime } else { Excuse::Identity });
         }
-        if let Some((id, lock)) = note.lock
-            && (lock.is_of_handle(id, &self.attempt.caller)
-                || self.has_noted(Tie::Matched(lock.serial())).await?)
-        {
-            return Ok(true);
+        let mut is_own = false;
+        if let Some((id, lock)) = note.lock {
+            is_own = lock.is_of_handle(id, &self.attempt.caller);
+            if is_own && was_alone || self.has_noted(Tie::Matched(lock.serial())).await? {
+                return Ok(Excuse::IdentityAndTime);
+            }
         }
-        Ok(!is_void && !self.has_text_for_others().await?)
+        if (is_own || !is_void) && !self.has_text_for_others().await? {
+            return Ok(Excuse::IdentityAndTime);
+        }
+        Ok(if is_own { Excuse::Identity } else { Excuse::Nothing })
     }
 
     /// Expiry keeps the address of an app's own key, so this needs no note.

@@ -6,6 +6,7 @@ mod search;
 use futures_util::future::{try_join, try_join_all};
 use larkwire_runtime::payment::drawn_at;
 
+use self::logins::Excuse;
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
@@ -271,12 +272,13 @@ impl<'a> Lookup<'a> {
             let (_, outcome) = self.ask(shard, Op::Key(self.id.of_freeing(), KeyOp::Read)).await?;
             let Some(Row::Settled(note)) = outcome.into_row() else { continue };
             let Freeing { time, ledger } = record::read(&note.record)?;
-            if !Box::pin(self.is_freed_by(record::read(&note.record)?, is_void)).await? {
-                self.drawn_at = self.drawn_at.map(|own| time.max(own));
-                continue;
-            }
-            for own in self.stamp.iter_mut().map(|stamp| &mut stamp.time).chain(&mut self.drawn_at) {
-                *own = time.max(*own);
+            self.drawn_at = self.drawn_at.map(|own| time.max(own));
+            match Box::pin(self.excuse_by(record::read(&note.record)?, is_void)).await? {
+                Excuse::Nothing => continue,
+                Excuse::Identity => {}
+                Excuse::IdentityAndTime => {
+                    self.stamp = self.stamp.map(|own| Stamp { time: time.max(own.time), ..own });
+                }
             }
             // A later stamp shows a loss that may have come after the note. Shards' clocks differ, so a reading knows best.
             let is_earlier = match self.attempt.reading.iter().any(|&number| number != 0) {

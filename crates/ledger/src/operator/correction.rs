@@ -48,7 +48,7 @@ impl Operator {
             // The operator speaks of a doubt, and its edge has answered since.
             Resolution::DidNotRun { dead_edge: Some(_) } => return Err(Error::Superseded.into()),
             Resolution::DidNotRun { dead_edge: None } => {
-                self.note_freeing(*address, now, None, (*address, stored.lock)).await?;
+                self.note_freeing(*address, now, None, (*address, stored.lock), Some(i64::MIN)).await?;
                 format!("DELETE FROM {schema}results")
             }
         };

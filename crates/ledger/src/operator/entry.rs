@@ -55,6 +55,8 @@ pub struct Unsettled {
     pub(super) address: KeyId,
     pub(super) token: Token,
     pub(super) era: u64,
+    /// Its edge got as far as finding that the handle had run for no other user. Edges up to 0.4.0 did not look.
+    pub(super) has_looked_under_others: bool,
     heritage: Heritage,
 }
 
@@ -195,6 +197,7 @@ impl Unsettled {
     fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
+        let mut has_looked_under_others = false;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
@@ -202,6 +205,8 @@ impl Unsettled {
         } else {
             let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } =
                 ClaimRecord::read(&row.record)?;
+            // A claim is written before that look, and abandoned only after it.
+            has_looked_under_others = row.abandoned && nanos.is_some();
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
         };
         let state = match (row.abandoned, view.is_silent(row.last_heard)) {
@@ -221,6 +226,7 @@ impl Unsettled {
             address,
             token: row.token,
             era,
+            has_looked_under_others,
             heritage,
         })
     }
@@ -259,6 +265,11 @@ impl Unsettled {
             Heritage::Old(lock) => lock.settle(status, response),
         };
         KeyOp::Settle { token: self.token, row }
+    }
+
+    /// A claim from before the migration does not say.
+    pub(super) fn is_undated(&self) -> bool {
+        matches!(&self.heritage, Heritage::Terms(terms) if terms.is_kept)
     }
 
     pub(super) fn lock(&self) -> Lock {

@@ -85,7 +85,9 @@ impl Operator {
                     _ => return Err(Error::Superseded.into()),
                 }
                 let lock = (claim.address, claim.lock());
-                self.note_freeing(self.places(&claim.key)?.0, now, Some(claim.token), lock).await?;
+                let alone_since = self.alone_since(claim).await?;
+                let id = self.places(&claim.key)?.0;
+                self.note_freeing(id, now, Some(claim.token), lock, alone_since).await?;
                 KeyOp::Release { token: claim.token }
             }
         };
@@ -110,6 +112,24 @@ impl Operator {
         Ok(false)
     }
 
+    /// See [`FreeingOf::alone_since`]. Ask after taking the freeing's stamp, so that any later run outlasts that.
+    async fn alone_since(&mut self, claim: &Unsettled) -> Result<Option<i64>, Error> {
+        if claim.has_looked_under_others || !self.stores.charter()?.per_user.contains_key(claim.key.host()) {
+            return Ok(Some(i64::MIN));
+        }
+        // Expiry keeps the addresses of an app's own key, so an edge can look for those itself.
+        if claim.is_undated() || self.is_used_elsewhere(&claim.key).await? {
+            return Ok(None);
+        }
+        Ok(Some(self.horizon().await?))
+    }
+
+    /// Nothing that is dated from then on had expired at any earlier read.
+    async fn horizon(&mut self) -> Result<i64, Error> {
+        let views = self.stores.on_all(&[]).await?;
+        Ok(views.iter().map(|view| view.clock.horizon).fold(self.stores.charter()?.horizon, i64::max))
+    }
+
     /// For a row that was read in `era`. What the operator has looked up since says nothing of a later loss.
     async fn stamp_within(&mut self, era: u64) -> Result<Stamp, Error> {
         let stamp = self.stores.earliest_stamp().await?;
@@ -123,9 +143,10 @@ impl Operator {
         Stamp { ledger, time }: Stamp,
         claim: Option<Token>,
         lock: (KeyId, Lock),
+        alone_since: Option<i64>,
     ) -> Result<(), Error> {
         let note = Settled {
-            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim, lock: Some(lock) }),
+            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim, lock: Some(lock), alone_since }),
             at: 0,
             is_kept: false,
             is_old: false,

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Ledger, Reclaim, Status};
+use larkwire_ledger::{Attempt, Ledger, Reclaim, Status};
 
 use crate::logins::{Handle, at_0_4_0, per_user};
 use crate::support::*;
@@ -11,6 +11,8 @@ on_new_stores!(
     a_freeing_revives_only_the_handle_whose_row_was_freed,
     a_freeing_revives_any_handle_for_a_key_that_no_other_user_has,
     a_freeing_does_not_excuse_the_loss_of_another_users_payment,
+    a_freed_stray_claim_does_not_revive_a_handle_that_paid_for_another_user,
+    a_dead_edges_claim_that_is_freed_in_time_outlasts_its_stamp,
     an_expired_handle_gets_nothing_from_another_users_row,
     a_refused_attempt_does_not_tie_its_handle_to_a_later_payment,
     retries_write_no_note_again,
@@ -26,7 +28,8 @@ async fn expire(store: &Store, edge: &Ledger) {
 async fn free(store: &Store) {
     let mut operator = Operator::open(&store.location()).await.unwrap();
     let doubt = operator.list().await.unwrap().remove(0);
-    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+    let dead_edge = Some(doubt.claimant.id());
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge }).await.unwrap();
 }
 
 async fn a_freeing_revives_only_the_handle_whose_row_was_freed(store: fn() -> Store) {
@@ -69,6 +72,72 @@ async fn a_freeing_does_not_excuse_the_loss_of_another_users_payment(store: fn()
     free(&store).await;
     assert_eq!(refusal(&edge, &guests.under(1)).await, Status::WrongLedger);
     pay(&edge, &members.under(1)).await;
+}
+
+/// Leaves the claim of an edge that was killed.
+async fn leave_silent(store: &Store, edge: &Ledger, attempt: &Attempt) {
+    leave_in_doubt(edge, attempt).await;
+    store.execute("UPDATE unsettled SET abandoned = FALSE, run = 7").await.unwrap();
+}
+
+/// Ages the ledger until the stamps from before `free` are too old, but not that of the freeing.
+async fn free_halfway(store: &Store, edge: &Ledger) {
+    let retention = store.number("SELECT retention FROM ledger").await;
+    store.age(retention * 2 / 3).await;
+    free(store).await;
+    let freed_at = store.now().await;
+    store.age(retention * 2 / 3).await;
+    let stale = format!("SELECT count(*) FROM results WHERE settled_at < {}", freed_at - retention / 2);
+    until("expiry", async || {
+        store.number("SELECT horizon FROM ledger").await > freed_at - retention / 2
+            && store.number(&stale).await == 0
+    })
+    .await;
+    edge.flush().await.unwrap();
+}
+
+async fn a_freed_stray_claim_does_not_revive_a_handle_that_paid_for_another_user(store: fn() -> Store) {
+    for (key_may_be_older, is_freed_late) in [(true, false), (true, true), (false, false), (false, true)] {
+        let store = store();
+        let edge = per_user(&store.location()).await;
+        let handle = Handle::prepare(&edge, 1, 0);
+        let [guest, member] = [0, 1].map(|user| Attempt { key_may_be_older, ..handle.under(user) });
+        // The member's claim is as an edge leaves it that dies before it has looked under the guest.
+        leave_silent(&store, &edge, &member).await;
+        store.execute("CREATE TABLE aside AS SELECT * FROM unsettled; DELETE FROM unsettled").await.unwrap();
+        pay(&edge, &guest).await;
+        store.execute("INSERT INTO unsettled SELECT * FROM aside").await.unwrap();
+        if is_freed_late {
+            expire(&store, &edge).await;
+            free(&store).await;
+        } else {
+            free_halfway(&store, &edge).await;
+        }
+        assert_eq!(refusal(&edge, &member).await, Status::TooOld);
+    }
+}
+
+async fn a_dead_edges_claim_that_is_freed_in_time_outlasts_its_stamp(store: fn() -> Store) {
+    for key_may_be_older in [true, false] {
+        let store = store();
+        let edge = per_user(&store.location()).await;
+        let attempt = Attempt { key_may_be_older, ..Handle::prepare(&edge, 1, 0).under(0) };
+        leave_silent(&store, &edge, &attempt).await;
+        free_halfway(&store, &edge).await;
+        pay(&edge, &attempt).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1560")]
+async fn a_dead_edges_claim_that_is_freed_after_the_retention_can_run() {
+    let store = Store::sqlite();
+    let edge = per_user(&store.location()).await;
+    let attempt = Attempt { key_may_be_older: false, ..Handle::prepare(&edge, 1, 0).under(0) };
+    leave_silent(&store, &edge, &attempt).await;
+    expire(&store, &edge).await;
+    free(&store).await;
+    assert_eq!(edge.status(&attempt).await, Ok(Status::Absent), "known bug F1560");
 }
 
 async fn an_expired_handle_gets_nothing_from_another_users_row(store: fn() -> Store) {
