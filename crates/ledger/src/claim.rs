@@ -16,7 +16,7 @@ use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Settled};
 use crate::token::Token;
-use crate::{Attempt, Error, Key, Payment, Response, clock};
+use crate::{Attempt, Error, Key, Payment, Response, Stamp, clock};
 
 /// Nobody can end a claim until its holder has been [silent](clock::SILENCE), by a clock that may be a step behind.
 const UNCONTESTED: Duration = Duration::from_secs(4);
@@ -82,6 +82,8 @@ pub(crate) struct Bid<'a> {
     pub(crate) key: &'a Key,
     pub(crate) id: KeyId,
     pub(crate) not_before: i64,
+    /// The attempt's, as the ledger has judged it.
+    pub(crate) stamp: Option<Stamp>,
 }
 
 /// A claim that may or may not have been written. Dropping it takes it back.
@@ -264,6 +266,7 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
             is_deduplicated: self.is_deduplicated,
             owner: terms.owner,
+            stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });
         let token = Token::random();
         let terms = Box::new(terms);

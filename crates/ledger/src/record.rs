@@ -37,6 +37,9 @@ pub(crate) struct ClaimRecord {
     /// The nanoseconds that `claimed_at` leaves out.
     #[serde(deserialize_with = "or_default")]
     pub(crate) nanos: Option<u32>,
+    /// The ledger and time of a stamp that dates the key, so that no attempt at it is older.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) stamp: Option<(u64, u64)>,
 }
 
 impl ClaimRecord {

@@ -30,6 +30,9 @@ const NOT_FOUND: &str = "it may have run, unless each of its records has a past 
                          by hand and use `resolve`";
 const FORWARDED_BEFORE: &str = "its key was forwarded before, so the failure may be an earlier attempt's; look this one up \
                                 by hand and use `resolve`";
+const MAY_LACK_A_NOTE: &str = "the ledger cannot tell that this was its key's only attempt, so the failure may be another \
+                               attempt's; look this one up by hand and use `resolve`, or give --has-every-attempt if \
+                               that is true of the records";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -50,6 +53,10 @@ pub(super) struct Args {
     /// How many records the backend counts for this export. If the file has another number, nothing is changed
     #[arg(long, value_name = "RECORDS")]
     count: Option<u64>,
+    /// State that the backend writes a row before each attempt acts, and that the records have every such row of the
+    /// keys that they name, ended or not. Otherwise a failure settles only what the ledger knows as a first attempt
+    #[arg(long)]
+    has_every_attempt: bool,
     /// Error statuses that no route has in its `refused_statuses`, such as 402,422. A record with any other error
     /// status may be of an earlier attempt, and settles nothing
     #[arg(long, value_name = "STATUSES", value_delimiter = ',')]
@@ -107,8 +114,12 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
             }
         }
         // Only two machines' clocks would say which attempt a failure is of.
-        if resolution.as_ref().is_ok_and(is_a_failure) && operator.was_forwarded_before(claim).await? {
-            resolution = Err(FORWARDED_BEFORE.into());
+        if resolution.as_ref().is_ok_and(is_a_failure) {
+            if operator.was_forwarded_before(claim).await? {
+                resolution = Err(FORWARDED_BEFORE.into());
+            } else if !args.has_every_attempt && !operator.has_every_note(claim).await? {
+                resolution = Err(MAY_LACK_A_NOTE.into());
+            }
         }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
         let result = match resolution {

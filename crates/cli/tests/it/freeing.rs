@@ -100,11 +100,39 @@ async fn no_record_frees_a_key_that_was_forwarded_before() {
             desk.reconcile(&export, LISTED).await.unwrap();
         } else {
             desk.refuses(&export, LISTED, "forwarded before").await;
+            desk.refuses(
+                &export,
+                &format!("{LISTED} --has-every-attempt"),
+                "its key was forwarded before, so the failure may be an earlier",
+            )
+            .await;
             assert_eq!(desk.status(A).await, Status::InDoubt);
             desk.run(&format!("resolve {A} --did-not-run --claim {id}")).await.unwrap();
         }
         assert_eq!(desk.status(A).await, Status::Absent);
     }
+}
+
+#[tokio::test]
+async fn no_failure_settles_a_key_whose_note_has_expired() {
+    let desk = Desk::with_doubts(&[]).await;
+    let claim = desk.claim(&attempt(HOST, A)).await;
+    claim.tenure().holds().await;
+    claim.release().await.unwrap();
+    desk.doubt(&attempt(HOST, A)).await;
+    expire_responses(&desk).await;
+    desk.list("").await;
+    let (export, flags) = (json!([failed(A)]).to_string(), format!("{LISTED} --host {HOST}"));
+    desk.refuses(&export, &flags, "cannot tell").await;
+    desk.refuses(
+        &format!("key,status\n{A},402\n"),
+        &format!("--final-status 402 --host {HOST}"),
+        "cannot tell",
+    )
+    .await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&export, &format!("{flags} --has-every-attempt")).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
 }
 
 #[tokio::test]

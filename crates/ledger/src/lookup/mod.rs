@@ -201,7 +201,15 @@ impl<'a> Lookup<'a> {
     fn bid<'b>(&'b self, payment: &'b Payment, reclaim: Reclaim) -> Bid<'b> {
         let not_before = rules::earliest_date(self.stamp, self.layout.now());
         let is_deduplicated = reclaim == Reclaim::InDoubt;
-        Bid { attempt: self.attempt, payment, is_deduplicated, key: &self.key, id: self.id, not_before }
+        Bid {
+            attempt: self.attempt,
+            payment,
+            is_deduplicated,
+            key: &self.key,
+            id: self.id,
+            not_before,
+            stamp: self.stamp,
+        }
     }
 
     /// Gives the draft back if it was written, and otherwise the row that was in its way.

@@ -12,7 +12,7 @@ use crate::safeguard::Safeguard;
 use crate::seal::Lock;
 use crate::store::{ClaimRow, KeyOp, Row, Settled};
 use crate::token::Token;
-use crate::{Error, Key, Response};
+use crate::{Error, Key, Response, Stamp};
 
 /// A key's record, as far as it can be read without the caller's credentials.
 #[derive(Debug)]
@@ -57,6 +57,8 @@ pub struct Unsettled {
     pub(super) era: u64,
     /// Its edge got as far as finding that the handle had run for no other user. Edges up to 0.4.0 did not look.
     pub(super) has_looked_under_others: bool,
+    /// No attempt at the key is older.
+    pub(super) stamp: Option<Stamp>,
     heritage: Heritage,
 }
 
@@ -198,13 +200,15 @@ impl Unsettled {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
         let mut has_looked_under_others = false;
+        let mut dated = None;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
             (Heritage::Old(lock), key, summary, claimant, latest(claimed_at, None), reclaimed)
         } else {
-            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } =
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, stamp, .. } =
                 ClaimRecord::read(&row.record)?;
+            dated = stamp.map(|(ledger, time)| Stamp { ledger, time });
             // A claim is written before that look, and abandoned only after it.
             has_looked_under_others = row.abandoned && nanos.is_some();
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
@@ -227,6 +231,7 @@ impl Unsettled {
             token: row.token,
             era,
             has_looked_under_others,
+            stamp: dated,
             heritage,
         })
     }

@@ -112,6 +112,26 @@ impl Operator {
         Ok(false)
     }
 
+    /// Whether every attempt before `claim` would have left a note that still stands. Ask after reading the notes.
+    pub async fn has_every_note(&mut self, claim: &Unsettled) -> Result<bool, Error> {
+        let mut last_unnoted = 0;
+        for shard in self.stores.shards() {
+            let heard = self.stores.apply(shard, Op::LastUnnoted).await?.into_numbers()?.pop();
+            last_unnoted = last_unnoted.max(heard.ok_or(Error::Damaged)?);
+        }
+        if last_unnoted == 0 && !self.has_gaps().await? {
+            return Ok(true);
+        }
+        let Some(stamp) = claim.stamp else { return Ok(false) };
+        let horizon = self.horizon().await?;
+        let charter = self.stores.charter()?;
+        let whole_since = horizon.max(last_unnoted).max(charter.migration.map_or(0, |old| old.until));
+        // Stamps come from the latest of the shards' clocks, and a note is dated by its own shard's.
+        let slack = if charter.shards.len() > 1 { clock::MAX_LEAD } else { clock::SILENCE };
+        // A loss or a copy begins another era.
+        Ok(stamp.ledger == self.stores.era()? && stamp.millis() > whole_since + slack)
+    }
+
     /// See [`FreeingOf::alone_since`]. Ask after taking the freeing's stamp, so that any later run outlasts that.
     async fn alone_since(&mut self, claim: &Unsettled) -> Result<Option<i64>, Error> {
         if claim.has_looked_under_others || !self.stores.charter()?.per_user.contains_key(claim.key.host()) {
@@ -146,7 +166,12 @@ impl Operator {
         alone_since: Option<i64>,
     ) -> Result<(), Error> {
         let note = Settled {
-            record: record::write(&FreeingOf { freeing: Freeing { time, ledger }, claim, lock: Some(lock), alone_since }),
+            record: record::write(&FreeingOf {
+                freeing: Freeing { time, ledger },
+                claim,
+                lock: Some(lock),
+                alone_since,
+            }),
             at: 0,
             is_kept: false,
             is_old: false,

@@ -3,11 +3,13 @@
 use larkwire_ledger::operator::{Operator, Resolution};
 use larkwire_ledger::{Attempt, Decision, Ledger, Reclaim, Status};
 
+use crate::logins::at_0_4_0;
 use crate::support::*;
 
 on_new_stores!(
     a_doubt_that_is_freed_after_a_restore_runs_once,
     freeing_excuses_no_lost_reading,
+    notes_are_whole_only_since_the_last_expiry_loss_or_earlier_release,
     a_doubt_that_outlasts_the_run_in_its_reading_can_be_freed
 );
 
@@ -50,6 +52,50 @@ async fn a_doubt_that_is_freed_after_a_restore_runs_once(store: fn() -> Store) {
     edge.close().await.unwrap();
     restore(&store).await;
     assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
+}
+
+/// The first letters of the doubts' keys for which the ledger vouches that it has every note.
+async fn with_every_note(store: &Store) -> String {
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let mut letters = Vec::new();
+    for doubt in operator.list().await.unwrap() {
+        if operator.has_every_note(&doubt).await.unwrap() {
+            letters.push(char::from(doubt.key.text()[0]));
+        }
+    }
+    letters.sort_unstable();
+    String::from_iter(letters)
+}
+
+async fn notes_are_whole_only_since_the_last_expiry_loss_or_earlier_release(store: fn() -> Store) {
+    for gap in ["expiry", "loss", "earlier release"] {
+        let store = store();
+        init(&store.location()).await;
+        let mut edge = open(&store.location()).await;
+        pay(&edge, &stamped("paid", &edge)).await;
+        leave_in_doubt(&edge, &stamped("a", &edge)).await;
+        leave_in_doubt(&edge, &attempt("b")).await;
+        assert_eq!(with_every_note(&store).await, "ab");
+        match gap {
+            "expiry" => {
+                store.age(30 * DAY).await;
+                until("expiry", async || store.results().await == 0).await;
+            }
+            "loss" => {
+                edge.close().await.unwrap();
+                store.back_up();
+                restore(&store).await;
+                accept_loss(&store.location()).await;
+                edge = open(&store.location()).await;
+            }
+            _ => at_0_4_0(&store, async {}).await,
+        }
+        store.age(DAY / 2).await;
+        edge.flush().await.unwrap();
+        leave_in_doubt(&edge, &stamped("c", &edge)).await;
+        leave_in_doubt(&edge, &Attempt { key_may_be_older: true, ..stamped("d", &edge) }).await;
+        assert_eq!(with_every_note(&store).await, "c", "{gap}");
+    }
 }
 
 async fn freeing_excuses_no_lost_reading(store: fn() -> Store) {
