@@ -15,4 +15,4 @@ The check of spellings is gone. A backend whose clock is behind the edge's may h
 A payment that never reached its backend has no record, and is no longer freed in bulk. The backend can record it as failed, with the code that reads its keys, or an operator can use `resolve`.
 An export that invents the time is the operator's own word, as `resolve` is.
 
-The first version compared whole seconds, and its query hid open rows. [F1188](bugs/bug-F1188-earlier-failure-frees-a-later-doubt.md) has the repair, and what two clocks still leave open.
+The first version compared whole seconds, and its query hid open rows. [F1188](bugs/bug-F1188-earlier-failure-frees-a-later-doubt.md) has the repair.

@@ -10,4 +10,4 @@ The outside test of payments found it. A guest's handle paid order 1 and expired
 
 **Cost.** Any other stale handle gets 412, as it did before the freeing. A freeing by 0.4.0 has no lock, so it revives no handle whose key another user has.
 
-**Left to the operator.** A handle's own claim can be in doubt under a second login, if its edge died before it looked under the first. To free that says that the payment ran for nobody.
+**Left.** A handle's own claim can be in doubt under a second login, if its edge died before it looked under the first. That was [F1479](bug-F1479-freed-stray-claim-runs-again.md).
