@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::json;
 
-use crate::support::{Mock, Site, folder, get, one_route, request};
+use crate::support::{Mock, Site, connect, folder, get, one_route, request};
 use crate::users::{claims, public_key, token};
 
 const SIGNED_IN: &str = "cache = true\nuser = { jwks = 'jwks.json' }";
@@ -120,6 +120,21 @@ async fn whatever_may_run_as_a_write_counts_as_one() {
         assert_eq!(status(&site, method, "/login", &[]).await, expected, "{method}");
     }
     assert_eq!(status(&site, "GET", "/login", &[("x-http-method", "POST")]).await, 429);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug J87")]
+async fn a_client_does_not_escape_a_rate_limit_by_dialling_again() {
+    let after_dialling_again = async |rules| {
+        let (mut site, _) = site(rules).await;
+        for expected in [200, 200, 429] {
+            assert_eq!(status(&site, "POST", "/login", &[]).await, expected);
+        }
+        site.phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+        status(&site, "POST", "/login", &[]).await
+    };
+    assert_eq!(after_dialling_again("rate_limit = { requests = 2, per = '1h', by = 'address' }").await, 429);
+    assert_eq!(after_dialling_again(TWICE).await, 429, "known bug J87");
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Only a fetch that began after a resource's last change may store it.
 
 use crate::cache::{CACHED, PUBLIC, Rig, response};
-use crate::support::{Answer, config, get, one_route, payment, request, round_trip};
+use crate::support::{Answer, Site, config, get, one_route, payment, request, round_trip};
 
 const DONE: &str = "HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n";
 
@@ -38,6 +38,20 @@ async fn nothing_is_stored_while_a_write_may_yet_take_effect() {
             rig.hit("/other", &[]).await;
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F933")]
+async fn nothing_is_stored_after_a_restart_while_a_write_may_yet_take_effect() {
+    let mut rig = Rig::start().await;
+    rig.forward(request("PUT", "/t", &[], "new"), &response(504, "x: y", "")).await;
+    let Rig(Site { edge, phone, folder }, backend) = rig;
+    drop(phone);
+    edge.drain().await;
+    let mut rig = Rig(Site::start_in(folder, &one_route(&[&backend.url], CACHED)).await, backend);
+    rig.miss("/t", &[], PUBLIC, "old").await;
+    rig.1.always("new");
+    assert_eq!(rig.0.ask(get("/t")).await.body, "new", "known bug F933");
 }
 
 #[tokio::test]

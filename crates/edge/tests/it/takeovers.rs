@@ -134,3 +134,19 @@ async fn a_retry_can_tell_a_decline_from_a_success_when_a_doubt_is_settled_with_
     assert_eq!(paid, (410, Some(larkwire::payment::Verdict::Completed)));
     assert_eq!(retry_after_settling(402).await, (402, Some(Replayed)));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1587")]
+async fn a_retry_can_tell_a_decline_from_a_success_when_the_response_is_too_large_to_store() {
+    let retry_after = async |status, bytes| {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = site.send(payment());
+        backend.next().await.respond(crate::cache::response(status, "x: y", &"x".repeat(bytes))).await;
+        assert_eq!(first.await.unwrap().gist(), (status, None));
+        eventually("the result", async || site.ask(payment()).await.verdict != Some(Verdict::Running)).await;
+        site.ask(payment()).await.gist()
+    };
+    assert_eq!(retry_after(402, 1000).await, (402, Some(Replayed)));
+    assert_eq!(retry_after(200, 100_000).await, (410, Some(Verdict::Completed)));
+    assert_eq!(retry_after(402, 100_000).await.0, 402, "known bug F1587");
+}

@@ -188,6 +188,33 @@ async fn a_write_over_tcp_outlasts_a_tunnel_that_the_app_reports() {
     }
 }
 
+/// Whether a write outlasts a tunnel of 45 s that has a gap of `gap_ms` after `gap_at_ms`.
+async fn write_over_tcp_outlasts_a_tunnel(gap_at_ms: u64, gap_ms: u64, read: bool) -> bool {
+    let world = World::new(1, slowly).on_both_wires();
+    let phone = world.phone();
+    phone.radio.set_firewall(Some(|_| false));
+    phone.client.connect().await.unwrap();
+    phone.radio.set_in_tunnel(true);
+    let write = phone.fetch(unkeyed_post());
+    let _read = read.then(|| phone.fetch(get()));
+    pass(gap_at_ms).await;
+    phone.radio.set_in_tunnel(gap_ms == 0);
+    pass(gap_ms).await;
+    phone.radio.set_in_tunnel(true);
+    pass(45_000 - gap_at_ms - gap_ms).await;
+    phone.radio.set_in_tunnel(false);
+    write.await.unwrap().is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep() {
+    for read in [false, true] { for gap in [0, 300, 600, 1000, 2000] {
+        let mut lost = vec![];
+        for at in (3000..25000).step_by(1000) { if !write_over_tcp_outlasts_a_tunnel(at, gap, read).await { lost.push(at) } }
+        println!("{read} {gap} {lost:?}");
+    }}
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known bug F1080")]
 async fn the_last_tiles_of_a_burst_that_outlasts_their_limits_arrive() {

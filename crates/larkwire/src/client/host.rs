@@ -61,6 +61,15 @@ impl fmt::Display for Host {
 mod tests {
     use super::*;
 
+    /// This gives the code that Android's resolver is thought to. A fix must tell it from that of a phone in a tunnel.
+    #[cfg(target_os = "linux")]
+    #[test]
+    #[should_panic(expected = "known bug J54")]
+    fn a_wrong_name_is_known_as_one_where_the_resolver_has_no_code_of_its_own_for_it() {
+        assert!(is_wrong_name(&LookupError::new(nix::libc::EAI_NONAME)));
+        assert!(is_wrong_name(&LookupError::new(nix::libc::EAI_NODATA)), "known bug J54");
+    }
+
     #[test]
     fn hosts_are_read_as_people_write_them() {
         assert_eq!(Host::parse(" Edge.Example.com\n").unwrap().to_string(), "edge.example.com:443");

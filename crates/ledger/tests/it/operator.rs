@@ -114,6 +114,25 @@ async fn a_stored_error_is_freed_or_replaced_once(location: &str) {
     assert!(matches!(operator.get(&key("a")).await, Ok(Some(Entry::Settled { error: None, .. }))));
 }
 
+#[tokio::test]
+#[should_panic(expected = "known bug F1585")]
+async fn a_response_that_an_operator_gives_cannot_be_read_in_the_ledgers_files() {
+    let (folder, location) = sqlite_file();
+    let is_readable = |text: &str| {
+        std::fs::read_dir(folder.path()).unwrap().any(|file| {
+            let bytes = std::fs::read(file.unwrap().path()).unwrap_or_default();
+            bytes.windows(text.len()).any(|window| window == text.as_bytes())
+        })
+    };
+    let (ledger, mut operator) = (open(&location).await, Operator::open(&location).await.unwrap());
+    claim(&ledger, &attempt("a")).await.complete(&receipt("the backend's receipt")).await.unwrap();
+    claim(&ledger, &attempt("b")).await.complete_unstored(503).await.unwrap();
+    let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&key("b")).await else { panic!() };
+    operator.correct(&error, Resolution::Ran(receipt("the operator's receipt"))).await.unwrap();
+    assert!(!is_readable("the backend's receipt"));
+    assert!(!is_readable("the operator's receipt"), "known bug F1585");
+}
+
 async fn an_error_whose_correction_may_be_lost_is_no_answer(location: &str) {
     let ledger = open(location).await;
     let dated = stamped("dated", &ledger);

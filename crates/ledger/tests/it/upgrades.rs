@@ -101,6 +101,29 @@ async fn every_node_may_crash_and_the_primary_lose_its_disk_while_the_standbys_c
     crash_at(V0_3_0, COPYING, Disk::Empty).await;
 }
 
+/// A copy that stalls stands for that of a large shard.
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
+#[should_panic(expected = "known bug J17")]
+async fn payments_go_on_while_the_standbys_of_an_upgraded_shard_copy_it() {
+    let run = Run::on_release(V0_3_0, &[]).await;
+    let stalls = NODES.map(|node| run.prefix_hook(node, "larkwire-guard", &STALL.replace("STEP", COPYING)));
+    let pay_during_the_copy = async {
+        until("a copy begins", async || NODES.iter().any(|node| run.file(node, "stalled").exists())).await;
+        let resumed = run.until_resumed(Instant::now(), "the copy began");
+        let is_paying = tokio::time::timeout(Run::RESUME_WITHIN / 3, resumed).await.is_ok();
+        let command = fs::read_to_string(run.file("0", "upgrade.id")).unwrap();
+        let _ = kill(Pid::from_raw(command.parse().unwrap()), Signal::SIGKILL);
+        is_paying
+    };
+    let (_, is_paying) = tokio::join!(run.try_cluster(&["upgrade"]), pay_during_the_copy);
+    run.lose(&NODES).await;
+    // A run that ends in a panic keeps its folder.
+    drop(stalls);
+    drop(run);
+    assert!(is_paying, "known bug J17");
+}
+
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_shard_of_another_shape_goes_on_as_it_was_until_that_is_mended() {

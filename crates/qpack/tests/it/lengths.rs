@@ -71,6 +71,16 @@ fn part_of_a_token_in_an_ordinary_field_costs_the_same_as_none_of_it() {
 }
 
 #[test]
+#[should_panic(expected = "known bug J82")]
+fn a_right_guess_at_a_short_token_in_an_ordinary_field_costs_the_same_as_a_wrong_one() {
+    let path = |user: &str, page: u32| Field::new("x-any", format!("/api/v2/users/{user}/trips/{page}"));
+    let beside =
+        |compact, user| size(compact, &[10, 11, 12, 13].map(|page| path(user, page)), &path("margaret", 7));
+    assert_eq!(beside(false, "margaret"), beside(false, "tergaram"));
+    assert_eq!(beside(true, "margaret"), beside(true, "tergaram"), "known bug J82");
+}
+
+#[test]
 fn a_secret_parameter_is_one_token_also_among_values_that_cut_differently() {
     let field = |secret: &str| [Field::new("x-any", format!("https://app.example/reset?token={secret}"))];
     for guess in ["4817.N.0000\"", "\"N.0000.7731", "4817.N.0000;", "4817.N.0000&a"] {

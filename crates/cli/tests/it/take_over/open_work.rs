@@ -229,3 +229,24 @@ async fn an_edge_whose_doors_name_was_taken_can_be_taken_over() {
     let _second = site.take_over("second", "").await.unwrap();
     site.take_over("third", "").await.expect("known bug F1221");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1586")]
+async fn a_rate_limit_outlasts_a_take_over() {
+    let limited = "[[route]]\npath = '/login'\nrate_limit = { requests = 1, per = '1h', by = 'address' }";
+    let (site, mut first) = Site::new("").await;
+    let serve = async |name| {
+        let mut command = site.command(name, "");
+        let file = site.stage.file(format!("{name}.toml"));
+        fs::write(&file, format!("{}\n{limited}", fs::read_to_string(&file).unwrap())).unwrap();
+        site.stage.serve(name, command.arg("--take-over")).await.unwrap()
+    };
+    let log_in = async || site.connect().await.send(request(Method::POST, "/login")).await.unwrap().status();
+    let mut second = serve("second").await;
+    first.wait().await.unwrap();
+    assert_eq!(log_in().await, 200);
+    assert_eq!(log_in().await, 429);
+    let _third = serve("third").await;
+    second.wait().await.unwrap();
+    assert_eq!(log_in().await, 429, "known bug F1586");
+}
