@@ -63,14 +63,15 @@ These trials were in virtual time, so they say nothing of a lack of CPU.
 | J10 | A write that the edge refuses behind a proxy | It ends as unknown, and is listed as J10. A backend's true REFUSED_STREAM has no test. |
 | J12, J51, J53 | Cases of the outside tests | They showed, and were fixed as F1108, F1106 and F1107. |
 | J13 | A request that is slow on its way in a drain | It fails (F369). |
-| J17 | The guard's upgrade of a shard of 2 GB, once | It stopped for 22 s. A fix needs the copies taken before the stop. It has no test. |
+| J17 | The guard's upgrade of a shard of 2 GB, once | It stopped for 22 s. A fix needs the copies taken before the stop. It is listed as J17, with a test whose copies stall. |
 | J20, J27 | Tests with backends that leave a body unread, or ignore GOAWAY | They show (F1210 to F1212). |
 | J21, J23, J56 | Cases of the outside tests | They showed as F1119, which is fixed, F1121 and F1109. |
 | J36, J96 | 77 tests under Patroni, one cluster a core, on a busy machine | It does not show: the worst took 36 s. CI has that load again. Two clusters a core were not tried. |
 | J52 | A take-over whose socket's name was taken | It is refused (F1221). |
+| J54 | The code that Android's resolver is thought to give, in a unit test | It does not count as a wrong name, which is listed as J54. No phone's resolver was run. |
 | J55 | `retry-after` of 20 s and of an hour | It does not show. The first is waited out, and the second fails at once. |
 | J59 to J62, J67 to J69 | | The promises are restored, each with a † while its bug is open. |
-| J82, J87 | A guess at a short token, and a new connection at a rate limit, once each | Both show, as the manual says they do. Neither has a case. |
+| J82, J87 | A guess at a short token, and a new connection at a rate limit, once each | Both show, and are listed under those names, with tests. So are an operator's unencrypted response (F1585), and counts that a take-over resets (F1586). |
 | J97 | The two election tests with a pause and no cut | They pass, and are back. |
 | J47 | A mock proxy whose GOAWAY leaves out a request that it passed on | The write runs twice, and is listed as J47. The false reset was fixed as F901. |
 | J19, J86 | Tests with mock backends | They show (F1197, F1198). |

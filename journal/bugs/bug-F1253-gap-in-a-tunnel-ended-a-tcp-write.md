@@ -10,4 +10,4 @@ The outside test of the fixes to links found it. Two or three of 12 phones lost 
 
 **Test.** The test of F1115, which is expected to fail, fails the suite if that rule returns.
 
-**Left.** If the app does not call `network_changed`, such a gap can still end the write, as in 0.4.0.
+**Left.** If the app does not call `network_changed`, such a gap can still end the write, as in 0.4.0. That is open as [F1588](bug-F1588-gap-in-an-unreported-tunnel.md).

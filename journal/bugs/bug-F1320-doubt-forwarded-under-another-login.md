@@ -9,3 +9,5 @@ The outside check of a record under load found it. On a shared host with `user` 
 **Test.** `logins::on_a_shared_host_only_its_payer_takes_a_doubt_over`.
 
 **Cost.** A doubt whose record does not show its user waits for an operator once the payer's token has been renewed.
+
+**Without the fix.** With `judge_login` taken out of the judging of a claim, the test failed on SQLite: the other user was granted the claim.

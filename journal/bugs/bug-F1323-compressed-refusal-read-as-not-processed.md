@@ -13,3 +13,5 @@ Shipped phones read only the body. So every request with a stamp now gets `may_b
 **Tests.** `refusals::a_stale_key_of_the_apps_is_not_processed_only_for_a_reason_that_was_read` and `own_keys::the_head_alone_says_that_a_key_may_be_lost`.
 
 **Cost.** One header on each refusal. `may_be_lost` brings a phone no fresh stamp. If an earlier edge's `wrong_ledger` or `too_old` cannot be read, a payment with the app's own key ends as unknown, and the app has to send it again.
+
+**Without the fix.** With an unread reason taken for a harmless one, the first test failed at the compressed `may_be_lost`. With only early phones told `unknown`, the second got `stale`.

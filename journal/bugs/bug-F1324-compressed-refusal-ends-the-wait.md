@@ -9,3 +9,5 @@ The outside check of a record under load found it. With a deadline of 60 s, a pa
 **Test.** `refusals::a_payment_waits_unless_it_has_read_that_the_ledger_is_not_the_reason`.
 
 **Cost.** With an edge of 0.4.0 behind such a proxy, payments also wait for dead backends, with an attempt about every 3 s until their deadline.
+
+**Without the fix.** With no wait after a reason that is not known, the test failed at the compressed `ledger_down`.

@@ -7,3 +7,5 @@ The outside test of the operator's tools found it. With `location: pay/`, `//hos
 **Fix.** `target::resolve` escapes it and resolves it against the request's path. The result is only compared: the edge still sends the client's own spelling. It costs nothing.
 
 **Test.** `redirects::it_is_followed_in_the_clients_spelling_if_the_backend_has_another`.
+
+**Without the fix.** With `location` parsed as a target again, the test failed: no second request reached the backend. It has all three spellings, and passes with the fix.

@@ -10,3 +10,5 @@ It had been compared only with a stock session that has no delegate. One with a 
 **Cost.** F1154 is open again.
 
 **Test.** `BesideStockTest.swift`: "an app's own cookie follows a redirect although the storage has got one of its name".
+
+**Without the fix.** With the earlier `Exchange.swift`, the test failed: it got `session=alice`.

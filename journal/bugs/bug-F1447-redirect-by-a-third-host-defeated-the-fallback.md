@@ -10,3 +10,5 @@ A third host's is moved once in a pass. A fallback host that always redirects by
 **Cost.** Such a circle is gone round once more before the request waits for an edge. A sign-on that returns twice from one host in one call still waits for an edge.
 
 **Test.** `OkHttpInstallTest.kt`: "and so is one by way of a third host", and "a request that a third host sends back twice waits for an edge".
+
+**Without the fix.** With the earlier `Transport.java`, the first test failed on OkHttp 3, 4 and 5, and the second on the two that run it.

@@ -23,7 +23,7 @@ The edge sees the same until it next asks. So if it ever serves a hit in the fir
 | Of 1,000 reads, those that reach the backend | 50 | 1,000 |
 | A read after the write has taken effect, if the edge was killed and restarted before that | old | old |
 
-So it fails at a restart, even within the 60 s. To hold there, every write to a cached route would need a record on disk before it is sent.
+So it fails at a restart, even within the 60 s, as `cache_changes::nothing_is_stored_after_a_restart_while_a_write_may_yet_take_effect` is expected to show. To hold there, every write to a cached route would need a record on disk before it is sent.
 
 It is also worse than the bug. A cancelled stream needs no credential to have an unknown outcome ([F1164](bug-F1164-cancelled-stream-bars-a-url.md)). So a stranger could take any tile out of the cache for good with one request, and grow the edge's memory without limit.
 A limit on that memory must either forget a URL, which is this bug, or bar them all. The attempt was not kept.

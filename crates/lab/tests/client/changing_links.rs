@@ -188,31 +188,30 @@ async fn a_write_over_tcp_outlasts_a_tunnel_that_the_app_reports() {
     }
 }
 
-/// Whether a write outlasts a tunnel of 45 s that has a gap of `gap_ms` after `gap_at_ms`.
-async fn write_over_tcp_outlasts_a_tunnel(gap_at_ms: u64, gap_ms: u64, read: bool) -> bool {
-    let world = World::new(1, slowly).on_both_wires();
-    let phone = world.phone();
-    phone.radio.set_firewall(Some(|_| false));
-    phone.client.connect().await.unwrap();
-    phone.radio.set_in_tunnel(true);
-    let write = phone.fetch(unkeyed_post());
-    let _read = read.then(|| phone.fetch(get()));
-    pass(gap_at_ms).await;
-    phone.radio.set_in_tunnel(gap_ms == 0);
-    pass(gap_ms).await;
-    phone.radio.set_in_tunnel(true);
-    pass(45_000 - gap_at_ms - gap_ms).await;
-    phone.radio.set_in_tunnel(false);
-    write.await.unwrap().is_ok()
-}
-
+/// A kernel that begins at 0.2 s retransmits after 6.2, 12.6, 25.4 and 51 s, and so misses a gap after 8.
 #[tokio::test(start_paused = true)]
-async fn sweep() {
-    for read in [false, true] { for gap in [0, 300, 600, 1000, 2000] {
-        let mut lost = vec![];
-        for at in (3000..25000).step_by(1000) { if !write_over_tcp_outlasts_a_tunnel(at, gap, read).await { lost.push(at) } }
-        println!("{read} {gap} {lost:?}");
-    }}
+#[should_panic(expected = "known bug F1588")]
+async fn a_write_over_tcp_outlasts_a_tunnel_with_a_moments_signal() {
+    let write_in_a_tunnel = async |has_gap: bool| {
+        let world = World::new(1, slowly).on_both_wires();
+        let phone = world.phone();
+        phone.radio.set_firewall(Some(|_| false));
+        phone.client.connect().await.unwrap();
+        phone.radio.set_in_tunnel(true);
+        phone.radio.set_backed_off(true);
+        let write = phone.fetch(unkeyed_post());
+        pass(8000).await;
+        phone.radio.set_in_tunnel(!has_gap);
+        pass(1000).await;
+        phone.radio.set_in_tunnel(true);
+        pass(36_000).await;
+        phone.radio.set_in_tunnel(false);
+        pass(6000).await;
+        phone.radio.set_backed_off(false);
+        write.await.unwrap()
+    };
+    assert_eq!(write_in_a_tunnel(false).await.unwrap(), "ok");
+    assert_eq!(write_in_a_tunnel(true).await.expect("known bug F1588"), "ok");
 }
 
 #[tokio::test(start_paused = true)]

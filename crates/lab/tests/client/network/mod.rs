@@ -160,6 +160,8 @@ struct RadioState {
     /// While the app is suspended, what its kernel has queued for it.
     unread: Option<Vec<Delivery>>,
     firewall: Option<fn(&Packet) -> bool>,
+    /// The TCP connections from before this time send nothing.
+    backed_off_at: Option<Instant>,
     /// The packets and bytes of each public address, in both directions.
     flows: HashMap<SocketAddr, (usize, usize)>,
 }
@@ -211,6 +213,11 @@ impl Radio {
 
     pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
         self.0.state.lock().in_tunnel = in_tunnel;
+    }
+
+    /// The TCP connections that are open now wait for a kernel's next retransmission. New ones do not.
+    pub(crate) fn set_backed_off(&self, is_backed_off: bool) {
+        self.0.state.lock().backed_off_at = is_backed_off.then(Instant::now);
     }
 
     /// Lets only the datagrams through that `passes`.

@@ -21,6 +21,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(50);
 struct Path {
     radio: Radio,
     network: u32,
+    opened: Instant,
     edge: SocketAddr,
     listener: UnboundedSender<DuplexStream>,
 }
@@ -38,7 +39,8 @@ impl Radio {
     pub(super) async fn open_stream(&self, edge: SocketAddr) -> DuplexStream {
         let listener = self.0.internet.0.lock().edges.get(&edge).and_then(|port| port.listener.clone());
         let Some(listener) = listener else { return pending().await };
-        let path = Path { radio: self.clone(), network: self.0.state.lock().network, edge, listener };
+        let network = self.0.state.lock().network;
+        let path = Path { radio: self.clone(), network, opened: Instant::now(), edge, listener };
         path.passes(Direction::Up).await;
         sleep(self.0.rtt).await;
         let ((phone, near), (far, accepted)) = (duplex(PIECE_BYTES), duplex(PIECE_BYTES));
@@ -100,6 +102,7 @@ impl Path {
         port.listener.as_ref().filter(|listener| listener.same_channel(&self.listener))?;
         // An edge that gets no acknowledgements soon stops sending.
         let is_heard = !port.deaf && (direction == Direction::Up || radio.unread.is_none());
-        Some(is_heard && !radio.in_tunnel && port.backlog.is_none())
+        let is_backed_off = radio.backed_off_at > Some(self.opened);
+        Some(is_heard && !is_backed_off && !radio.in_tunnel && port.backlog.is_none())
     }
 }
