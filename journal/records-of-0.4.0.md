@@ -38,14 +38,16 @@ These trials were in virtual time, so they say nothing of a lack of CPU.
 | J30 | 40 first launches among 400 cities | The p95 is over 5 s (F1393). The read at a lost edge was not timed in a real fleet. |
 | J8 | The two tests of a lost zone and of a near edge's return, in `balancing` | They pass. The ledger's doubts, a node's return and equally near zones were not tried. |
 | J18, J34, J35, J39, J40, J41, J43, J44, J46 | Not tried | Each needs real load on a quiet machine. They stay unexplained or unfixed, with no test. |
-| J104 | Not tried | It stays unexplained, with no test. |
+| J104 | 18 kills of a primary under load, in three real clusters | It does not show: no successor's server restarted, and 40,098 payments ran once each. The other five failures were not tried, since the journal does not say what they were. |
 
 ## Tests that were loosened, dropped or left out of CI
 
 | Entry | Tried | Result |
 | --- | --- | --- |
 | J89 | Not tried again | The keys that were left out are F959, which has a case. The two runs that timed out were not repeated. |
+| J90 | 2,000 more seeds of the simulation, and the migration's 20 tests on real stores | No fault shows, in 191,781 payments. The gaps stay: only tests on real servers run PostgreSQL's function, the migration and the guard's timeouts. One of those holds the likely cause of J31 ([F990](bugs/bug-F990-first-start-without-a-primary.md)). Why one safeguard was long missed is still not known. |
 | J91 | A relay gives a whole edge a phone's packets from a balancer's address, and drops the answers | The edge believes that address only once answers pass. This is now a test in `front_door`. The entry's other fixes and tests were not tried. |
+| J92 | Nothing on a phone or an Apple system, since we have neither | It is a gap, and no fault that can be shown. The manual's pages on the bindings begin with it. Two faults that those systems are thought to have are listed, with tests on Linux (F1074, J54). |
 | J93 | Not tried | The audit keeps its gaps. `upgrade-sqlite` fails by F543, which is listed. A test of take-overs now uses 0.4.0. |
 | J94 | Not tried | CI runs the open bugs' cases again, and some are steady. The phone builds and the installs are still only in `.ci/release`. |
 | J95 | The drill's excuse for a write on a dead connection is gone | One small drill of 13,703 requests broke no promise, and missed some aims. The larger ones were not tried, and still start only as many phones as fit. |
