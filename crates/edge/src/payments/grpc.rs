@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName};
 
 use super::coding;
@@ -18,13 +18,14 @@ const TRAILERS: u8 = 0x80;
 const COMPRESSED_TRAILERS: u8 = TRAILERS | COMPRESSED;
 /// Each compressed message takes a decoder of its own.
 const MAX_DECODED_MESSAGES: usize = 1024;
-/// The most of a response that is decoded to find its status.
-const MAX_DECODED_BYTES: usize = 64 * 1024;
-/// More than fit into a stored response.
+/// The most that a frame of trailers is decoded to.
+const MAX_TRAILER_BYTES: usize = 64 * 1024;
+/// Of a request.
 const MAX_FRAMES: usize = 16_384;
 
 pub(super) const OK: u8 = 0;
 pub(super) const DEADLINE_EXCEEDED: u8 = 4;
+pub(super) const INTERNAL: u8 = 13;
 pub(super) const UNAVAILABLE: u8 = 14;
 
 /// How a response says that its call ended.
@@ -36,7 +37,13 @@ pub(super) enum Status {
 }
 
 impl Status {
-    pub(super) fn parse(code: &[u8]) -> Self {
+    /// What the trailers or the head say, if the status is there.
+    pub(super) fn in_fields(head: &HeaderMap, trailers: Option<&HeaderMap>) -> Option<Self> {
+        let code = trailers.into_iter().chain([head]).find_map(|fields| fields.get(STATUS))?;
+        Some(Self::parse(code.as_bytes()))
+    }
+
+    fn parse(code: &[u8]) -> Self {
         String::from_utf8_lossy(code).parse().map_or(Self::Unread, Self::Code)
     }
 }
@@ -59,39 +66,38 @@ impl Framing {
         })
     }
 
-    /// The status in the last frame of a whole body, which came under `headers`.
-    pub(super) fn status_in(self, headers: &HeaderMap, body: &[u8]) -> Status {
-        let Some(trailers) = self.trailers_in(headers, body) else { return Status::Unread };
+    /// The status in the last frame of a whole body, which came under `headers` and decodes to at most `limit` bytes.
+    pub(super) fn status_in(self, headers: &HeaderMap, body: Bytes, limit: usize) -> Status {
+        let Some(trailers) = self.trailers_in(headers, body, limit) else { return Status::Unread };
         let trailers = String::from_utf8_lossy(&trailers);
         let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
         let status = fields.find(|(name, _)| STATUS == name.trim());
         status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
     }
 
-    fn trailers_in(self, headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
-        if self == Self::Native {
-            return None;
-        }
-        let mut body = coding::decode(
-            &coding::applied(headers),
-            Bytes::copy_from_slice(body),
-            MAX_DECODED_BYTES.max(body.len()),
-        )?;
+    fn trailers_in(self, headers: &HeaderMap, body: Bytes, limit: usize) -> Option<Vec<u8>> {
+        let mut body = coding::decode(&coding::applied(headers), body, limit)?;
         if self == Self::WebText {
             // Each piece that was flushed has padding of its own.
-            let groups: Result<Vec<_>, _> = body.chunks(4).map(|group| STANDARD.decode(group)).collect();
-            body = groups.ok()?.concat();
+            for group in std::mem::take(&mut body).chunks(4) {
+                STANDARD.decode_vec(group, &mut body).ok()?;
+            }
         }
-        match frames(&body)?.pop()? {
+        match last_frame(&body)? {
             (TRAILERS, trailers) => Some(trailers.to_vec()),
             (COMPRESSED_TRAILERS, trailers) => coding::decode(
                 &coding_of_frames(headers)?,
                 Bytes::copy_from_slice(trailers),
-                MAX_DECODED_BYTES,
+                MAX_TRAILER_BYTES,
             ),
             _ => None,
         }
     }
+}
+
+/// Whether its body or frames may be compressed.
+pub(super) fn is_coded(headers: &HeaderMap) -> bool {
+    headers.contains_key(CONTENT_ENCODING) || headers.contains_key(ENCODING)
 }
 
 fn coding_of_frames(headers: &HeaderMap) -> Option<[Vec<u8>; 1]> {
@@ -137,14 +143,28 @@ pub(super) fn take_status(head: &mut HeaderMap) -> Option<HeaderMap> {
 /// The flags and content of each, unless the body is cut or has too many.
 fn frames(mut body: &[u8]) -> Option<Vec<(u8, &[u8])>> {
     let mut frames = Vec::new();
-    while let [flags, rest @ ..] = body {
+    while !body.is_empty() {
         if frames.len() > MAX_FRAMES {
             return None;
         }
-        let (length, rest) = rest.split_first_chunk()?;
-        let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
-        frames.push((*flags, content));
-        body = rest;
+        frames.push(take_frame(&mut body)?);
     }
     Some(frames)
+}
+
+fn last_frame(mut body: &[u8]) -> Option<(u8, &[u8])> {
+    loop {
+        let frame = take_frame(&mut body)?;
+        if body.is_empty() {
+            return Some(frame);
+        }
+    }
+}
+
+fn take_frame<'a>(body: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (flags, rest) = body.split_first()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+    *body = rest;
+    Some((*flags, content))
 }

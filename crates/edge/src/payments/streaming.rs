@@ -17,9 +17,9 @@ use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::coding;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
+use super::{coding, grpc};
 use crate::backend::Ending;
 use crate::buffer::Buffer;
 use crate::config::RouteSettings;
@@ -38,8 +38,9 @@ const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
 /// How large a buffer is kept for a response that is too long to be stored.
 const PASSING_BYTES: usize = 16 * 1024;
-/// The most JSON that is kept, and decoded, to see whether a response that only a close ends is whole.
-const MAX_UNFRAMED_BYTES: usize = 4 << 20;
+/// The most that is kept, and decoded, of a response whose outcome is in its content: JSON that only a close ends, and
+/// gRPC-Web.
+const MAX_INSPECTED_BYTES: usize = 4 << 20;
 
 /// The way back to the client.
 pub(super) struct Reply {
@@ -70,6 +71,7 @@ pub(super) struct Ended {
     pub(super) response: Response<Buffer>,
     /// Otherwise the body was too long to keep, and only what the client still lacks is left.
     pub(super) is_all: bool,
+    pub(super) grpc: grpc::Status,
 }
 
 impl Reply {
@@ -93,7 +95,9 @@ impl Reply {
         let (mut data, mut trailers, mut total) = (Vec::new(), None, 0);
         let is_unframed = ending == Ending::ByClose;
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
-        let mut json = (is_unframed && is_json).then(Vec::new);
+        let framing = grpc::Framing::of(head.headers());
+        let is_grpc_web = matches!(framing, Some(grpc::Framing::Web | grpc::Framing::WebText));
+        let mut copy = (if is_unframed { is_json } else { is_grpc_web }).then(Vec::new);
         // The connection cuts a download that stalls, and alone can tell that from a slow link. It waits long for a stream.
         let patience = match semantics::is_stream(head.headers()) {
             true => *rules.body_timeout,
@@ -114,8 +118,8 @@ impl Reply {
                     Ok(piece) => {
                         total += piece.len();
                         data.extend_from_slice(&piece);
-                        json.take_if(|_| total > MAX_UNFRAMED_BYTES);
-                        json.iter_mut().for_each(|json| json.extend_from_slice(&piece));
+                        copy.take_if(|_| total > MAX_INSPECTED_BYTES);
+                        copy.iter_mut().for_each(|copy| copy.extend_from_slice(&piece));
                     }
                     Err(frame) => trailers = frame.into_trailers().ok(),
                 },
@@ -124,7 +128,7 @@ impl Reply {
                 }
                 Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
             }
-            let held = data.capacity() + json.as_ref().map_or(0, Vec::capacity);
+            let held = data.capacity() + copy.as_ref().map_or(0, Vec::capacity);
             self._held = self.share.count(held);
             if total > MAX_STORED_BYTES {
                 self.begin_stream(&head);
@@ -149,14 +153,22 @@ impl Reply {
         // A server's own refusal, such as Node's 400 or 431, is a head that announces no content.
         let is_bare_refusal =
             head.status().is_client_error() && total == 0 && !head.headers().contains_key(CONTENT_TYPE);
+        let mut status = grpc::Status::in_fields(head.headers(), trailers.as_ref());
         if is_unframed && !is_bare_refusal {
-            let (json, codings) = (json.ok_or(Refusal::UNFRAMED)?, coding::applied(head.headers()));
+            let (json, codings) = (copy.ok_or(Refusal::UNFRAMED)?, coding::applied(head.headers()));
             let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
             if !matches!(is_whole, Ok(true)) {
                 return Err(Refusal::UNFRAMED);
             }
+        } else if let (None, Some(framing), Some(copy)) = (&status, framing, copy) {
+            let is_quick = is_all && !grpc::is_coded(head.headers());
+            let fields = head.headers().clone();
+            let read = move || framing.status_in(&fields, copy.into(), MAX_INSPECTED_BYTES);
+            status = if is_quick { Some(read()) } else { lane.await.run(read).await.ok() };
         }
-        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all })
+        let grpc =
+            status.unwrap_or(if framing.is_some() { grpc::Status::Unread } else { grpc::Status::NotGrpc });
+        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all, grpc })
     }
 
     /// Whether nothing has left yet.
@@ -234,7 +246,7 @@ fn has_type(head: &Response<()>, names: &[&str]) -> bool {
 
 /// An object or an array shows its own end, which no part of one does.
 fn is_one_json_document(codings: &[Vec<u8>], data: Bytes) -> bool {
-    let text = coding::decode(codings, data, MAX_UNFRAMED_BYTES).unwrap_or_default();
+    let text = coding::decode(codings, data, MAX_INSPECTED_BYTES).unwrap_or_default();
     matches!(text.trim_ascii_start(), [b'{' | b'[', ..])
         && serde_json::from_slice::<IgnoredAny>(&text).is_ok()
 }

@@ -58,11 +58,11 @@ pub(super) async fn forward(
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
-/// section 15.6). Envoy and Varnish say 503, and need not name themselves. CDNs have statuses of their own from 520 up.
+/// section 15.6). Others say 503 or 500, and need not name themselves. CDNs have statuses of their own from 520 up.
 fn may_be_a_gateways(status: StatusCode, is_direct: bool) -> bool {
     match status.as_u16() {
         502 | 504 => true,
-        503 | 520.. => !is_direct,
+        500 | 503 | 520.. => !is_direct,
         _ => false,
     }
 }
@@ -75,9 +75,16 @@ fn shows_a_proxy<B>(head: &Response<B>) -> bool {
         || fields.get_all(SERVER).iter().any(|name| name.as_bytes().ends_with(b"envoy"))
 }
 
-/// The same for the statuses into which gRPC turns those.
+/// The same for the statuses into which gRPC turns those, or a reset stream. One that is missing may be any of them.
 fn may_be_a_grpc_gateways(ended: &Ended) -> bool {
-    matches!(grpc_status(ended), grpc::Status::Code(grpc::DEADLINE_EXCEEDED | grpc::UNAVAILABLE))
+    match ended.grpc {
+        grpc::Status::Code(code) => {
+            matches!(code, grpc::DEADLINE_EXCEEDED | grpc::INTERNAL | grpc::UNAVAILABLE)
+        }
+        // With any other HTTP status, that is the answer.
+        grpc::Status::Unread => ended.response.status().is_success(),
+        grpc::Status::NotGrpc => false,
+    }
 }
 
 /// Follows one redirect for a final slash, if the backend is stated to give that status only before it acts.
@@ -146,18 +153,5 @@ fn may_end_a_doubt<B>(head: &Response<B>) -> bool {
 
 /// The same for the rest of it. In gRPC every answer is a 200, and a missing status is no success.
 fn ends_a_doubt(ended: &Ended) -> bool {
-    matches!(grpc_status(ended), grpc::Status::NotGrpc | grpc::Status::Code(grpc::OK))
-}
-
-fn grpc_status(Ended { response, is_all }: &Ended) -> grpc::Status {
-    let Buffer { data, trailers, .. } = response.body();
-    let mut sections = trailers.iter().chain([response.headers()]);
-    match sections.find_map(|fields| fields.get(grpc::STATUS)) {
-        Some(code) => grpc::Status::parse(code.as_bytes()),
-        None => match grpc::Framing::of(response.headers()) {
-            Some(framing) if *is_all => framing.status_in(response.headers(), data),
-            Some(_) => grpc::Status::Unread,
-            None => grpc::Status::NotGrpc,
-        },
-    }
+    matches!(ended.grpc, grpc::Status::NotGrpc | grpc::Status::Code(grpc::OK))
 }

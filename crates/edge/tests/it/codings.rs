@@ -135,3 +135,52 @@ async fn a_compressed_grpc_web_status_counts_as_a_plain_one_does() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_grpc_call_is_settled_only_by_a_status_that_was_read_and_is_no_gateways() {
+    use base64::Engine;
+    use larkwire::payment::Verdict::{self, Completed, Unknown};
+
+    let frame = |flags: u8, data: &[u8]| [&[flags], &(data.len() as u32).to_be_bytes()[..], data].concat();
+    let end = |code: u8| frame(0x80, format!("grpc-status: {code}\r\n").as_bytes());
+    let long = |bytes: usize, code| [frame(0, &vec![b'r'; bytes]), end(code)].concat();
+    let many = |code| [frame(0, b"").repeat(20_000), end(code)].concat();
+    let text = |body: Vec<u8>| base64::engine::general_purpose::STANDARD.encode(body).into_bytes();
+    let packed = "grpc-web\r\ncontent-encoding: gzip";
+    // The last is the verdict on a retry, unless the backend is direct.
+    let cases = [
+        (200, "grpc", frame(0, b"r"), Unknown),
+        (200, "grpc-web", frame(0, b"r"), Unknown),
+        (200, "grpc-web", end(13), Unknown),
+        (200, "grpc-web", end(9), Replayed),
+        (401, "grpc", Vec::new(), Replayed),
+        (200, "grpc-web", long(70_000, 14), Unknown),
+        (200, "grpc-web", long(70_000, 0), Completed),
+        (200, "grpc-web", many(0), Completed),
+        (200, "grpc-web", long(5 << 20, 14), Unknown),
+        (200, "grpc-web-text", text(long(70_000, 14)), Unknown),
+        (200, "grpc-web-text", [text(frame(0, &[0; 70_001])), text(end(0))].concat(), Completed),
+        (200, packed, gzip(0, &long(70_000, 14)), Unknown),
+        (200, packed, gzip(0, &long(70_000, 0)), Replayed),
+        (200, packed, gzip(0, &long(5 << 20, 14)), Unknown),
+    ];
+    for is_direct in [false, true] {
+        let route = format!("running_wait = '1h'\nbackend_is_direct = {is_direct}");
+        let (site, mut backend) = Site::with_mock(&route).await;
+        for (index, (status, kind, body, verdict)) in cases.iter().enumerate() {
+            let key = format!("{}-{index}", crate::support::KEY);
+            let call = || with(payment(), &[("idempotency-key", &key)]);
+            let first = site.open(call());
+            let length = body.len();
+            let head = format!(
+                "HTTP/1.1 {status} \r\ncontent-type: application/{kind}\r\ncontent-length: {length}\r\n\r\n"
+            );
+            let serve = async { backend.next().await.respond([head.as_bytes(), body].concat()).await };
+            let read = async { first.await.unwrap().unwrap().into_body().bytes(usize::MAX).await };
+            let is_settled = is_direct || *verdict != Unknown;
+            assert_eq!(tokio::join!(serve, read).1.is_ok_and(|got| got == body), is_settled, "{index}");
+            let again = Verdict::from_headers(site.open(call()).await.unwrap().unwrap().headers()).unwrap();
+            assert!(if is_direct { again != Unknown } else { again == *verdict }, "{index}: {again:?}");
+        }
+    }
+}

@@ -735,9 +735,14 @@ async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1202")]
 async fn nor_is_such_a_proxys_500() {
-    assert_eq!(result_after_a_sidecars(500).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
+    assert_eq!(result_after_a_sidecars(500).await, Err(Outcome::OutcomeUnknown));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1202")]
+async fn nor_is_the_404_of_its_missing_error_page() {
+    assert_eq!(result_after_a_sidecars(404).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
 }
 
 #[tokio::test]
