@@ -6,6 +6,7 @@ A gRPC-Web response of 70,000 bytes, plain or gzipped, ends with that status. --
 It uses the rig of known-bugs/cases/twice.
 """
 
+import contextlib
 import gzip
 
 from common import *
@@ -31,7 +32,8 @@ def shows() -> bool:
         for _ in range(2):
             connection = http.client.HTTPSConnection("127.0.0.1", edge.port, context=edge.context, timeout=20)
             connection.request("POST", "/pay", frame(0, b"ride"), headers)
-            (response := connection.getresponse()).read()
+            with contextlib.suppress(http.client.IncompleteRead):
+                (response := connection.getresponse()).read()
         verdicts.append(response.getheader("larkwire-verdict"))
     print(verdicts)
     return verdicts != ["unknown"] * 2
