@@ -10,4 +10,4 @@ The outside test of take-overs found it. Connections were refused for 38 s, and 
 
 **Test.** The command's `take_over::open_work::an_old_edge_with_only_a_payment_left_replaces_an_heir_that_dies`.
 
-**Limit.** The ports go before the last steps: closing the ledger, and waiting up to `drain_timeout` for backends that answered before they had read a body.
+**Limit.** The ports go before the last steps: closing the ledger, and waiting up to `drain_timeout` for backends that answered before they had read a body. That is F1575, which `twice/heir_dies_during_its_elders_last_steps.py` shows.

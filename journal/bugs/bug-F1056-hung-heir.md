@@ -10,4 +10,4 @@ The outside test of take-overs found it. The backend answered after 2 s, and the
 
 **Test.** The command's `take_over::open_work::an_heir_that_hangs_is_killed`.
 
-**Limit.** It needs Linux 5.3, and an heir later than 0.4.0 in the elder's process namespace.
+**Limit.** It needs Linux 5.3, and an heir later than 0.4.0 in the elder's process namespace. An heir of 0.4.0 sends no pulse, so its silence shows nothing. That is F1576, which `twice/hung_heir_of_0_4_0_is_not_killed.py` shows.

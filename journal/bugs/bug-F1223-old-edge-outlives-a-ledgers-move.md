@@ -10,4 +10,4 @@ The outside test of [F1050](bug-F1050-take-over-drops-unstored-responses.md)'s f
 
 **Test.** The command's `take_over::ledgers::an_old_edge_whose_ledger_has_moved_exits_and_does_not_replace_its_heir`.
 
-**Limit.** An old edge that still has connections replaces a dead heir with the settings that it has, as in 0.4.0, and sets `larkwire_reload_failed`.
+**Limit.** An old edge that still has connections replaces a dead heir with the settings that it has, as in 0.4.0, and sets `larkwire_reload_failed`. That is F1577, which `twice/cut_off_elder_with_connections_replaces_its_heir.py` shows.

@@ -12,4 +12,4 @@ and the sender repeats the removal until the heir reads it itself.
 By reading, a middle edge could also confirm in the moment of its exit. The same rule closes that, but `a_middle_edge_that_exits_confirms_no_purge_for_a_paused_heir` passed in its one run before the fix.
 
 **Cost.** An edge that was left behind waits for a paused heir before it ends a payment's task, as any elder does. An heir of 0.4.0 still ignores such an elder, which does not wait for it.
-An elder of 0.4.0 still sends no such removal. With 0.4.0 on either side, the old edge exited and the old body stayed.
+An elder of 0.4.0 still sends no such removal. With 0.4.0 on either side, the old edge exited and the old body stayed: see [F1378](bug-F1378-hung-elder-beside-0-4-0.md).

@@ -8,4 +8,4 @@ The outside test of take-overs found it, after a reload and after a take-over. T
 
 **Cost.** If the new name cures it, it is back only after its next probe.
 
-**Test.** `standing::a_frozen_backend_stays_out_when_its_pool_gets_another_server_name`.
+**Test.** `standing::a_frozen_backend_stays_out_when_its_pool_gets_another_server_name`. `standing::a_backend_that_another_server_name_cures_comes_back` holds the return.

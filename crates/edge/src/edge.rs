@@ -226,7 +226,7 @@ impl Edge {
         let admin_failed = |error| StartError::Admin(settings.admin, error);
         let (admin, narrower_admin) = admin::listen(settings.admin, admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
-        let kin = Kin::new(ties, &cache);
+        let kin = Kin::new(ties, &cache).await;
         let server = listener.serve_each(make_proxy).map_err(StartError::Serve)?;
         let door = match claim {
             Some(claim) => Some(claim.press(&cache).await.map_err(refused)?),

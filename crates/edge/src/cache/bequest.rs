@@ -12,7 +12,7 @@ use super::Cache;
 use super::entry::Entry;
 use super::key::{Key, Scope};
 use super::record::{Record, Removal, Removed};
-use super::store::{Effect, Store};
+use super::store::{Effect, Store, Suspension};
 
 /// What has not been copied by then is left behind.
 const COPY_LIMIT: Duration = Duration::from_secs(10);
@@ -67,6 +67,12 @@ impl Cache {
     /// The heir has gone. If the lease had lapsed, the cache starts empty.
     pub(crate) fn end_lease(&self) {
         self.store.forget_heir();
+    }
+
+    /// Empties the cache, and stores nothing until the result is dropped.
+    pub(crate) async fn suspend(&self) -> Suspension {
+        let store = self.store.clone();
+        spawn_blocking(move || store.suspend()).await.expect("a purge does not panic")
     }
 
     /// Removes what another edge has. If it cannot tell what that was, it removes everything.

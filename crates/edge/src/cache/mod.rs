@@ -44,6 +44,7 @@ use self::narrow::{cut, narrow};
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
 use self::record::{Removal, Removed};
+pub(crate) use self::store::Suspension;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
 pub(crate) use self::write::Write;

@@ -80,6 +80,12 @@ pub(super) struct Writing {
     resource: Resource,
 }
 
+/// While this lasts, no fetch that begins may store.
+pub(crate) struct Suspension {
+    store: Arc<Store>,
+    covers: Purge,
+}
+
 /// One fetch's way to store what it brings, if it has the right. Dropping it wakes those who wait.
 pub(super) struct Ticket {
     store: Arc<Store>,
@@ -189,6 +195,14 @@ impl Store {
         self.remove_all(&(Arc::new(scope.matcher()) as Purge))
     }
 
+    /// Removes everything, and keeps the store empty.
+    pub(super) fn suspend(self: Arc<Self>) -> Suspension {
+        let covers: Purge = Arc::new(|_: &Name| true);
+        self.rights.lock().begin_purge(&covers);
+        self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
+        Suspension { store: self, covers }
+    }
+
     fn remove_all(&self, covers: &Purge) -> usize {
         self.rights.lock().begin_purge(covers);
         let in_scope = self.slots.iter().filter(|(key, _)| covers(&key.name()));
@@ -273,6 +287,12 @@ impl Found {
 impl Drop for Writing {
     fn drop(&mut self) {
         self.store.rights.lock().end_write(self.resource);
+    }
+}
+
+impl Drop for Suspension {
+    fn drop(&mut self) {
+        self.store.rights.lock().end_purge(&self.covers);
     }
 }
 

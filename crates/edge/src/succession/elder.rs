@@ -176,7 +176,8 @@ impl Elder {
         let (tie, their_tie) = Line::pair()?;
         let (bequest, their_bequest) = UnixStream::pair()?;
         let elders = self.kin.elders().zip(estate.feeds.split_off(1));
-        let (elder_ties, elder_feeds): (Vec<_>, Vec<_>) = elders.filter(|(tie, _)| !tie.has_ended()).unzip();
+        let (elder_ties, elder_feeds): (Vec<_>, Vec<_>) =
+            elders.filter(|(tie, _)| !tie.line.has_ended()).unzip();
         estate.feeds.extend(elder_feeds);
         let offer = Offer {
             version: VERSION,
@@ -191,6 +192,9 @@ impl Elder {
             is_unnamed: payments.ledger.is_unnamed(),
             shards_up: payments.ledger.shards_available(),
             is_paying: payments.terms.is_paying(),
+            always_reports: std::iter::once(true)
+                .chain(elder_ties.iter().map(|tie| tie.always_reports))
+                .collect(),
             failing_backends: backends.failing(),
             staffed_pools: backends
                 .rosters()
@@ -205,7 +209,7 @@ impl Elder {
         sockets.extend(estate.udp.iter().map(AsFd::as_fd));
         sockets.extend(estate.tcp.iter().map(AsFd::as_fd));
         sockets.extend(estate.feeds.iter().flatten().map(AsFd::as_fd));
-        sockets.extend(elder_ties.iter().map(AsFd::as_fd));
+        sockets.extend(elder_ties.iter().map(|tie| tie.line.as_fd()));
         for socket in sockets {
             line.send_socket(socket).await?;
         }
@@ -213,7 +217,7 @@ impl Elder {
         drop((estate, their_tie, their_bequest));
 
         // What is removed after it was copied must reach the heir, so removals are kept from before the copy begins.
-        let heir = self.kin.adopt(tie);
+        let heir = self.kin.adopt(tie, self.admin.local_addr()?);
         cache.bequeath(bequest);
         loop {
             if let Ok(note) = timeout(NEWS_GAP, line.receive()).await {

@@ -10,6 +10,7 @@ use larkwire::server::Estate;
 use larkwire_ledger::Ledger;
 use tokio::time::{Instant, timeout};
 
+use super::kin::Tie;
 use super::line::{Door, Line, unexpected};
 use super::message::{Hello, Note, Offer, VERSION};
 use crate::backend::Backends;
@@ -29,7 +30,7 @@ pub(crate) struct Inheritance {
     /// Brings the elder's cache.
     pub(crate) bequest: UnixStream,
     /// To all elders, the youngest first.
-    pub(crate) ties: Vec<Line>,
+    pub(crate) ties: Vec<Tie>,
     pub(crate) claim: Claim,
 }
 
@@ -69,6 +70,8 @@ impl Inheritance {
         for tie in line.receive_sockets::<OwnedFd>(offer.elder_ties).await? {
             ties.push(Line::from_fd(tie)?);
         }
+        let reports = offer.always_reports.iter().copied().chain(std::iter::repeat(false));
+        let ties = ties.into_iter().zip(reports).map(|(line, reports)| Tie::new(line, reports)).collect();
         Ok(Self { estate, admin, bequest, ties, claim: Claim { line, offer, door } })
     }
 }

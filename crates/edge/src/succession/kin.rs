@@ -5,8 +5,10 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -15,13 +17,15 @@ use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
 use rustix::event::PollFlags;
 use rustix::process::{Signal, pidfd_send_signal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::line::{Line, is_ready};
 use super::message::{Note, Removal, Shards};
-use crate::cache::Cache;
+use crate::cache::{Cache, Suspension};
 
 const PULSE_GAP: Duration = Duration::from_millis(500);
 /// An elder that hangs keeps all packets from its heir. Gaps are counted, so that a pause of both is not held against it.
@@ -34,6 +38,8 @@ const HEIRS_SILENT_GAPS: u32 = 30;
 const STALE_GAPS: u32 = 4;
 /// The edge that read a removal may have exited since, and left the tie to its heir.
 const REPEAT_GAP: Duration = Duration::from_secs(1);
+/// How long a write waits for an heir that has to be purged by its admin address.
+const PURGE_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Kin {
     cache: Cache,
@@ -43,12 +49,18 @@ pub(crate) struct Kin {
     unconfirmed: Mutex<HashMap<u64, oneshot::Sender<()>>>,
 }
 
-struct Tie {
-    line: Line,
+pub(crate) struct Tie {
+    pub(super) line: Line,
+    /// Whether the other end is known to send its removals even after it has been left behind. One of 0.4.0 does not.
+    pub(super) always_reports: bool,
+    /// Keeps the cache empty while that edge may end writes of which this one does not hear.
+    unheard: Mutex<Option<Suspension>>,
     /// No edge at the other end serves from its cache any more.
     ended: CancellationToken,
     /// This edge will hear no more confirmations from an heir, which may live on.
     lost: CancellationToken,
+    /// Where to purge an heir that reads the tie no more.
+    purge_at: OnceLock<SocketAddr>,
     /// An heir's last word on which shards the youngest edge can use. One of 0.4.0 gives none.
     shards_up: Mutex<Vec<bool>>,
 }
@@ -64,6 +76,8 @@ enum Standing {
 pub(crate) struct Heir {
     kin: Arc<Kin>,
     tie: Arc<Tie>,
+    /// The admin address that it was given.
+    admin: SocketAddr,
     _loses: DropGuard,
 }
 
@@ -87,14 +101,18 @@ enum Toward {
 }
 
 impl Kin {
-    pub(crate) fn new(elders: Vec<Line>, cache: &Cache) -> Arc<Self> {
+    pub(crate) async fn new(elders: Vec<Tie>, cache: &Cache) -> Arc<Self> {
         for elder in &elders {
             // This edge may hang before its turn to read the tie.
-            elder.introduce(&Note::Socket(()));
+            elder.line.introduce(&Note::Socket(()));
+        }
+        // An edge in between may leave these behind, or may have done so.
+        for elder in elders.iter().skip(1) {
+            elder.cache_nothing_unheard(cache).await;
         }
         let kin = Arc::new(Self {
             cache: cache.clone(),
-            elders: elders.into_iter().map(Tie::new).collect(),
+            elders: elders.into_iter().map(Arc::new).collect(),
             heir: Mutex::new(Standing::NoHeir),
             unconfirmed: Mutex::default(),
         });
@@ -107,7 +125,13 @@ impl Kin {
                 return None;
             }
             Some(runtime.spawn(async move {
-                tokio::join!(kin.spread(heir.as_slice(), &removal), kin.spread(&kin.elders, &removal));
+                let (to_heir, _) = tokio::join!(kin.spread(heir.as_slice(), &removal), kin.spread(&kin.elders, &removal));
+                if to_heir == Spread::Unknown
+                    && let Some(&admin) = heir.as_ref().and_then(|tie| tie.purge_at.get())
+                    && !matches!(timeout(PURGE_LIMIT, purge_all(admin)).await, Ok(Ok(true)))
+                {
+                    tracing::warn!(%admin, "the new edge may have cached what a write has now replaced: purge it");
+                }
             }))
         });
         kin
@@ -115,7 +139,7 @@ impl Kin {
 
     /// Keeps the elders from taking this edge's exit for its death.
     pub(crate) fn announce_stop(&self) {
-        self.elders().for_each(|line| line.send_at_once(&Note::Stopping(())));
+        self.elders().for_each(|tie| tie.line.send_at_once(&Note::Stopping(())));
     }
 
     pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server, ledger: &Ledger) {
@@ -142,6 +166,9 @@ impl Kin {
                 match timeout(PULSE_GAP, tie.line.receive()).await {
                     Err(_) if silent_gaps < SILENT_GAPS => silent_gaps += 1,
                     Err(_) => {
+                        if elder == 0 {
+                            tie.cache_nothing_unheard(&self.cache).await;
+                        }
                         tracing::warn!("the earlier edge hangs, so this one goes on without it");
                         tie.line.introduce(&Note::Deposed(()));
                         server.disown(elder);
@@ -161,10 +188,13 @@ impl Kin {
     /// An elder that was left behind may wake, and end the writes that it had begun.
     pub(crate) async fn attend_to_deposed(self: Arc<Self>) {
         let attend = async |tie: &Arc<Tie>| {
-            tie.ended.cancelled().await;
-            while let Ok(note) = tie.line.receive().await {
-                self.on_note(note, tie, Toward::Heirs);
-            }
+            let listen = async {
+                tie.ended.cancelled().await;
+                while let Ok(note) = tie.line.receive().await {
+                    self.on_note(note, tie, Toward::Heirs);
+                }
+            };
+            tokio::join!(listen, tie.cache_again_after_its_exit());
         };
         let ties: Vec<_> = self.elders.iter().map(&attend).collect();
         join_all(ties).await;
@@ -178,14 +208,14 @@ impl Kin {
         Note::Shards(Shards { up, ..Shards::default() })
     }
 
-    pub(super) fn elders(&self) -> impl Iterator<Item = &Line> {
-        self.elders.iter().map(|tie| &tie.line)
+    pub(super) fn elders(&self) -> impl Iterator<Item = &Tie> {
+        self.elders.iter().map(|tie| &**tie)
     }
 
-    pub(super) fn adopt(self: &Arc<Self>, line: Line) -> Heir {
+    pub(super) fn adopt(self: &Arc<Self>, line: Line, admin: SocketAddr) -> Heir {
         *self.heir.lock() = Standing::Starting(Vec::new());
-        let tie = Tie::new(line);
-        Heir { kin: self.clone(), _loses: tie.lost.clone().drop_guard(), tie }
+        let tie = Arc::new(Tie::new(line, false));
+        Heir { kin: self.clone(), admin, _loses: tie.lost.clone().drop_guard(), tie }
     }
 
     fn on_note(self: &Arc<Self>, note: Note, from: &Arc<Tie>, onward: Toward) {
@@ -248,13 +278,45 @@ impl Kin {
 }
 
 impl Tie {
-    fn new(line: Line) -> Arc<Self> {
-        Arc::new(Self {
+    pub(super) fn new(line: Line, always_reports: bool) -> Self {
+        Self {
             line,
+            always_reports,
+            unheard: Mutex::default(),
             ended: CancellationToken::new(),
             lost: CancellationToken::new(),
+            purge_at: OnceLock::new(),
             shards_up: Mutex::default(),
-        })
+        }
+    }
+
+    async fn cache_nothing_unheard(&self, cache: &Cache) {
+        if !self.always_reports {
+            tracing::warn!(
+                "nothing is cached until an earlier edge, which may not report its writes, has exited"
+            );
+            let suspension = cache.suspend().await;
+            *self.unheard.lock() = Some(suspension);
+        }
+    }
+
+    async fn cache_again_after_its_exit(&self) {
+        if self.always_reports {
+            return;
+        }
+        // An edge of 0.4.0 that was left behind may close the tie while it still has work.
+        let process = self.line.maker();
+        if self.unheard.lock().is_none() {
+            self.ended.cancelled().await;
+        }
+        while !self.line.is_closed() || process.as_ref().is_some_and(lives) {
+            sleep(PULSE_GAP).await;
+        }
+        let suspension = self.unheard.lock().take();
+        if let Some(suspension) = suspension {
+            drop(suspension);
+            tracing::info!("the edge that kept this one from caching has exited");
+        }
     }
 }
 
@@ -319,6 +381,7 @@ impl Heir {
                     Note::Deposed(()) => {
                         // An heir of 0.4.0, which sends no handle, reads the tie no further.
                         if !has_handle && !processes.iter().any(lives) {
+                            self.tie.purge_at.get_or_init(|| self.admin);
                             self.tie.lost.cancel();
                         }
                         return Parting::Deposed;
@@ -356,6 +419,17 @@ impl Drop for Heir {
             *standing = Standing::NoHeir;
         }
     }
+}
+
+/// Says whether the edge at this `admin` address has emptied its cache.
+async fn purge_all(admin: SocketAddr) -> io::Result<bool> {
+    let mut stream = TcpStream::connect(admin).await?;
+    stream
+        .write_all(b"POST /purge?prefix=/ HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n")
+        .await?;
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).await?;
+    Ok(&status == b"HTTP/1.1 200")
 }
 
 /// A pidfd becomes readable when its process exits.

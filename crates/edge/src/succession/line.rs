@@ -10,7 +10,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
-use rustix::process::{PidfdFlags, getpid, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
@@ -133,6 +133,19 @@ impl Line {
     /// Whether all that held the other end have closed it, and all that they sent has been read.
     pub(crate) fn has_ended(&self) -> bool {
         matches!(socket2::SockRef::from(&self.0).peek(&mut [MaybeUninit::uninit()]), Ok(0))
+    }
+
+    /// The same, whatever is left to read.
+    pub(crate) fn is_closed(&self) -> bool {
+        matches!(is_ready(self, PollFlags::HUP), Ok(true))
+    }
+
+    /// A handle on the process that made this [pair](Self::pair) and keeps its other end, if this one can see it.
+    pub(crate) fn maker(&self) -> Option<OwnedFd> {
+        let id = Pid::from_raw(self.0.peer_cred().ok()?.pid()?)?;
+        let process = pidfd_open(id, PidfdFlags::empty()).ok()?;
+        // Its ID may have been reused.
+        if self.is_closed() { None } else { Some(process) }
     }
 
     pub(crate) async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {

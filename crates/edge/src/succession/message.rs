@@ -122,6 +122,10 @@ pub(crate) struct Offer {
     /// The backends that fail their probe, by pool and URL.
     #[prost(btree_map = "string, message", tag = "41")]
     pub(crate) failing_backends: BTreeMap<String, FailedProbe>,
+    /// For its own tie and then each elder's, whether that edge is known to send its removals even after it has been
+    /// left behind. One of 0.4.0 does not.
+    #[prost(bool, repeated, tag = "50")]
+    pub(crate) always_reports: Vec<bool>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -205,7 +205,33 @@ async fn a_frozen_backend_stays_out_when_its_pool_gets_another_server_name() {
 }
 
 #[tokio::test]
-async fn an_heir_does_not_hold_one_pools_failure_against_another_at_the_same_url() {
+async fn a_backend_that_another_server_name_cures_comes_back() {
+    let mut ingress = Mock::start();
+    let mut exchanges = ingress.take_exchanges();
+    tokio::spawn(async move {
+        let mut hung = Vec::new();
+        while let Some(exchange) = exchanges.recv().await {
+            match String::from_utf8_lossy(&exchange.head).contains("hung.test") {
+                true => hung.push(exchange),
+                false => drop(exchange.ok("paid").await),
+            }
+        }
+    });
+    let rules = "pool.server_name = 'hung.test'\npool.health_path = '/alive'";
+    let settings = one_route(&[&ingress.url], rules);
+    let site = Site::start(&settings).await;
+    for number in 0.. {
+        let key = format!("the-key-of-payment-{number}");
+        if site.ask(with(payment(), &[("idempotency-key", &key)])).await.status == 503 {
+            break;
+        }
+    }
+    site.edge.reload(&config(site.folder.path(), &settings.replace("hung", "well"))).unwrap();
+    eventually("its return", async || site.ask(payment()).await.body == "paid").await;
+}
+
+/// The status of a write to a pool that shares its URL with a hung one, and gets this `name` in a take-over.
+async fn write_beside_a_hung_pool(name: &str) -> u16 {
     // It answers only `/well`, and so no probe.
     let ingress = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", ingress.local_addr().unwrap());
@@ -231,10 +257,22 @@ async fn an_heir_does_not_hold_one_pools_failure_against_another_at_the_same_url
     let send =
         async |request| connect(address, folder.path()).await.unwrap().send(request).await.unwrap().status();
     while send(request("POST", "/hung", &[], "here")).await != 503 {}
+    let settings = settings.replace("well", name);
     let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
     let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
     elder.next_call().await;
-    assert_eq!(send(request("POST", "/well", &[], "here")).await, 200);
+    send(request("POST", "/well", &[], "here")).await.as_u16()
+}
+
+#[tokio::test]
+async fn an_heir_does_not_hold_one_pools_failure_against_another_at_the_same_url() {
+    assert_eq!(write_beside_a_hung_pool("well").await, 200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1470")]
+async fn nor_against_one_that_is_renamed() {
+    assert_eq!(write_beside_a_hung_pool("sound").await, 200, "known bug F1470");
 }
 
 #[tokio::test]

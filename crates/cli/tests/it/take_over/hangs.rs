@@ -38,7 +38,7 @@ impl Admin {
     }
 }
 
-async fn read(site: &Site, path: &str) -> String {
+pub(super) async fn read(site: &Site, path: &str) -> String {
     fetch(&site.connect().await, request(Method::GET, path)).await
 }
 
