@@ -14,15 +14,17 @@ def shows() -> bool:
     backend, go = Backend(), threading.Event()
     edge = Edge(backend, [FOLDER / "ledger.db"], routes=PLAIN + "cache = true\nhead_timeout = '5m'\n").pays()
     backend.after = lambda request: request.body == "ride" and go.wait()
-    call = in_background(lambda: edge.pay(key(), "ride"))
-    wait_until(lambda: backend.charges["ride"], "a charge")
+    # It has no key, since the heir may be paused while it has the ledger's file locked.
+    write = ["curl", "-fsS", "-m", "50", "--cacert", "ca.pem", "-d", "ride", f"https://127.0.0.1:{edge.port}/ride"]
+    call = in_background(lambda: run(*write, check=False))
+    wait_until(lambda: backend.charges["ride"], "the write")
     edge.binary = NEW if CONTROL else os.environ["LARKWIRE_0_4_0"]
     heir = edge.launch("--take-over")
     wait_until(lambda: "another edge has taken over" in edge.log.read_text(), "a take-over")
     heir.send_signal(signal.SIGSTOP)
     go.set()
-    print("the client got", answer := call.result(), "and the heir's exit code is", heir.poll())
-    return answer.status != 201
+    print("the client got", (answer := call.result()).text, "and the heir's exit code is", heir.poll())
+    return answer.returncode != 0
 
 
 main(shows)
