@@ -9,3 +9,5 @@ The outside test of the ledger found it. Back under its first login, the handle 
 **Test.** `freeing::a_key_is_not_freed_if_the_ledger_lacks_its_run_for_another_user`.
 
 **Cost.** One read for each such record.
+
+**Left.** Any row of that user passes for the lost run, also one of a later payment. After a restore `reconcile` frees such a doubt only with `--has-every-attempt`. That is F1561.

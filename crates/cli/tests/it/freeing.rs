@@ -409,3 +409,21 @@ async fn a_key_is_not_freed_if_the_ledger_lacks_its_run_for_another_user() {
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1561")]
+async fn a_key_is_not_freed_if_the_ledger_holds_only_a_later_run_for_another_user() {
+    let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("guest", "17"));
+    desk.doubt(&doubt).await;
+    // A restore has lost the member's first run, which was of the guest's handle.
+    desk.run("identity --change").await.unwrap();
+    desk.run("identity --accept-loss").await.unwrap();
+    desk.ledger.flush().await.unwrap();
+    desk.pay(&of_user("member", "17")).await;
+    desk.list("").await;
+    let export = "key,user,ran,failed_at\n17,guest,f,$NOW\n17,member,t,\n17,member,t,\n";
+    let flags = format!("{LISTED} --count 3 --host {USERS_HOST}");
+    desk.refuses(export, &flags, "cannot tell").await;
+    let outcome = desk.reconcile(export, &format!("{flags} --has-every-attempt")).await;
+    assert!(outcome.is_err(), "known bug F1561");
+}

@@ -13,7 +13,7 @@ use crate::clock::View;
 use crate::driver::IfLate;
 use crate::format1::{self, Asker, Places};
 use crate::key::KeyId;
-use crate::record::Freeing;
+use crate::record::{Freeing, FreeingOf};
 use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
 use crate::shards::readings::Judged;
@@ -291,7 +291,12 @@ impl<'a> Lookup<'a> {
             // A later stamp shows a loss that may have come after the note. Shards' clocks differ, so a reading knows best.
             let is_earlier = match self.attempt.reading.iter().any(|&number| number != 0) {
                 true => !self.is_refuted,
-                false => self.attempt.stamp.is_some_and(|own| own.time <= time),
+                // Within the note's second, only the handle that made the freed row is known to have come first.
+                false => {
+                    let FreeingOf { lock, .. } = record::read(&note.record)?;
+                    let is_own = lock.is_some_and(|(id, lock)| lock.is_of_handle(id, &self.attempt.caller));
+                    self.attempt.stamp.is_some_and(|own| own.time < time || own.time == time && is_own)
+                }
             };
             if is_void && is_earlier {
                 let Stamp { ledger, .. } = self.vouch_for(Stamp { ledger, time }).await?;

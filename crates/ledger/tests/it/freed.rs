@@ -1,7 +1,7 @@
 //! A freed doubt runs once, whatever became of the ledger before it was freed.
 
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Decision, Ledger, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Ledger, Reclaim, Stamp, Status};
 
 use crate::logins::at_0_4_0;
 use crate::support::*;
@@ -191,4 +191,43 @@ async fn freeing_excuses_no_stamp_from_after_the_backup() {
         store.restore();
         assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
     }
+}
+
+#[tokio::test]
+async fn in_its_own_second_a_freeing_excuses_only_the_handle_that_made_the_row() {
+    let store = Store::sqlite();
+    let (edge, handle) = with_a_doubt(&store).await;
+    edge.close().await.unwrap();
+    free(&store).await;
+    let time = Operator::open(&store.location()).await.unwrap().stamp().await.unwrap().time;
+    store.back_up();
+    let edge = open(&store.location()).await;
+    let stamp = edge.stamp().map(|stamp| Stamp { time, ..stamp });
+    let later = Attempt { stamp, caller: caller("a token", "a later secret"), ..attempt("doubt") };
+    pay(&edge, &later).await;
+    edge.close().await.unwrap();
+    store.restore();
+    let edge = open(&store.location()).await;
+    assert_eq!(refusal(&edge, &later).await, Status::WrongLedger);
+    assert_eq!(edge.status(&Attempt { stamp, reading: Vec::new(), ..handle }).await, Ok(Status::Absent));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1562")]
+async fn a_freed_handle_with_no_reading_runs_though_a_shards_clock_is_ahead() {
+    let stores = [(); 2].map(|()| Store::simulated());
+    let location = listed(&stores);
+    init(&stores[0].location()).await;
+    join_shards(&location).await;
+    stores[0].age(600_000).await;
+    let edge = open(&location).await;
+    let handle = stamped("doubt", &edge);
+    leave_in_doubt(&edge, &handle).await;
+    edge.close().await.unwrap();
+    let mut operator = Operator::after_restore(&location, &[0]).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+    let status = open(&location).await.status(&handle).await.unwrap();
+    assert!(matches!(status, Status::Absent | Status::WrongLedger), "{status:?}");
+    assert_eq!(status, Status::Absent, "known bug F1562");
 }
