@@ -26,7 +26,7 @@ The first three were ruled out by reasoning, and not built.
 
 SQLite's code was not shared. Its stamps name runs and PostgreSQL's do not, so the sign joins the judging of readings. SQLite's rule also hides stored errors and earlier freeings, which would have brought F1195, F1265 and F1347 to every move on PostgreSQL.
 
-**What is left.** A key still runs at each dump if its text was freed within the retention, by any user. So does a handle with no reading, one at an edge of 0.4.0, and one whose retry has a later reading from an edge that outlasted the move. `CREATE DATABASE ... TEMPLATE` copies blocks, and leaves no sign. If only logins that may not write the new tables open a copy, it is noticed when the owner first connects, and the handles up to then end.
+**What is left.** A key still runs at each dump if its text was freed within the retention, by any user. So does a handle with no reading, one at an edge of 0.4.0, and one whose retry has a later reading from an edge that outlasted the move. `CREATE DATABASE ... TEMPLATE` copies blocks, and leaves no sign. F1466, F1485 and F1486 each leave a little more.
 
 **Tests.** `dumps::a_restored_dump_refuses_earlier_handles_that_it_lacks`. `dumps::upkeep_upgrades_and_failovers_end_no_handle` runs `pg_upgrade`, but between servers of one version.
 

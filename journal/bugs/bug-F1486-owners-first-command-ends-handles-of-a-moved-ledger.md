@@ -1,7 +1,13 @@
-# F1486 (open)
+# F1486: The owner's first command ended handles that were made after a restore
 
-Handles that were made after a PostgreSQL restore, and before its owner next connected, get 412. The outside test of F1166's fix found it.
+The outside test of F1166's fix found it, and that fix caused it.
 
-**Cause.** The copy's runs are noted at the owner's first new connection, however late that is. That fix causes it, and stays, since F1166 charged twice. No fix has been tried.
+**Cause.** Edges with a login of their own had no right to the two new tables. So the copy was noted only when its owner connected, and all that edges had given out until then counted as the original's.
 
-**Test.** known-bugs/cases/twice/owners_first_command_ends_handles_of_a_moved_ledger.py.
+**Fix.** The tables are made with grants for each role that may update `larkwire.runs`. A dump keeps those.
+
+**What is left.** A login that is granted the other tables later, one by one, needs these two as well.
+
+**Test.** `dumps::the_owners_first_command_ends_no_handle_that_another_login_gave_out_after_a_move`.
+
+**Cost.** None.

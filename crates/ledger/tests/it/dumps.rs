@@ -265,3 +265,30 @@ async fn a_logical_replica_is_refused_until_it_stops_following() {
     assert_eq!(refusal(&there, &attempt("before")).await, paid());
     pay(&there, &handle("after", &there)).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn the_owners_first_command_ends_no_handle_that_another_login_gave_out_after_a_move() {
+    let store = Store::postgres();
+    let as_edge = store.location().replace("postgres@", "edge@");
+    init(&store.location()).await;
+    let grants = r#"DROP TABLE homes, copied_runs; CREATE ROLE "Pay ers"; CREATE ROLE edge LOGIN IN ROLE "Pay ers";
+        GRANT USAGE ON SCHEMA larkwire TO edge; GRANT ALL ON ALL TABLES IN SCHEMA larkwire TO "Pay ers""#;
+    store.execute(grants).await.unwrap();
+    Operator::open(&store.location()).await.unwrap();
+    let give = async |name| {
+        let edge = open(&as_edge).await;
+        let handle = handle(name, &edge);
+        edge.close().await.unwrap();
+        handle
+    };
+    let earlier = give("earlier").await;
+    store.back_up();
+    store.restore();
+    let later = give("later").await;
+    Operator::open(&store.location()).await.unwrap();
+
+    let edge = open(&as_edge).await;
+    assert_eq!(refusal(&edge, &earlier).await, Status::WrongLedger);
+    pay(&edge, &later).await;
+}

@@ -47,6 +47,7 @@ fn settling() -> String {
             was_copied boolean;
             new_mark uuid := gen_random_uuid();
             writer xid;
+            payer text;
         BEGIN
             IF (SELECT format FROM larkwire.ledger) IS DISTINCT FROM {FORMAT} THEN
                 RETURN;
@@ -72,6 +73,13 @@ fn settling() -> String {
                     CREATE TABLE larkwire.copied_runs (id bigint PRIMARY KEY, sequence bigint NOT NULL);
                     -- Whoever could dump the ledger still can.
                     GRANT SELECT ON larkwire.homes, larkwire.copied_runs TO PUBLIC;
+                    -- Whoever can pay at a copy must note it first, or its handles would count as the original's.
+                    FOR payer IN SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+                        FROM pg_class, aclexplode(relacl)
+                        WHERE oid = 'larkwire.runs'::regclass AND privilege_type = 'UPDATE'
+                    LOOP
+                        EXECUTE 'GRANT INSERT, UPDATE, DELETE ON larkwire.homes, larkwire.copied_runs TO ' || payer;
+                    END LOOP;
                 END IF;
             END IF;
             IF was_copied IS NULL THEN
