@@ -1,7 +1,11 @@
-# F1488 (open)
+# F1488: A gatherer that outlasted a restore was no longer used
 
-A gatherer that outlasts a restore is no longer used, and logs nothing. The outside test of F1166's fix found it.
+The outside test of F1166's fix found it. Edges went straight to the primary, and nothing was logged. 0.4.0 does so too.
 
-**Cause.** Edges go straight to the primary afterwards. 0.4.0 does so too. No fix has been tried.
+**Cause.** A gatherer listed itself only when it connected. A restore empties the list, and leaves connections open.
 
-**Test.** known-bugs/cases/twice/gatherer_is_unused_after_a_restore.py.
+**Fix.** The connection that wrote the row looks for it at each keep-alive. If it is gone, the gatherer logs that and connects again.
+
+**Test.** `gatherer::a_gatherer_that_outlasts_a_restore_is_used_again`.
+
+**Cost.** One small query every 2 s for each gatherer.

@@ -254,3 +254,17 @@ async fn a_gatherer_refuses_a_file_and_an_address_that_names_no_machine() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_gatherer_that_outlasts_a_restore_is_used_again() {
+    let store = Store::postgres();
+    let Store::Postgres(server) = &store else { unreachable!() };
+    init(&server.url()).await;
+    let _gatherer = Gathering::start(&server.url()).await;
+    open(&gathered(&server.url())).await.close().await.unwrap();
+    let without_its_row = "--exclude-table-data=larkwire.gatherers";
+    server.call("pg_dump", &["--schema=larkwire", without_its_row, "--file=backup", &server.url()]);
+    store.restore();
+    pay(&open(&gathered(&server.url())).await, &attempt("after")).await;
+}

@@ -3,6 +3,7 @@
 use tokio::sync::oneshot;
 use tokio_postgres::Statement;
 
+use super::directory;
 use crate::Error;
 use crate::store::postgres::columns;
 use crate::store::postgres::connection::Connection;
@@ -17,11 +18,13 @@ pub(super) struct Job {
 pub(super) struct Committer {
     connection: Connection,
     apply: Statement,
+    /// Its connection has announced the gatherer.
+    is_listed: bool,
 }
 
 impl Committer {
-    pub(super) async fn new(connection: Connection) -> Result<Self, Error> {
-        Ok(Self { apply: connection.prepare_apply().await?, connection })
+    pub(super) async fn new(connection: Connection, is_listed: bool) -> Result<Self, Error> {
+        Ok(Self { apply: connection.prepare_apply().await?, connection, is_listed })
     }
 
     /// Commits `jobs`, if there are any, and gives the committer back unless its connection is lost.
@@ -50,6 +53,9 @@ impl Committer {
             }
         }
         self.connection.check().await?;
+        if self.is_listed {
+            directory::check_listed(&self.connection).await?;
+        }
         Ok(self)
     }
 

@@ -92,6 +92,16 @@ pub(super) async fn announce(
     primary.copy_row(ANNOUNCE, &types, &[&address.to_string(), certificate, key, &pid, &started]).await
 }
 
+/// Fails if the row that `primary` has [announced](announce) is gone, as after a restore.
+pub(super) async fn check_listed(primary: &Connection) -> Result<(), Error> {
+    if primary.query("SELECT FROM larkwire.gatherers WHERE pid = pg_backend_pid()").await?.is_empty() {
+        return Err(Error::Unavailable(
+            "the ledger no longer lists this gatherer, as after a restore".into(),
+        ));
+    }
+    Ok(())
+}
+
 /// Connects to whichever of the primary's gatherers answers first, if it has any.
 async fn join(primary: &Connection) -> Result<Option<Link>, Error> {
     if primary.query(TABLE_EXISTS).await?.is_empty() {

@@ -110,15 +110,15 @@ impl Gatherer {
             return Err(objection);
         }
         let server = first.server;
-        let mut connections = try_join_all((1..COMMITTERS).map(|_| self.servers.connect(server))).await?;
+        let connections = try_join_all((1..COMMITTERS).map(|_| self.servers.connect(server))).await?;
         if connections.iter().any(|other| other.replicated != first.replicated || other.objection.is_some()) {
             return Err(Error::Unavailable("its replication has changed".into()));
         }
         let credential = Credential::generate()?;
         let acceptor = credential.acceptor()?;
         directory::announce(&first, self.address, &credential).await?;
-        connections.push(first);
-        let committers = try_join_all(connections.into_iter().map(Committer::new)).await?;
+        let unlisted = connections.into_iter().map(|connection| Committer::new(connection, false));
+        let committers = try_join_all(unlisted.chain([Committer::new(first, true)])).await?;
         self.last_error = None;
         tracing::info!("gathering");
 
