@@ -292,3 +292,45 @@ async fn the_owners_first_command_ends_no_handle_that_another_login_gave_out_aft
     assert_eq!(refusal(&edge, &earlier).await, Status::WrongLedger);
     pay(&edge, &later).await;
 }
+
+/// Runs a key at the original, and asks the copy about it.
+async fn assert_runs_once(attempt: &Attempt, original: &Ledger, copy: &Postgres) {
+    pay(original, attempt).await;
+    let status = open(&copy.url()).await.status(attempt).await.unwrap();
+    assert_ne!(status, Status::Absent, "known bug F1166");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[should_panic(expected = "known bug F1166")]
+async fn a_handle_runs_once_at_a_ledger_and_its_base_backup() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    let waiting = handle("waiting", &edge);
+    edge.close().await.unwrap();
+    let copy = original.start_standby();
+    copy.call("pg_ctl", &["promote", "-D", "data"]);
+    assert_runs_once(&waiting, &open(&original.url()).await, &copy).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[should_panic(expected = "known bug F1166")]
+async fn a_handle_with_no_reading_runs_once_at_a_ledger_and_its_dump() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    let waiting = stamped("waiting", &edge);
+    assert_runs_once(&waiting, &edge, &copy_of(&original)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[should_panic(expected = "known bug F1166")]
+async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    let freed = handle("freed", &edge);
+    leave_in_doubt(&edge, &freed).await;
+    free(&original).await;
+    assert_runs_once(&freed, &edge, &copy_of(&original)).await;
+}
