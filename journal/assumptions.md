@@ -16,6 +16,8 @@ They stand once as [the assumptions](../docs/guarantees.md#assumptions). What ea
 
 | Bug | Proof | What could still be done |
 | --- | --- | --- |
+| F1165, a rollback with no witness | From one backup, a key is paid and then the store and every witness go back. Or the machine is off, and the first attempt never arrives. The edge reads the same bytes and gets the same retry, which it must refuse in the first and run in the second. To refuse both stops undated keys after every stop. | Witnesses could be kept on more machines. |
+| J105, two old disks | A shard that pays with one of three nodes away confirms a commit that only two hold. If those two are put back, all three hold what they would had it never happened. To wait in one case is to wait after every power cut. | Where etcd's majority is on other disks, it could hear of each commit before the answer. That was not built. |
 | F1270, an unframed response | One backend sends `ok` and closes. Another crashes after the first two bytes of a longer answer, and its kernel closes. The edge gets the same bytes and the same FIN, so to confirm the first is to confirm the second. | Nothing, for a body that does not mark its own end. |
 | F1271, an answer with the body unread | One handler answers and never reads. Another answers, and reads and charges after any time that the edge may choose. Until then both send the same frames. If the edge confirms and stops sending, the second never charges. | Nothing, unless the backend resets its stream. |
 | F1273, a claim that never left | The ledger and the backend share no commit, so the edge writes to one first. If it forwards first, a crash lets the key run twice. If it claims first, a crash just before the send and one just after it leave the same ledger. | The window could leave out the dial, which is where the case strikes. |
