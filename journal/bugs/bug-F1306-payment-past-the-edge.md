@@ -19,4 +19,8 @@ A proxy sends the payment past the edge, where it runs and gets a gateway's stat
 The phone sees a 503, and then `absent`. So it does when the edge was only restarting, and nothing ran. Refusing both would end a payment as unknown at each restart of an edge behind a
 proxy. It would prevent nothing, since the app then hears `absent` too, and is to resume. `a_payment_that_got_a_gateways_error_past_the_edge_is_not_sent_again` is expected to fail.
 
+That refusal was built: after a gateway's 5xx, the payment went again only if the ledger had its key. In that test it was then not sent again. But in `after_a_gateways_error_a_payment_goes_again_only_once_an_edge_answers_at_its_uri`, a
+payment that had run nowhere ended as unknown too. So it cost every payment that meets a restart, and left the app's resume as open to a second run as the client's retry was. It was not kept.
+An attempt that gets no answer was not covered. To the phone it is a lost connection, so the same refusal would end a payment as unknown at each of those.
+
 A retry in the form of an OPTIONS request could run only at an edge. But proxies commonly exempt OPTIONS from their checks of callers, so edges must not run one.

@@ -8,6 +8,6 @@ The outside test of unpacked responses found it. A payment ended as unknown if i
 
 Having the client ask for the first answer's coding would not have helped phones that have shipped.
 
-**Tests.** `relayed_codings::a_receipt_that_was_packed_unasked_is_replayed_as_it_came` and `one_that_was_asked_for_is_unpacked_for_a_retry_whose_proxy_alone_asks`. Both fail without the fix.
+**Tests.** `relayed_codings::a_receipt_that_was_packed_unasked_is_replayed_as_it_came`, which fails without the fix, and `one_that_was_asked_for_is_unpacked_for_a_retry_whose_proxy_alone_asks`.
 
 **Cost.** 23 bytes in such a record. One that an earlier release stored, or that it replays, is still unpacked.

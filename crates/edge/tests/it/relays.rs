@@ -745,6 +745,14 @@ async fn nor_is_the_404_of_its_missing_error_page() {
     assert_eq!(result_after_a_sidecars(404).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
 }
 
+/// Here the mock is the backend, and nothing has failed. The edge cannot tell it from that sidecar.
+#[tokio::test]
+#[should_panic(expected = "known bug F1570")]
+async fn a_backend_that_turns_a_payment_away_with_503_leaves_no_doubt() {
+    let result = result_after_a_sidecars(503).await.map(|status| status.as_u16());
+    assert_eq!(result, Ok(503), "known bug F1570");
+}
+
 #[tokio::test]
 async fn a_503_that_shows_a_proxy_leaves_a_doubt_unless_the_route_lists_it() {
     for sign in ["server: istio-envoy", "x-envoy-overloaded: true", "via: 1.1 mesh", "proxy-status: mesh"] {
