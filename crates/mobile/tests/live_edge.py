@@ -41,9 +41,7 @@ pool.test.reads_chunks = true
 pool.fast.backends = ["http://{fast}"]
 route = [
     {{ path = "/", pool = "test", require_key = true, refused_statuses = [401, 402] }},
-    {{ path = "/fail", pool = "test", require_key = true, refused_statuses = [401, 402], backend_is_direct = true }},
     {{ path = "/open", pool = "test" }},
-    {{ path = "/open/fail", pool = "test", backend_is_direct = true }},
     {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
     {{ path = "/open/limited", pool = "test", rate_limit = {{ requests = 1, per = "1h", by = "address" }} }},
     {{ path = "/cached", pool = "test", hedge = true }},

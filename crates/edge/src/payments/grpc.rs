@@ -25,7 +25,6 @@ const MAX_FRAMES: usize = 16_384;
 
 pub(super) const OK: u8 = 0;
 pub(super) const DEADLINE_EXCEEDED: u8 = 4;
-pub(super) const INTERNAL: u8 = 13;
 pub(super) const UNAVAILABLE: u8 = 14;
 
 /// How a response says that its call ended.

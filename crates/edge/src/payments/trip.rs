@@ -58,11 +58,11 @@ pub(super) async fn forward(
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
-/// section 15.6). Others say 503 or 500, and need not name themselves. CDNs have statuses of their own from 520 up.
+/// section 15.6). Envoy and Varnish say 503, and need not name themselves. CDNs have statuses of their own from 520 up.
 fn may_be_a_gateways(status: StatusCode, is_direct: bool) -> bool {
     match status.as_u16() {
         502 | 504 => true,
-        500 | 503 | 520.. => !is_direct,
+        503 | 520.. => !is_direct,
         _ => false,
     }
 }
@@ -75,11 +75,11 @@ fn shows_a_proxy<B>(head: &Response<B>) -> bool {
         || fields.get_all(SERVER).iter().any(|name| name.as_bytes().ends_with(b"envoy"))
 }
 
-/// The same for the statuses into which gRPC turns those, or a reset stream. One that is missing may be any of them.
+/// The same for the statuses into which gRPC turns those. One that is missing may be any of them.
 fn may_be_a_grpc_gateways(ended: &Ended) -> bool {
     match ended.grpc {
         grpc::Status::Code(code) => {
-            matches!(code, grpc::DEADLINE_EXCEEDED | grpc::INTERNAL | grpc::UNAVAILABLE)
+            matches!(code, grpc::DEADLINE_EXCEEDED | grpc::UNAVAILABLE)
         }
         // With any other HTTP status, that is the answer.
         grpc::Status::Unread => ended.response.status().is_success(),

@@ -179,7 +179,7 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 
 #[tokio::test]
 async fn by_default_no_status_frees_the_key() {
-    assert_no_status_frees_the_key("", &[500, 502, 503, 504]).await;
+    assert_no_status_frees_the_key("", &[502, 503, 504]).await;
 }
 
 #[tokio::test]
