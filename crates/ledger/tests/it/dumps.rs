@@ -300,8 +300,8 @@ async fn assert_runs_once(attempt: &Attempt, original: &Ledger, copy: &Postgres)
     assert_ne!(status, Status::Absent, "known bug F1166");
 }
 
-#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1166")]
 async fn a_handle_runs_once_at_a_ledger_and_its_base_backup() {
     let original = Postgres::start(&[]);
@@ -313,8 +313,8 @@ async fn a_handle_runs_once_at_a_ledger_and_its_base_backup() {
     assert_runs_once(&waiting, &open(&original.url()).await, &copy).await;
 }
 
-#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1166")]
 async fn a_handle_with_no_reading_runs_once_at_a_ledger_and_its_dump() {
     let original = Postgres::start(&[]);
@@ -323,8 +323,8 @@ async fn a_handle_with_no_reading_runs_once_at_a_ledger_and_its_dump() {
     assert_runs_once(&waiting, &edge, &copy_of(&original)).await;
 }
 
-#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1166")]
 async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
     let original = Postgres::start(&[]);

@@ -129,8 +129,8 @@ async fn an_edge_that_was_left_behind_purges_an_heir_of_0_4_0() {
     assert!(is_new_after_a_rollback("").await);
 }
 
-#[tokio::test]
 #[ignore = "needs the program of 0.4.0"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1378")]
 async fn also_one_that_has_another_admin_address() {
     assert!(is_new_after_a_rollback("admin = '127.0.0.2:0'").await, "known bug F1378");
