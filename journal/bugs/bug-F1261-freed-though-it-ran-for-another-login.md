@@ -10,4 +10,4 @@ The outside test of the ledger found it. Back under its first login, the handle 
 
 **Cost.** One read for each such record.
 
-**Left.** Any row of that user passes for the lost run, also one of a later payment. After a restore `reconcile` frees such a doubt only with `--has-every-attempt`. That is F1561.
+**Left.** Any row of that user passes for the lost run, also one of a later payment. That was [F1561](bug-F1561-later-run-hides-a-lost-one.md).

@@ -91,6 +91,18 @@ refusals! {
 }
 
 impl Refusal {
+    /// For the payer, whose response with `status` was not kept. An error keeps its status, or it would pass for a success.
+    pub(crate) fn unstored(status: u16) -> Self {
+        match status {
+            400..=999 => Self {
+                status,
+                message: "This request ran, and ended with this error status. The rest of its response was not kept.",
+                ..Self::COMPLETED
+            },
+            _ => Self::COMPLETED,
+        }
+    }
+
     pub(crate) fn lasting(self, wait: Duration) -> Self {
         Self { retry_after: wait.as_secs_f64().ceil() as u32, ..self }
     }

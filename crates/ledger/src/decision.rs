@@ -47,6 +47,8 @@ pub enum Status {
         /// That response's HTTP status.
         status: u16,
     },
+    /// It ran for another user, who alone may know how it ended.
+    RanForAnother,
     /// It ran. The caller asked without the request, and has not shown enough to be given the response.
     Withheld,
     /// The key was used, and all but its address has expired.

@@ -169,16 +169,18 @@ pub(crate) fn replay(
     }
     // To refuse an unproven login too would keep the receipt from every payer whose token has been renewed.
     if judge_login(record.owner, key, attempt, false) == Login::Another {
-        return Ok(Status::Unstored { status: record.status });
+        return Ok(Status::RanForAnother);
     }
     // Callers who share their headers may differ only in the query or the body, which a question lacks.
     let is_sure = payment.is_some()
         || attempt.key.user().is_some()
         || record.lock.open(id, &attempt.caller.by_secret()).is_some();
     Ok(match record.response {
-        Stored::Nothing => Status::Unstored { status: record.status },
-        Stored::ByOperator(None) if record.status < 400 => Status::Unstored { status: record.status },
+        Stored::Nothing | Stored::ByOperator(None) if record.status < 400 => {
+            Status::Unstored { status: record.status }
+        }
         _ if !is_sure => Status::Withheld,
+        Stored::Nothing => Status::Unstored { status: record.status },
         // To be told only that it ran would pass for a success.
         Stored::ByOperator(None) => {
             Status::Completed(Response { status: record.status, headers: Vec::new(), body: Bytes::new() })

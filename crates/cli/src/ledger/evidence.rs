@@ -42,6 +42,8 @@ pub(super) struct Evidence {
     /// Such a record names a user, and the doubt is an earlier release's that has none.
     pub(super) adds_a_user: bool,
     other_scope: bool,
+    /// Its key may have run for another user, which may have been its own handle under another login.
+    pub(super) may_have_run_for_another: bool,
     /// Its key may have run for another user, and the ledger lacks that. So nothing ties its handle to that run.
     has_lost_run: bool,
 }
@@ -87,6 +89,7 @@ pub(super) async fn gather(
                 if !is_lost.contains_key(key.host()) {
                     is_lost.insert(key.host(), !is_held_for(record.user.as_deref(), key, operator).await?);
                 }
+                evidence[index].may_have_run_for_another = true;
                 evidence[index].has_lost_run |= is_lost[key.host()];
             }
         }

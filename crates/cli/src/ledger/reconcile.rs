@@ -33,6 +33,8 @@ const FORWARDED_BEFORE: &str = "its key was forwarded before, so the failure may
 const MAY_LACK_A_NOTE: &str = "the ledger cannot tell that this was its key's only attempt, so the failure may be another \
                                attempt's; look this one up by hand and use `resolve`, or give --has-every-attempt if \
                                that is true of the records";
+const MAY_LACK_A_RUN: &str = "its key may have run for another user, and the ledger cannot tell that it holds every such \
+                              run; see that none was this payment under another login, and use `resolve`";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -100,6 +102,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
         let (lacks_scope, adds_a_user) = (evidence.lacks_scope(), evidence.adds_a_user);
+        let may_have_run_for_another = evidence.may_have_run_for_another;
         let Some(mut resolution) = args.decide(claim, evidence.weigh(), listing.as_ref(), flaw.as_deref())
         else {
             continue;
@@ -120,6 +123,13 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
             } else if !args.has_every_attempt && !operator.has_every_note(claim).await? {
                 resolution = Err(MAY_LACK_A_NOTE.into());
             }
+        }
+        // The other user's row may be of a later payment, in the place of a lost one that this handle made.
+        if may_have_run_for_another
+            && matches!(resolution, Ok(Resolution::DidNotRun { .. }))
+            && !operator.has_every_note(claim).await?
+        {
+            resolution = Err(MAY_LACK_A_RUN.into());
         }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
         let result = match resolution {

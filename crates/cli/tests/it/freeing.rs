@@ -411,7 +411,6 @@ async fn a_key_is_not_freed_if_the_ledger_lacks_its_run_for_another_user() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1561")]
 async fn a_key_is_not_freed_if_the_ledger_holds_only_a_later_run_for_another_user() {
     let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("guest", "17"));
     desk.doubt(&doubt).await;
@@ -424,6 +423,13 @@ async fn a_key_is_not_freed_if_the_ledger_holds_only_a_later_run_for_another_use
     let export = "key,user,ran,failed_at\n17,guest,f,$NOW\n17,member,t,\n17,member,t,\n";
     let flags = format!("{LISTED} --count 3 --host {USERS_HOST}");
     desk.refuses(export, &flags, "cannot tell").await;
-    let outcome = desk.reconcile(export, &format!("{flags} --has-every-attempt")).await;
-    assert!(outcome.is_err(), "known bug F1561");
+    let flags = format!("{flags} --has-every-attempt");
+    // The member's later payment need not have run, so to count the runs would not do.
+    for later in ["t,", "f,$NOW"] {
+        let export = format!("key,user,ran,failed_at\n17,guest,f,$NOW\n17,member,t,\n17,member,{later}\n");
+        desk.refuses(&export, &flags, "another login").await;
+    }
+    assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
+    desk.reconcile(&export.replace("t,\n", "f,$NOW\n"), &flags).await.unwrap();
+    assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
 }

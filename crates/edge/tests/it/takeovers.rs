@@ -3,7 +3,8 @@
 use larkwire::payment::Verdict::{self, Replayed, Unknown};
 use larkwire_ledger::operator::{Operator, Resolution};
 
-use crate::support::{KEY, Mock, PAID, Site, Vacancy, eventually, one_route, payment, with};
+use crate::payments::status_query;
+use crate::support::{KEY, Mock, PAID, SECRET, Site, Vacancy, eventually, one_route, payment, with};
 
 const DEDUPLICATES: &str = "running_wait = '1h'\nbackend_deduplicates = true";
 
@@ -136,7 +137,6 @@ async fn a_retry_can_tell_a_decline_from_a_success_when_a_doubt_is_settled_with_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1587")]
 async fn a_retry_can_tell_a_decline_from_a_success_when_the_response_is_too_large_to_store() {
     let retry_after = async |status, bytes| {
         let (site, mut backend) = Site::with_mock("").await;
@@ -148,5 +148,35 @@ async fn a_retry_can_tell_a_decline_from_a_success_when_the_response_is_too_larg
     };
     assert_eq!(retry_after(402, 1000).await, (402, Some(Replayed)));
     assert_eq!(retry_after(200, 100_000).await, (410, Some(Verdict::Completed)));
-    assert_eq!(retry_after(402, 100_000).await.0, 402, "known bug F1587");
+    for error in [402, 422] {
+        assert_eq!(retry_after(error, 100_000).await, (error, Some(Verdict::Completed)));
+    }
+}
+
+#[tokio::test]
+async fn a_question_learns_an_unstored_errors_status_only_with_the_retry_secret() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(with(payment(), &[SECRET]));
+    backend.next().await.respond(crate::cache::response(402, "x: y", &"x".repeat(100_000))).await;
+    first.await.unwrap();
+    eventually("the result", async || site.ask(status_query()).await.verdict != Some(Verdict::Running)).await;
+    assert_eq!(site.ask(status_query()).await.gist(), (410, Some(Verdict::Completed)));
+    assert_eq!(site.ask(with(status_query(), &[SECRET])).await.gist(), (402, Some(Verdict::Completed)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F1615")]
+async fn a_retry_can_tell_a_failed_grpc_call_from_a_success_when_the_response_is_too_large_to_store() {
+    let retry_after = async |code, bytes| {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = site.send(payment());
+        let headers = format!("content-type: application/grpc-web\r\ngrpc-status: {code}");
+        backend.next().await.respond(crate::cache::response(200, &headers, &"x".repeat(bytes))).await;
+        assert_eq!(first.await.unwrap().gist(), (200, None));
+        eventually("the result", async || site.ask(payment()).await.verdict != Some(Verdict::Running)).await;
+        let retry = site.ask(payment()).await;
+        (retry.gist(), retry.headers.get("grpc-status").cloned(), retry.body)
+    };
+    assert!(retry_after(9, 1000).await != retry_after(0, 1000).await);
+    assert!(retry_after(9, 100_000).await != retry_after(0, 100_000).await, "known bug F1615");
 }

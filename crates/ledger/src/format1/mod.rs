@@ -123,7 +123,7 @@ impl Asker<'_> {
         }
         Ok(statuses.into_iter().min_by_key(|status| match status {
             Status::Completed(_) => 0,
-            Status::Unstored { .. } | Status::Withheld => 1,
+            Status::Unstored { .. } | Status::RanForAnother | Status::Withheld => 1,
             Status::InDoubt => 2,
             // The key may have gone to the request that followed the redirect.
             Status::Redirected(Some(_)) => 3,

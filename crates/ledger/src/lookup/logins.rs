@@ -321,6 +321,7 @@ fn tells_of_payment(status: &Status) -> bool {
             | Status::InDoubt
             | Status::Completed(_)
             | Status::Unstored { .. }
+            | Status::RanForAnother
             | Status::Withheld
             | Status::Redirected(_)
     )

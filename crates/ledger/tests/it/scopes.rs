@@ -36,7 +36,7 @@ async fn on_a_shared_host_a_user_only_locks_the_response(location: &str) {
     assert_eq!(refusal(&ledger, &of("A", "sub", "ann", LONG)).await, paid());
     let bobs = of("a", "sub", "bob", LONG);
     assert_eq!(refusal(&ledger, &bobs).await, Status::Taken);
-    assert_eq!(refusal(&ledger, &with_secret(bobs)).await, Status::Unstored { status: 201 });
+    assert_eq!(refusal(&ledger, &with_secret(bobs)).await, Status::RanForAnother);
     let of_another_issuer = Attempt { key: anns.key.clone().issued_by(b"another"), ..anns };
     // However a route names its users by now, the key is found.
     for other in [of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")] {

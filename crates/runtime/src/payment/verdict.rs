@@ -30,7 +30,8 @@ pub enum Verdict {
     Unknown,
     /// This is the stored response of an earlier attempt, with its own status.
     Replayed,
-    /// An earlier attempt ran, but its response was too large to keep or an operator settled it (410).
+    /// An earlier attempt ran, but its response was too large to keep or an operator settled it (410, or the status
+    /// of an error that was too large).
     Completed,
     /// Answers [`Query::Status`](super::Query::Status): no attempt has run so far (404).
     /// One still on its way yet may.
