@@ -9,7 +9,7 @@ use larkwire::{Body, Outcome, Timeouts};
 use larkwire_lab::link::{LinkSpec, Rates};
 use tokio::time::{Instant, advance, timeout};
 
-use crate::world::{Phone, Visit, World, get, ok, pass, slowly, unkeyed_post};
+use crate::world::{Phone, Visit, World, address, get, ok, pass, slowly, unkeyed_post};
 
 pub(crate) async fn swallow(_: Visit, request: Request<Body>) -> Response<Body> {
     _ = request.into_body().bytes(usize::MAX).await;
@@ -185,6 +185,40 @@ async fn a_write_over_tcp_outlasts_a_tunnel_that_the_app_reports() {
         pass(40_000).await;
         phone.radio.set_in_tunnel(false);
         assert_eq!(write.await.unwrap().unwrap(), "ok");
+    }
+}
+
+/// How long a read over TCP takes to leave a frozen edge, after one that took its backend `backend_ms`.
+async fn failover_after_a_handshake(tunnel_ms: u64, backend_ms: u64) -> Duration {
+    let world = World::new(2, move |visit: Visit, _| async move {
+        pass(if visit.earlier == 0 { backend_ms } else { 0 }).await;
+        ok()
+    });
+    let world = world.on_both_wires();
+    let phone = world.phone();
+    phone.radio.set_firewall(Some(|_| false));
+    phone.radio.set_in_tunnel(tunnel_ms > 0);
+    let first = phone.fetch(get());
+    pass(tunnel_ms).await;
+    phone.radio.set_in_tunnel(false);
+    first.await.unwrap().unwrap();
+    world.internet.pause(address(phone.edge()));
+    let frozen = Instant::now();
+    phone.fetch(get()).await.unwrap().unwrap();
+    frozen.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tunnel_in_a_tcp_handshake_does_not_delay_a_later_failover() {
+    for backend_ms in [0, 5000] {
+        let usual = failover_after_a_handshake(0, backend_ms).await;
+        for tunnel_ms in [3000, 6000, 9000] {
+            let took = failover_after_a_handshake(tunnel_ms, backend_ms).await;
+            assert!(
+                took < usual + Duration::from_millis(500),
+                "{tunnel_ms}, {backend_ms}: {took:?}, {usual:?}"
+            );
+        }
     }
 }
 

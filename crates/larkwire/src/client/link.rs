@@ -240,7 +240,7 @@ impl Link {
 
     /// How long a round trip that began now should take. A tunnel that is over says nothing of that.
     pub(super) fn next_round_trip(&self) -> Duration {
-        /// Over TCP only the handshake is timed, and one that took longer has probably waited out an outage.
+        /// Over TCP, a longer one probably means that all that was timed has waited out an outage.
         const LONGEST_OVER_TCP: Duration = Duration::from_secs(2);
         match &self.wire {
             Wire::Quic(connection) => connection.inspect(|h3| h3.quic().rtt_between_outages()),

@@ -40,6 +40,8 @@ struct State {
     heard_at: Option<Instant>,
     /// When the newest request or [question](Liveness::ask) left that has been answered.
     answered_sent_at: Option<Instant>,
+    /// The least time that one of those took.
+    quickest_answer: Option<Duration>,
     /// When a ping left that nothing has followed. It is owed an answer even after the last request has ended.
     pinged_at: Option<Instant>,
     /// The server may not be pinged, so its quiet means nothing.
@@ -71,9 +73,20 @@ impl Liveness {
         self.is_asked.notify_one();
     }
 
+    /// Has a ping timed, for which nothing waits.
+    pub(super) fn measure(&self) {
+        self.is_asked.notify_one();
+    }
+
     pub(super) fn on_answer_to(&self, sent_at: Instant) {
         let mut state = self.state.lock();
         state.answered_sent_at = state.answered_sent_at.max(Some(sent_at));
+        let took = sent_at.elapsed();
+        state.quickest_answer = Some(state.quickest_answer.map_or(took, |quickest| quickest.min(took)));
+    }
+
+    pub(super) fn quickest_answer(&self) -> Option<Duration> {
+        self.state.lock().quickest_answer
     }
 
     pub(in crate::client) fn answered_sent_at(&self) -> Option<Instant> {

@@ -44,12 +44,14 @@ use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[DIRECT_H2, b"h2", b"http/1.1"];
+/// A handshake whose round trips took longer may have waited out a tunnel or a suspension.
+const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
 
 /// An HTTP/2 connection, or the HTTP/1.1 connections that stand in for one.
 pub(super) struct Tcp {
     dialer: Dialer,
     version: Version,
-    rtt: Duration,
+    handshake_rtt: Duration,
     /// The app has named the server as an edge.
     pub(super) is_edge: bool,
     pub(super) peer_is_larkwire: bool,
@@ -114,7 +116,7 @@ impl Tcp {
         let started = Instant::now();
         let stream = dialer.dial(Some(first)).await?;
         // TCP and TLS took a round trip each.
-        let rtt = started.elapsed() / 2;
+        let handshake_rtt = started.elapsed() / 2;
         let peer_is_larkwire = stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2);
         let version = match stream.get_ref().1.alpn_protocol() {
             Some(DIRECT_H2 | b"h2") => {
@@ -122,7 +124,11 @@ impl Tcp {
             }
             _ => Version::Http1(Http1::start(stream, &dialer).await?),
         };
-        Ok(Self { dialer, version, rtt, is_edge, peer_is_larkwire })
+        // Requests may not correct it, since their backends can be slow.
+        if is_edge && handshake_rtt > DOUBTFUL_RTT {
+            dialer.liveness.measure();
+        }
+        Ok(Self { dialer, version, handshake_rtt, is_edge, peer_is_larkwire })
     }
 
     pub(super) async fn send(
@@ -220,8 +226,9 @@ impl Tcp {
         self.dialer.certificates.get().cloned().unwrap_or_default()
     }
 
+    /// The least that has been seen, since an outage or a backend can only add to a round trip.
     pub(super) fn rtt(&self) -> Duration {
-        self.rtt
+        self.dialer.liveness.quickest_answer().map_or(self.handshake_rtt, |it| it.min(self.handshake_rtt))
     }
 
     pub(super) fn open_requests(&self) -> usize {
