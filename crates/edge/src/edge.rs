@@ -388,6 +388,7 @@ impl Edge {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }
         self.running.backends.close(deadline).await;
+        self.kin.take_leave().await;
     }
 }
 

@@ -18,6 +18,7 @@ use super::store::{Effect, Store, Suspension};
 const COPY_LIMIT: Duration = Duration::from_secs(10);
 const BUFFER_BYTES: usize = 128 << 10;
 const MOST_REMOVAL_BYTES: usize = 128 << 10;
+const MOST_OPEN_WRITE_BYTES: usize = 64 << 10;
 
 impl Cache {
     /// Writes every response to `heir` in the background, until that hangs up.
@@ -51,6 +52,35 @@ impl Cache {
                 if removal.encoded_len() <= MOST_REMOVAL_BYTES { removal } else { Removal::default() };
             watcher(removal.encode_to_vec())
         }));
+    }
+
+    /// While an heir serves, has `watcher` told of each addition to [`Self::open_writes`], before the write is sent.
+    pub(crate) fn watch_openings(&self, watcher: impl Fn(Vec<u8>) + Send + Sync + 'static) {
+        self.store.watch_openings(Box::new(move |removal| {
+            if removal.encoded_len() <= MOST_OPEN_WRITE_BYTES {
+                watcher(removal.encode_to_vec());
+            }
+        }));
+    }
+
+    /// Reports each open write as one whose end this edge will not see.
+    pub(crate) fn give_up_writes(&self) {
+        for removal in self.store.open_writes() {
+            let _spreads_by_itself = self.store.report(removal);
+        }
+    }
+
+    /// The removals that an heir is to [repeat](Self::repeat_removal) if this edge dies now, as many as a note holds.
+    pub(crate) fn open_writes(&self) -> Vec<Vec<u8>> {
+        let mut room = MOST_OPEN_WRITE_BYTES;
+        let mut removals = Vec::new();
+        for removal in self.store.open_writes() {
+            if let Some(rest) = room.checked_sub(removal.encoded_len()) {
+                room = rest;
+                removals.push(removal.encode_to_vec());
+            }
+        }
+        removals
     }
 
     /// While an heir serves, writes on routes with no cache are reported too, since its routes may differ.

@@ -2,6 +2,7 @@
 //!
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
+use std::collections::{HashMap, HashSet};
 use std::hash::RandomState;
 use std::sync::{Arc, OnceLock};
 
@@ -36,9 +37,13 @@ pub(super) struct Store {
     room: Arc<Room>,
     watcher: OnceLock<Watcher>,
     lease: Lease,
+    /// The targets of the writes that have not ended, by their IDs.
+    open_writes: Mutex<HashMap<u64, Key>>,
+    opening_watcher: OnceLock<OpeningWatcher>,
 }
 
 pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
+pub(super) type OpeningWatcher = Box<dyn Fn(Removal) + Send + Sync>;
 
 #[derive(Clone)]
 struct Listed {
@@ -123,6 +128,8 @@ impl Store {
             room: Room::new(budget),
             watcher: OnceLock::new(),
             lease: Lease::new(),
+            open_writes: Mutex::default(),
+            opening_watcher: OnceLock::new(),
         })
     }
 
@@ -174,6 +181,28 @@ impl Store {
         self.index.resource(&key.name())
     }
 
+    pub(super) fn open_write(&self, target: &Key) -> u64 {
+        let id = self.rights.lock().new_id();
+        self.open_writes.lock().insert(id, target.clone());
+        if self.lease.has_heir()
+            && let Some(watcher) = self.opening_watcher.get()
+        {
+            watcher(Removal::unsettling(target.parts().0.into()));
+        }
+        id
+    }
+
+    pub(super) fn close_write(&self, id: u64) {
+        self.open_writes.lock().remove(&id);
+    }
+
+    /// For each resource that is being written, what would be reported if this edge never saw the end.
+    pub(super) fn open_writes(&self) -> Vec<Removal> {
+        let resources: HashSet<Vec<u8>> =
+            self.open_writes.lock().values().map(|target| target.parts().0.into()).collect();
+        resources.into_iter().map(Removal::unsettling).collect()
+    }
+
     pub(super) fn begin_write(self: &Arc<Self>, resource: Resource) -> Writing {
         self.rights.lock().begin_write(resource);
         Writing { store: self.clone(), resource }
@@ -214,6 +243,11 @@ impl Store {
 
     pub(super) fn watch(&self, watcher: Watcher) {
         let is_first = self.watcher.set(watcher).is_ok();
+        debug_assert!(is_first);
+    }
+
+    pub(super) fn watch_openings(&self, watcher: OpeningWatcher) {
+        let is_first = self.opening_watcher.set(watcher).is_ok();
         debug_assert!(is_first);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use http::Method;
 
 use super::directives::directives;
-use crate::head::{Flow, Head};
+use crate::head::Head;
 
 #[derive(Clone, Copy)]
 pub(super) struct Wish {
@@ -30,7 +30,7 @@ impl Wish {
     /// For a GET or HEAD with no body. `None` if only a backend can answer it.
     pub(super) fn of(head: &Head) -> Option<Self> {
         debug_assert!(matches!(head.method, Method::GET | Method::HEAD));
-        if !head.profile.is_harmless() || head.upgrade.is_some() || head.flow == Flow::Stream {
+        if !head.profile.is_harmless() || head.is_open_ended() {
             return None;
         }
         if head.method_overrides().next().is_some() {

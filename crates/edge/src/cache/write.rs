@@ -28,6 +28,8 @@ pub(crate) struct Write {
     is_route_cached: bool,
     /// Whether another of its kind sees it to its end.
     is_followed: bool,
+    /// Its place among the store's open writes.
+    id: Option<u64>,
 }
 
 /// The body of a write's response. Its last frame waits until the write has ended.
@@ -47,7 +49,7 @@ enum Stage {
 
 impl Write {
     pub(super) fn new(store: Arc<Store>, target: Key, is_route_cached: bool) -> Self {
-        Self { store, target: Some(target), is_route_cached, is_followed: false }
+        Self { store, target: Some(target), is_route_cached, is_followed: false, id: None }
     }
 
     /// Has `call` end it, which may outlast the client. A client that leaves may read next, so that removes too.
@@ -57,6 +59,7 @@ impl Write {
             target: self.target.clone(),
             is_route_cached: self.is_route_cached,
             is_followed: false,
+            id: self.target.as_ref().map(|target| self.store.open_write(target)),
         };
         self.is_followed = true;
         let answer = call(at_backend).await;
@@ -90,7 +93,12 @@ impl Write {
     }
 
     fn conclude(&mut self, effect: Effect) -> OptionFuture<JoinHandle<()>> {
-        self.target.take().map(|target| self.remove(&target, effect)).unwrap_or_default()
+        let spreading = self.target.take().map(|target| self.remove(&target, effect)).unwrap_or_default();
+        // Only now, so that an edge that exits finds it either open or being spread.
+        if let Some(id) = self.id.take() {
+            self.store.close_write(id);
+        }
+        spreading
     }
 
     /// Removes at once. The result is ready when any other edge that shares the port has done so too.

@@ -8,6 +8,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -22,9 +24,10 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
 
 use super::line::{Line, is_ready};
-use super::message::{Note, Removal, Shards};
+use super::message::{Note, OpenWrites, Removal, Shards};
 use crate::cache::{Cache, Suspension};
 
 const PULSE_GAP: Duration = Duration::from_millis(500);
@@ -40,6 +43,8 @@ const STALE_GAPS: u32 = 4;
 const REPEAT_GAP: Duration = Duration::from_secs(1);
 /// How long a write waits for an heir that has to be purged by its admin address.
 const PURGE_LIMIT: Duration = Duration::from_secs(5);
+/// How long an edge that exits waits for its last removals to be confirmed.
+const LEAVE_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Kin {
     cache: Cache,
@@ -47,6 +52,10 @@ pub(crate) struct Kin {
     elders: Vec<Arc<Tie>>,
     heir: Mutex<Standing>,
     unconfirmed: Mutex<HashMap<u64, oneshot::Sender<()>>>,
+    /// This edge's own removals, while they are being spread.
+    spreading: TaskTracker,
+    /// Keeps a list of open writes from being sent after an addition that it lacks.
+    listing: Mutex<()>,
 }
 
 pub(crate) struct Tie {
@@ -57,12 +66,16 @@ pub(crate) struct Tie {
     unheard: Mutex<Option<Suspension>>,
     /// No edge at the other end serves from its cache any more.
     ended: CancellationToken,
-    /// This edge will hear no more confirmations from an heir, which may live on.
+    /// This edge will hear no more confirmations from the other end, which may live on.
     lost: CancellationToken,
     /// Where to purge an heir that reads the tie no more.
     purge_at: OnceLock<SocketAddr>,
     /// An heir's last word on which shards the youngest edge can use. One of 0.4.0 gives none.
     shards_up: Mutex<Vec<bool>>,
+    /// An elder's last word on what to remove if it dies.
+    open_writes: Mutex<Vec<Vec<u8>>>,
+    /// The heir has gone on without this edge, and reads the elders' ties in its place.
+    is_deposed: AtomicBool,
 }
 
 enum Standing {
@@ -115,6 +128,18 @@ impl Kin {
             elders: elders.into_iter().map(Arc::new).collect(),
             heir: Mutex::new(Standing::NoHeir),
             unconfirmed: Mutex::default(),
+            spreading: TaskTracker::new(),
+            listing: Mutex::default(),
+        });
+        let watcher = Arc::downgrade(&kin);
+        cache.watch_openings(move |removal| {
+            if let Some(kin) = watcher.upgrade()
+                && let Some(heir) = kin.serving_heir()
+            {
+                let _in_order = kin.listing.lock();
+                heir.line
+                    .try_send(&Note::OpenWrites(OpenWrites { removals: vec![removal], are_additions: true }));
+            }
         });
         let watcher = Arc::downgrade(&kin);
         let runtime = tokio::runtime::Handle::current();
@@ -124,7 +149,7 @@ impl Kin {
             if heir.is_none() && kin.elders.iter().all(|tie| tie.ended.is_cancelled()) {
                 return None;
             }
-            Some(runtime.spawn(async move {
+            Some(runtime.spawn(kin.spreading.clone().track_future(async move {
                 let (to_heir, _) = tokio::join!(kin.spread(heir.as_slice(), &removal), kin.spread(&kin.elders, &removal));
                 if to_heir == Spread::Unknown
                     && let Some(&admin) = heir.as_ref().and_then(|tie| tie.purge_at.get())
@@ -132,7 +157,7 @@ impl Kin {
                 {
                     tracing::warn!(%admin, "the new edge may have cached what a write has now replaced: purge it");
                 }
-            }))
+            })))
         });
         kin
     }
@@ -140,6 +165,28 @@ impl Kin {
     /// Keeps the elders from taking this edge's exit for its death.
     pub(crate) fn announce_stop(&self) {
         self.elders().for_each(|tie| tie.line.send_at_once(&Note::Stopping(())));
+    }
+
+    /// The last step before an exit. A backend may yet act on the writes that are still open.
+    pub(crate) async fn take_leave(&self) {
+        self.cache.give_up_writes();
+        self.spreading.close();
+        _ = timeout(LEAVE_LIMIT, self.spreading.wait()).await;
+        if let Some(heir) = self.serving_heir() {
+            self.list_open_writes(|note| heir.line.send_at_once(note));
+        }
+    }
+
+    fn list_open_writes(&self, send: impl FnOnce(&Note)) {
+        let _in_order = self.listing.lock();
+        send(&Note::OpenWrites(OpenWrites { removals: self.cache.open_writes(), are_additions: false }));
+    }
+
+    fn serving_heir(&self) -> Option<Arc<Tie>> {
+        match &*self.heir.lock() {
+            Standing::Serving(tie) => Some(tie.clone()),
+            Standing::NoHeir | Standing::Starting(_) => None,
+        }
     }
 
     pub(crate) async fn attend_to_elders(self: &Arc<Self>, server: &Server, ledger: &Ledger) {
@@ -163,6 +210,13 @@ impl Kin {
             tie.line.introduce(&Note::Pulse(()));
             let mut silent_gaps = 0;
             loop {
+                // Of two that read a tie, one may miss every pulse.
+                if let Some(heir) = self.serving_heir()
+                    && heir.is_deposed.load(Relaxed)
+                {
+                    heir.ended.cancelled().await;
+                    silent_gaps = 0;
+                }
                 match timeout(PULSE_GAP, tie.line.receive()).await {
                     Err(_) if silent_gaps < SILENT_GAPS => silent_gaps += 1,
                     Err(_) => {
@@ -171,6 +225,10 @@ impl Kin {
                         }
                         tracing::warn!("the earlier edge hangs, so this one goes on without it");
                         tie.line.introduce(&Note::Deposed(()));
+                        server.disown(elder);
+                        break;
+                    }
+                    Ok(Ok(Note::Deposed(()))) => {
                         server.disown(elder);
                         break;
                     }
@@ -185,13 +243,17 @@ impl Kin {
         }
     }
 
-    /// An elder that was left behind may wake, and end the writes that it had begun.
+    /// An elder that was left behind may wake, and end the writes that it had begun. One that dies leaves them unsettled.
     pub(crate) async fn attend_to_deposed(self: Arc<Self>) {
         let attend = async |tie: &Arc<Tie>| {
             let listen = async {
                 tie.ended.cancelled().await;
                 while let Ok(note) = tie.line.receive().await {
                     self.on_note(note, tie, Toward::Heirs);
+                }
+                let open_writes = std::mem::take(&mut *tie.open_writes.lock());
+                for what in open_writes {
+                    self.on_note(Note::Removal(Removal { id: 0, what }), tie, Toward::Heirs);
                 }
             };
             tokio::join!(listen, tie.cache_again_after_its_exit());
@@ -225,6 +287,10 @@ impl Kin {
                 let from = from.clone();
                 tokio::spawn(async move {
                     kin.cache.repeat_removal(&what).await;
+                    // An elder that was left behind hears no confirmation from its own.
+                    if matches!(onward, Toward::Heirs) && from.ended.is_cancelled() {
+                        kin.spread(&kin.elders, &what).await;
+                    }
                     let spread = match onward {
                         Toward::Elders => kin.spread(&kin.elders, &what).await,
                         Toward::Heirs => kin.spread(kin.heir_to_tell(&what).as_slice(), &what).await,
@@ -235,6 +301,8 @@ impl Kin {
                     }
                 });
             }
+            Note::OpenWrites(open) if open.are_additions => from.open_writes.lock().extend(open.removals),
+            Note::OpenWrites(open) => *from.open_writes.lock() = open.removals,
             Note::Removed(id) => drop(self.unconfirmed.lock().remove(&id)),
             _ => {}
         }
@@ -287,6 +355,8 @@ impl Tie {
             lost: CancellationToken::new(),
             purge_at: OnceLock::new(),
             shards_up: Mutex::default(),
+            open_writes: Mutex::default(),
+            is_deposed: AtomicBool::new(false),
         }
     }
 
@@ -384,6 +454,8 @@ impl Heir {
                             self.tie.purge_at.get_or_init(|| self.admin);
                             self.tie.lost.cancel();
                         }
+                        self.tie.is_deposed.store(true, Relaxed);
+                        self.kin.elders().for_each(|tie| tie.lost.cancel());
                         return Parting::Deposed;
                     }
                     note => self.kin.on_note(note, &self.tie, Toward::Elders),
@@ -394,7 +466,9 @@ impl Heir {
             loop {
                 let until = Instant::now() + LEASE;
                 // With no room for it, the heir has other notes to read, which count as much.
-                self.tie.line.try_send(&Note::Pulse(()));
+                let is_deposed = self.tie.is_deposed.load(Relaxed);
+                self.tie.line.try_send(&if is_deposed { Note::Deposed(()) } else { Note::Pulse(()) });
+                self.kin.list_open_writes(|note| self.tie.line.try_send(note));
                 self.kin.cache.renew_lease(until);
                 sleep(PULSE_GAP).await;
             }

@@ -14,7 +14,7 @@ pub(crate) const VERSION: u32 = 1;
 
 #[derive(Message)]
 struct Envelope {
-    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
+    #[prost(oneof = "Note", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14")]
     note: Option<Note>,
 }
 
@@ -44,7 +44,8 @@ pub(crate) enum Note {
     /// 0.4.0 sends none.
     #[prost(message, tag = "8")]
     Pulse(()),
-    /// The heir has given up on a silent elder, and reads the port itself.
+    /// The heir has given up on a silent elder, and reads the port itself. From then on it is that elder's pulse, and
+    /// tells a later heir that the elder reads no ties.
     #[prost(message, tag = "9")]
     Deposed(()),
     /// What one edge's cache has dropped, and the others' must too.
@@ -60,6 +61,19 @@ pub(crate) enum Note {
     /// youngest edge's `up`.
     #[prost(message, tag = "13")]
     Shards(Shards),
+    /// Comes with an elder's pulse, and as it begins a write.
+    #[prost(message, tag = "14")]
+    OpenWrites(OpenWrites),
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct OpenWrites {
+    /// What the heir removes if the tie ends, in the cache's own form.
+    #[prost(bytes, repeated, tag = "1")]
+    pub(crate) removals: Vec<Vec<u8>>,
+    /// Otherwise they replace those of earlier notes.
+    #[prost(bool, tag = "2")]
+    pub(crate) are_additions: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -309,6 +309,7 @@ async fn a_request_can_insist_on_the_backend() {
         ("if-match", "\"1\""),
         ("x-http-method-override", "OPTIONS"),
         ("x_http_method", "OPTIONS"),
+        ("accept", "text/event-stream"),
     ] {
         rig.miss("/t", &[asked], PUBLIC, "not stored").await;
     }

@@ -183,3 +183,81 @@ async fn an_old_edge_that_wakes_serves_nothing_that_was_replaced_while_it_slept(
     };
     tokio::task::spawn_blocking(check).await.unwrap();
 }
+
+/// The backend may act on the write at any time, so every read must reach it.
+async fn assert_stops_storing(site: &Site, path: &str) {
+    let is_forgotten = async { while read(site, path).await == "2" {} };
+    timeout(SOON, is_forgotten).await.expect("the old body is removed");
+    assert_ne!(read(site, path).await, read(site, path).await);
+    assert_eq!(read(site, "/tiles/other").await, read(site, "/tiles/other").await);
+}
+
+#[tokio::test]
+async fn a_write_that_outlasts_the_old_edge_keeps_its_url_out_of_the_cache() {
+    let (site, mut first) = Site::new("drain_timeout = '1s'").await;
+    site.hold(request(Method::PUT, "/tiles/held")).await.1.abort();
+    let _second = site.take_over("second", "").await.unwrap();
+    assert!(first.wait().await.unwrap().success());
+    assert_ne!(read(&site, "/tiles/held").await, read(&site, "/tiles/held").await);
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_open_when_the_old_edge_is_killed() {
+    let (site, mut first) = Site::new("").await;
+    site.hold(payment("/tiles/held")).await.1.abort();
+    let _second = site.take_over("second", "").await.unwrap();
+    site.logged("first", "draining").await;
+    assert_eq!(read(&site, "/tiles/held").await, "2");
+    first.kill().await.unwrap();
+    assert_stops_storing(&site, "/tiles/held").await;
+}
+
+#[tokio::test]
+async fn one_that_ends_in_time_does_not() {
+    let (site, mut first) = Site::new("").await;
+    site.hold(payment("/tiles/held")).await.1.abort();
+    let _second = site.take_over("second", "").await.unwrap();
+    site.logged("first", "draining").await;
+    site.backend.release.cancel();
+    assert!(first.wait().await.unwrap().success());
+    for _ in 0..3 {
+        assert_eq!(read(&site, "/tiles/held").await, "2");
+    }
+}
+
+#[tokio::test]
+async fn a_middle_edge_that_was_left_behind_judges_its_elder_no_more() {
+    let (site, first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let second = site.take_over("second", "").await.unwrap();
+    site.hold(payment("/also-held")).await.1.abort();
+    let _third = site.take_over("third", "").await.unwrap();
+    second.signal(Signal::SIGSTOP).unwrap();
+    site.logged("third", "goes on without it").await;
+    second.signal(Signal::SIGCONT).unwrap();
+    site.logged("second", "has gone on without it").await;
+    first.signal(Signal::SIGSTOP).unwrap();
+    let verdict = site.logged("second", "the earlier edge hangs");
+    timeout(Duration::from_secs(15), verdict).await.expect_err("it leaves that to its heir");
+}
+
+#[tokio::test]
+async fn an_elder_is_heard_behind_an_edge_that_an_earlier_heir_left_behind() {
+    let (site, _first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let mut admin = Admin::connect(&site).await;
+    let second = site.take_over("second", "").await.unwrap();
+    site.hold(payment("/also-held")).await.1.abort();
+    let mut third = site.take_over("third", "").await.unwrap();
+    second.signal(Signal::SIGSTOP).unwrap();
+    site.logged("third", "goes on without it").await;
+    second.signal(Signal::SIGCONT).unwrap();
+    site.logged("second", "has gone on without it").await;
+    let mut fourth = site.take_over("fourth", "").await.unwrap();
+    third.wait().await.unwrap();
+    assert_eq!(read(&site, "/tiles/1").await, "1");
+    timeout(SOON, admin.purge()).await.unwrap();
+    assert_eq!(read(&site, "/tiles/1").await, "2");
+    fourth.kill().await.unwrap();
+    timeout(SOON, admin.purge()).await.expect("the edge that was left behind reads the tie again");
+}
