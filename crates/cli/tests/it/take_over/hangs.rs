@@ -246,6 +246,7 @@ async fn an_elder_is_heard_behind_an_edge_that_an_earlier_heir_left_behind() {
     let (site, _first) = Site::new("").await;
     let _call = begin_payment(&site).await;
     let mut admin = Admin::connect(&site).await;
+    let mut later_admin = Admin::connect(&site).await;
     let second = site.take_over("second", "").await.unwrap();
     site.hold(payment("/also-held")).await.1.abort();
     let mut third = site.take_over("third", "").await.unwrap();
@@ -259,5 +260,5 @@ async fn an_elder_is_heard_behind_an_edge_that_an_earlier_heir_left_behind() {
     timeout(SOON, admin.purge()).await.unwrap();
     assert_eq!(read(&site, "/tiles/1").await, "2");
     fourth.kill().await.unwrap();
-    timeout(SOON, admin.purge()).await.expect("the edge that was left behind reads the tie again");
+    timeout(SOON, later_admin.purge()).await.expect("the edge that was left behind reads the tie again");
 }
