@@ -176,7 +176,8 @@ async fn a_grpc_call_is_settled_only_by_a_status_that_was_read_and_is_no_gateway
                 "HTTP/1.1 {status} \r\ncontent-type: application/{kind}\r\ncontent-length: {length}\r\n\r\n"
             );
             let serve = async { backend.next().await.respond([head.as_bytes(), body].concat()).await };
-            let read = async { first.await.unwrap().unwrap().into_body().bytes(usize::MAX).await };
+            // The reset that breaks a long response can overtake its head.
+            let read = async { first.await.unwrap()?.into_body().bytes(usize::MAX).await };
             let is_settled = is_direct || *verdict != Unknown;
             assert_eq!(tokio::join!(serve, read).1.is_ok_and(|got| got == body), is_settled, "{index}");
             let again = Verdict::from_headers(site.open(call()).await.unwrap().unwrap().headers()).unwrap();
