@@ -58,12 +58,6 @@ pub(super) enum Removed {
     Prefix(Vec<u8>),
 }
 
-impl Removal {
-    pub(super) fn unsettling(resource: Vec<u8>) -> Self {
-        Self { removed: Some(Removed::Resource(resource)), host: None, is_unsettled: true }
-    }
-}
-
 impl Record {
     pub(super) fn head(&self) -> Option<(StatusCode, HeaderMap)> {
         let mut fields = HeaderMap::new();

@@ -16,7 +16,7 @@ use super::entry::Entry;
 use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
 use super::lease::Lease;
-use super::record::Removal;
+use super::record::{Removal, Removed};
 use super::rights::{Purge, Rights};
 use super::room::Room;
 use crate::head::Head;
@@ -187,7 +187,7 @@ impl Store {
         if self.lease.has_heir()
             && let Some(watcher) = self.opening_watcher.get()
         {
-            watcher(Removal::unsettling(target.parts().0.into()));
+            watcher(unsettling(target.parts().0.into()));
         }
         id
     }
@@ -200,7 +200,7 @@ impl Store {
     pub(super) fn open_writes(&self) -> Vec<Removal> {
         let resources: HashSet<Vec<u8>> =
             self.open_writes.lock().values().map(|target| target.parts().0.into()).collect();
-        resources.into_iter().map(Removal::unsettling).collect()
+        resources.into_iter().map(unsettling).collect()
     }
 
     pub(super) fn begin_write(self: &Arc<Self>, resource: Resource) -> Writing {
@@ -305,6 +305,10 @@ impl Store {
             end: watch::Sender::new(()),
         }
     }
+}
+
+fn unsettling(resource: Vec<u8>) -> Removal {
+    Removal { removed: Some(Removed::Resource(resource)), host: None, is_unsettled: true }
 }
 
 impl Found {
