@@ -51,13 +51,8 @@ pub(crate) fn admit(gates: &[Gate], head: &Head, is_keyed: bool, arrival: Arriva
     Ok(())
 }
 
-/// Whether every backend knows `method` to be safe. One that has not heard of QUERY may run it as it would a POST.
-pub(crate) fn is_surely_safe(method: &[u8]) -> bool {
-    matches!(method, b"GET" | b"HEAD" | b"OPTIONS" | b"TRACE")
-}
-
 fn may_write(head: &Head) -> bool {
-    !methods(head).all(|method| is_surely_safe(method.as_bytes()))
+    !methods(head).all(|method| larkwire::semantics::is_surely_safe(method.as_bytes()))
 }
 
 /// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.

@@ -434,8 +434,17 @@ impl Client {
     }
 }
 
-/// Whether requests with this method have no effect, so that they may be sent any number of times.
+/// Whether a request has no effect, so that it may be sent any number of times. The query is as the URL has it.
+#[uniffi::export(default(query = None, header_names = []))]
+pub fn is_read(method: &str, query: Option<String>, mut header_names: Vec<String>) -> bool {
+    header_names.iter_mut().for_each(|name| name.make_ascii_lowercase());
+    let has_key = header_names.iter().any(|name| larkwire::payment::KEY == name.as_str());
+    let profile = larkwire::proto::Profile::new(method.as_bytes(), has_key, Default::default());
+    larkwire::semantics::is_read(profile, query.as_deref(), header_names.iter().map(String::as_bytes))
+}
+
+/// For the bindings' own use: whether an edge takes a request with this method and a key for a payment.
 #[uniffi::export]
-pub fn is_read(method: &str) -> bool {
-    method.parse::<http::Method>().is_ok_and(|method| method.is_safe())
+pub fn honours_key(method: &str) -> bool {
+    !larkwire::semantics::is_surely_safe(method.as_bytes())
 }

@@ -60,7 +60,7 @@ final class Exchange {
             throw refusal("the header larkwire-handle is damaged: set the request's `payment` instead")
         }
         let showsBody = isAppleFoundation && (request.httpBody != nil || request.httpBodyStream != nil)
-        if delivery.task is URLSessionUploadTask && !request.isRead && !showsBody {
+        if delivery.task is URLSessionUploadTask && !request.hasSafeMethod && !showsBody {
             throw refusal("Foundation does not show this upload task's body to a protocol: use a data task, with httpBody or httpBodyStream")
         }
         if delivery.task is URLSessionDownloadTask && !isAppleFoundation {
@@ -133,11 +133,13 @@ final class Exchange {
         hasWritten = hasWritten || !request.isRead
         guard let url = request.url, let response = HTTPURLResponse(head, from: url) else { throw refusal("the request has no URL") }
         var own = own
+        var fresh: [String] = []
         // One at a time, since a cookie's date has a comma.
         for header in head.headers where header.name == "set-cookie" && configuration.httpCookieAcceptPolicy != .never {
             guard let cookies else { break }
             let new = HTTPCookie.cookies(withResponseHeaderFields: ["Set-Cookie": header.value], for: url)
             cookies.setCookies(new, for: url, mainDocumentURL: request.mainDocumentURL)
+            fresh += cookiePairs(HTTPCookie.requestHeaderFields(with: new)["Cookie"])
             if configuration.httpShouldSetCookies { own.removeAll { new.map(\.name).contains(cookieName($0)) } }
         }
         if var next = request.following(response), next.httpBodyStream == nil || source?.isKept == true {
@@ -154,7 +156,13 @@ final class Exchange {
             } else if let next = await delivery.approve(next, after: response), installation.lists(next.url) {
                 return next
             }
-        } else if let next = await withPassword(for: head, response, failures: failures) {
+        } else if var next = await withPassword(for: head, response, failures: failures) {
+            // Only the 401's own cookies change it. The storage's others may be another user's by now.
+            if let sent = next.value(forHTTPHeaderField: "Cookie") {
+                let set = storedCookies(for: url).filter(fresh.contains)
+                let kept = cookiePairs(sent).filter { !set.map(cookieName).contains(cookieName($0)) }
+                if !set.isEmpty { next.setValue(cookieHeader(kept + set), forHTTPHeaderField: "Cookie") }
+            }
             failures += 1
             return next
         }

@@ -165,9 +165,13 @@ extension URLRequest {
     }
 
     var declaresHandle: Bool { value(forHTTPHeaderField: Self.handleHeader) != nil }
-    var isPayment: Bool { !isRead && (declaresHandle || value(forHTTPHeaderField: "Idempotency-Key") != nil) }
+    var isPayment: Bool {
+        if value(forHTTPHeaderField: "Idempotency-Key") != nil { return honoursKey(method: httpMethod ?? "GET") }
+        return declaresHandle && !hasSafeMethod
+    }
     var isStream: Bool { value(forHTTPHeaderField: "larkwire-stream") == "?1" }
-    var isRead: Bool { hasNoEffect(httpMethod ?? "GET") }
+    var hasSafeMethod: Bool { hasNoEffect(httpMethod ?? "GET", nil, []) }
+    var isRead: Bool { hasNoEffect(httpMethod ?? "GET", url?.query, Array((allHTTPHeaderFields ?? [:]).keys)) }
 }
 
 extension URLError {
@@ -177,7 +181,9 @@ extension URLError {
     public var outcome: RequestError? { userInfo[Self.outcomeKey] as? RequestError }
 }
 
-private func hasNoEffect(_ method: String) -> Bool { isRead(method: method) }
+private func hasNoEffect(_ method: String, _ query: String?, _ headerNames: [String]) -> Bool {
+    isRead(method: method, query: query, headerNames: headerNames)
+}
 
 func refusal(_ reason: String) -> RequestError { .NotProcessed(kind: .invalidRequest, reason: reason) }
 

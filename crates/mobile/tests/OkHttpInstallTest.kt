@@ -131,6 +131,8 @@ suspend fun installationInOkHttp() {
             val calls = listOf(
                 installed(phone, settings = brief) to api("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT),
                 installed(phone, settings = brief) to api("/pay/$name").header("Idempotency-Key", name),
+                installed(phone, settings = brief) to api("/pay/$name").header("Idempotency-Key", name).get(),
+                installed(phone, settings = brief) to api("/pay/$name").header("Idempotency-Key", name).method("QUERY", NOTHING),
                 installed(phone, settings = brief) to api("/pay/$name").tag(handle),
                 installed(phone) { brief(); addInterceptor(keying) } to api("/pay/$name"),
                 installed(phone) { brief(); addNetworkInterceptor(keying) } to api("/pay/$name"),
@@ -171,6 +173,18 @@ suspend fun installationInOkHttp() {
             }
             val http = installed(phone, "127.0.0.1:$closed") { eventListener(leaving).readTimeout(5, TimeUnit.SECONDS) }
             assertEquals("200 paid 12.50" to 1, http.fetch(api("/open/pay/$name")) to count(name))
+        }
+    }
+    if (returnsToEdge) test("and so does one whose redirect is in the cache") { name ->
+        val closed = java.net.ServerSocket(0, 0, java.net.InetAddress.getLoopbackAddress()).use { it.localPort }
+        val cache = Cache(java.nio.file.Files.createTempDirectory("cache").toFile(), 1 shl 20)
+        val read = request("/renamed/$name").header("Authorization", "fresh")
+        assertEquals("200 fresh", installed(client) { cache(cache) }.fetch(read))
+        cutOff { phone, isCut ->
+            val leaving = object : EventListener() {
+                override fun connectFailed(call: Call, at: java.net.InetSocketAddress, proxy: java.net.Proxy, protocol: Protocol?, e: IOException) = isCut.set(false)
+            }
+            assertEquals("200 fresh", installed(phone, "127.0.0.1:$closed") { cache(cache).eventListener(leaving) }.fetch(read))
         }
     }
 

@@ -100,6 +100,42 @@ suspend fun repeatsThroughOkHttp() {
             }
         }
     }
+    val actingGets = mapOf<String, (String) -> Request.Builder>(
+        "query" to { get("$it?_method=POST") },
+        "override" to { get(it).header("X-HTTP-Method-Override", "POST") },
+        "key" to { get(it).header("Idempotency-Key", "${UUID.randomUUID()}") },
+    )
+    for ((mark, acting) in actingGets) {
+        test("a GET that is a write by its $mark runs once") { name ->
+            for ((action, status) in listOf("pay-and-stall" to "503 ", "pay-and-time-out" to "408 ")) {
+                assertEquals(status to 1, ours().fetch(acting("/open/$action/$name-$action")) to count("$name-$action"))
+            }
+            doubtOf { ours(settings = again { it }).fetch(acting("/open/crash/$name")) }
+            assertEquals(1, count(name))
+        }
+        test("a GET that is a write by its $mark gets a new token, and follows redirects") { name ->
+            val http = ours { authenticator { _, refusal -> refusal.request().newBuilder().header("Authorization", "fresh").build() } }
+            fun redirected(to: String) = acting("/open/go/on").apply { url("$edge/open/go/on?$to") }
+            assertEquals("200 paid " to 1, http.fetch(acting("/open/guarded/$name")) to count(name))
+            assertEquals("200 paid " to 2, http.fetch(acting("/open/moved/$name")) to count(name))
+            assertEquals("200 paid " to 3, http.fetch(redirected("_open_go_on?_open_guarded_$name")) to count(name))
+        }
+    }
+    test("a read's redirect does not lead a retry to the same write") { name ->
+        doubtOf { ours(settings = again { it }).fetch(get("/open/go/on?_open_crash_$name?%5Fmethod=POST")) }
+        assertEquals(1, count(name))
+    }
+    test("a GET is not refused for the headers of the write that it was made from") { name ->
+        val overridden = post("/open/see-other/$name").header("X-HTTP-Method-Override", "PATCH")
+        assertEquals("200 1", ours().fetch(overridden))
+        assertEquals("200 2", ours { addInterceptor(keying) }.fetch(overridden))
+        val asking = first { it.newBuilder().url("$edge/count/$name").get().build() }
+        assertEquals("200 paid 12.50", ours(settings = asking).fetch(post("/open/pay/$name").header("Idempotency-Key", name)))
+    }
+    test("a QUERY with a key is not repeated after a 408") { name ->
+        val query = get("/open/pay-and-time-out/$name").method("QUERY", NOTHING).header("Idempotency-Key", name)
+        assertEquals("408 " to 1, ours().fetch(query) to count(name))
+    }
     test("a write in doubt stops a retry that has changed altogether") { name ->
         doubtOf { ours(settings = again { post("/open/v2/pay/$name", "12.50 at 2").build() }).fetch(post("/open/crash/$name")) }
         assertEquals(1, count(name))

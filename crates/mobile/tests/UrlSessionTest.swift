@@ -179,6 +179,26 @@ func testUrlSession() async throws {
         let endings = await [session(client).ending(read), session(client, delegate: delegate).ending(read), keeper.ending(read), keeper.ending(post("/open/locked/\(name)"))]
         return try await count(client, name) == 1 && same(endings, ["401 ", "200 ", "200 ", "401 "])
     }
+    let space = URLProtectionSpace(host: "api.test", port: 443, protocol: "https", realm: "rides", authenticationMethod: NSURLAuthenticationMethodHTTPBasic)
+    let keepPassword = { (settings: URLSessionConfiguration) in
+        settings.urlCredentialStorage!.setDefaultCredential(URLCredential(user: "rider", password: "secret", persistence: .forSession), for: space)
+    }
+    try await test("a GET with a key or a method override is a write") { client, name in
+        let keeper = session(client) { keepPassword($0) }
+        let path = "/open/locked/\(name)"
+        var endings: [String] = []
+        for write in [get(path + "?_method=POST"), get(path, ["X-HTTP-Method-Override": "POST"]), get(path, ["Idempotency-Key": name])] {
+            endings.append(await keeper.ending(write))
+        }
+        return same(endings, ["401 ", "401 ", "401 "])
+    }
+    try await test("a password goes with the cookie that its 401 has set, and with the app's others") { client, name in
+        var endings: [String] = []
+        for cookies in ["own=1; session=old", "own=1"] {
+            endings.append(await session(client) { keepPassword($0) }.ending(get("/locked-anew/\(name)", ["Cookie": cookies])))
+        }
+        return same(endings, ["200 own=1; session=new", "200 own=1; session=new"])
+    }
     try await test("only a declared payment is one, and it runs once") { client, name in
         let session = session(client)
         let declared = try await payment(client, "/pay/\(name)")

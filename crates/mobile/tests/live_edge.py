@@ -164,6 +164,9 @@ class Backend(BaseHTTPRequestHandler):
     def do_PUT(self) -> None:
         self.do_POST()
 
+    def do_QUERY(self) -> None:
+        self.do_POST()
+
     def do_DELETE(self) -> None:
         self.do_POST()
 
@@ -255,6 +258,8 @@ class Backend(BaseHTTPRequestHandler):
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action in ("count", "struck"):
             self.answer(str(self.counts[name]).encode())
+        elif action.startswith("pay") or action in ("crash", "guarded", "moved"):
+            self.do_POST()
         elif action == "records":
             self.answer("\n".join(self.records[name]).encode())
         elif action == "answered":
@@ -283,6 +288,10 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "locked":
             is_known = self.headers["authorization"] == "Basic " + base64.b64encode(b"rider:secret").decode()
             self.answer(b"", 200 if is_known else 401, **{"www-authenticate": 'Basic realm="rides"'})
+        elif action == "locked-anew" and self.headers["authorization"]:
+            self.answer("; ".join(sorted(self.headers["cookie"].split("; "))).encode())
+        elif action == "locked-anew":
+            self.answer(b"", 401, **{"www-authenticate": 'Basic realm="rides"', "set-cookie": "session=new; Path=/"})
         elif action == "go":
             self.answer(b"", 302, location=self.path.partition("?")[2].replace("_", "/"))
         elif action == "zeros":

@@ -17,6 +17,18 @@ pub fn profile(method: &Method, headers: &HeaderMap) -> Profile {
     Profile::new(method.as_str().as_bytes(), headers.contains_key(KEY), priority)
 }
 
+/// Whether a request has no effect: its method is safe, and no key or other method says otherwise.
+///
+/// The `names` of its fields are in lower case.
+pub fn is_read<'a>(profile: Profile, query: Option<&str>, mut names: impl Iterator<Item = &'a [u8]>) -> bool {
+    profile.is_harmless() && !names.any(overrides_method) && methods_in(query).next().is_none()
+}
+
+/// Whether every backend knows `method` to be safe. One that has not heard of QUERY may run it as it would a POST.
+pub fn is_surely_safe(method: &[u8]) -> bool {
+    matches!(method, b"GET" | b"HEAD" | b"OPTIONS" | b"TRACE")
+}
+
 /// Whether a backend may run a request as the method that the field with this `name` gives, whatever its own is.
 pub fn overrides_method(name: &[u8]) -> bool {
     let mut last = name.rsplit(|byte| b"-_".contains(byte));
@@ -28,8 +40,12 @@ pub fn overrides_method(name: &[u8]) -> bool {
 
 /// The methods that a query names for a backend to run in place of the request's own.
 pub fn methods_in_query(uri: &Uri) -> impl Iterator<Item = Cow<'_, str>> {
+    methods_in(uri.query())
+}
+
+fn methods_in(query: Option<&str>) -> impl Iterator<Item = Cow<'_, str>> {
     // Some parsers split at a semicolon too.
-    let pieces = uri.query().unwrap_or_default().split(';');
+    let pieces = query.unwrap_or_default().split(';');
     let parameters = pieces.flat_map(|piece| form_urlencoded::parse(piece.as_bytes()));
     parameters.filter(|(name, _)| may_name_method(name)).map(|(_, method)| method)
 }

@@ -122,7 +122,7 @@ pub(super) fn job(
     if parts.headers.contains_key(HANDLE) {
         return Err(Refusal::STRAY_HANDLE);
     }
-    let honours_key = !admission::is_surely_safe(parts.method.as_str().as_bytes());
+    let honours_key = !semantics::is_surely_safe(parts.method.as_str().as_bytes());
     // A key counts on every route, because clients retry on the strength of it.
     let keyed = is_query || (honours_key && parts.headers.contains_key(KEY));
     // Its client takes it for a payment, and would send it again.

@@ -5,7 +5,7 @@ use http::request::Parts;
 use larkwire_h3::Profile;
 
 use crate::payment::Handle;
-use crate::semantics::{methods_in_query, overrides_method};
+use crate::semantics;
 
 /// A request extension for a PUT or DELETE that does no harm if a copy of it runs late, after later requests.
 ///
@@ -53,10 +53,7 @@ impl Safeguard {
     pub(super) fn of(head: &Parts, profile: Profile, handle: Option<&Handle>) -> Self {
         if handle.is_some_and(|handle| handle.stamp().is_some()) {
             Self::Ledger
-        } else if profile.is_harmless()
-            && !head.headers.keys().any(|name| overrides_method(name.as_ref()))
-            && methods_in_query(&head.uri).next().is_none()
-        {
+        } else if semantics::is_read(profile, head.uri.query(), head.headers.keys().map(AsRef::as_ref)) {
             Self::Read
         } else if head.method.is_idempotent() && head.extensions.get::<SafeToRunLate>().is_some() {
             Self::Mark

@@ -108,7 +108,7 @@ final class Fallback {
             return response;
         }
         // This host has sent the very request back to the app's own, and would do so again.
-        boolean hasSameMethod = !new Marks(response.request()).isWrite || Writes.keepsMethod(response.code());
+        boolean hasSameMethod = Marks.isSafe(response.request().method()) || Writes.keepsMethod(response.code());
         if (hasSameMethod && at(origin, target).equals(response.request().url())) {
             return response;
         }

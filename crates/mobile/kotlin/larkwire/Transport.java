@@ -53,10 +53,12 @@ final class Transport implements Interceptor {
     private Headers heldHeaders;
     /** The status that the follow-ups have been given for the request in hand, or 0. */
     private int status;
-    /** They have been given a response since the way was chosen. */
+    /** A server has answered since the way was chosen. The cache does not count. */
     private boolean wasAnswered;
-    /** The last response of this pass was a 307 or 308. */
-    private boolean isFollowUp;
+    /** The status of the last response of this pass, if that was a redirect, or else 0. */
+    private int redirect;
+    /** How many writes may have run before this pass. */
+    private int earlierWrites;
     /** How many 401s have stood for a payment in doubt, so that the app could get a new token. */
     private int challenges;
 
@@ -255,14 +257,13 @@ final class Transport implements Interceptor {
             }
             fallback = ((Fallback.Wanted) carrier.getCause()).fallback;
         }
-        int earlier = writes.mayHaveRun();
         try {
             // A redirect in the cache may have led here from another host.
             if (fallback.standsInFor(chain.request().url())) {
                 return proceed(chain, fallback.moved(chain.request()), Way.FALLBACK);
             }
         } catch (IOException failure) {
-            if (failure instanceof Final || wasAnswered || writes.mayHaveRun() > earlier || cancellation.isDue()) {
+            if (failure instanceof Final || wasAnswered || writes.mayHaveRun() > earlierWrites || cancellation.isDue()) {
                 throw failure;
             }
         }
@@ -274,7 +275,8 @@ final class Transport implements Interceptor {
         detours.clear();
         wasAnswered = false;
         status = 0;
-        isFollowUp = false;
+        redirect = 0;
+        earlierWrites = writes.mayHaveRun();
         return chain.proceed(request);
     }
 
@@ -288,7 +290,7 @@ final class Transport implements Interceptor {
         okhttp3.Response shown = followUp.disguise(toFollow(response));
         heldHeaders = shown == response ? null : response.headers();
         status = response.code();
-        wasAnswered = true;
+        wasAnswered |= response.networkResponse() != null;
         return shown;
     }
 
@@ -321,10 +323,19 @@ final class Transport implements Interceptor {
     public okhttp3.Response intercept(Chain chain) throws IOException {
         body = chain.request().body();
         okhttp3.Response response = sendByEither(chain);
-        isFollowUp = Writes.keepsMethod(response.code());
+        redirect = response.isRedirect() ? response.code() : 0;
         // Only a pass's first request can be made again at the fallback.
         way = way == Way.EDGES_IF_REACHABLE ? Way.EDGES : way;
         return response;
+    }
+
+    /** Whether OkHttp has made {@code request} from a write's redirect: a GET from any, and another from a 307 or 308. */
+    private boolean isFollowUp(okhttp3.Request request) {
+        // A read's redirect may lead each pass to the same write.
+        if (writes.mayHaveRun() == earlierWrites) {
+            return false;
+        }
+        return Writes.keepsMethod(redirect) || redirect != 0 && !new Marks(request).canPay;
     }
 
     private okhttp3.Response sendByEither(Chain chain) throws IOException {
@@ -408,7 +419,7 @@ final class Transport implements Interceptor {
     private okhttp3.Response sendByOkHttp(Chain chain) throws IOException {
         okhttp3.Request request = chain.request();
         Marks marks = new Marks(request);
-        if (isAtFallback && marks.key != null) {
+        if (isAtFallback && marks.hasKey) {
             throw new ProtocolException("a key holds only at its own host, and not at the fallback host");
         }
         boolean isCompared = writes.isOurs() && !marks.isRepeatable() && request.body() != null && !Eligibility.isDuplex(request.body());
@@ -423,7 +434,7 @@ final class Transport implements Interceptor {
                 }).take(request.body(), writes.lengthsOf(asked), false);
             }
             write = Write.byOkHttp(asked, body, content);
-            attempt = writes.admit(asked, write, isFollowUp);
+            attempt = writes.admit(asked, write, isFollowUp(asked));
         } catch (IOException refusal) {
             throw new Final(refusal);
         }
@@ -440,7 +451,7 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
-        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && new Marks(chain.request()).key == null
+        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && !new Marks(chain.request()).hasKey
                 && chain.request().header(Places.HEADER) == null
                 && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
             reachOrFallBack(owner, chain.request().url());
@@ -480,7 +491,7 @@ final class Transport implements Interceptor {
 
     private okhttp3.Response send(Exchange exchange, Chain chain) throws IOException {
         try {
-            return exchange.run(chain, body, isFollowUp);
+            return exchange.run(chain, body, isFollowUp(chain.request()));
         } catch (LarkwireException failure) {
             if (!Writes.isUnauthorized(failure.getOutcome()) || !writes.isUnauthorized()) {
                 throw writes.conclude(failure);

@@ -40,6 +40,10 @@ final class Write {
         return isByLarkwire;
     }
 
+    boolean hasSafeMethod() {
+        return Marks.isSafe(method);
+    }
+
     boolean has(RequestBody other) {
         return body == other;
     }

@@ -20,7 +20,7 @@ final class Writes {
         FREE,
         /** Its write has got a whole 401, and may be sent again. */
         CHALLENGED,
-        /** Its write has got a 307 or 308. Many servers act first, so only OkHttp's follow-up may leave. */
+        /** Its write has got a 307 or 308, or any redirect if it is a GET. Many servers act first, so only OkHttp's follow-up may leave. */
         REDIRECTED,
         /** Its write may have run. Only a ledger can answer a repeat. */
         TAKEN,
@@ -234,8 +234,9 @@ final class Writes {
     }
 
     /** The payment that {@code request} has to be, or null. No tag exempts a write, which may be the payment in another form. */
-    Payment paymentIn(okhttp3.Request request) throws LarkwireException {
-        return check(request).isWrite ? payment : null;
+    synchronized Payment paymentIn(okhttp3.Request request) throws LarkwireException {
+        Marks marks = check(request);
+        return payment == null || marks.isRead(key) ? null : payment;
     }
 
     synchronized void becomeOurs() {
@@ -253,7 +254,7 @@ final class Writes {
         }
         wasReplacedUnseen |= request != own;
         boolean hasOwnTarget = request.method().equals(own.method()) && request.url().equals(own.url());
-        wasMovedUnseen |= !hasOwnTarget && new Marks(request).isWrite;
+        wasMovedUnseen |= !hasOwnTarget && !new Marks(request).isRead(null);
     }
 
     /** Refuses marks that are not the app's to act on. It sees a request at each stage, since a later one may drop them. */
@@ -272,13 +273,21 @@ final class Writes {
 
     /**
      * Lets a request leave, or fails. {@code write} is what would leave, which in a payment's call {@link Payment} has
-     * accepted, and {@code isFollowUp} says that OkHttp has made it from the 307 or 308 just before.
+     * accepted, and {@code isFollowUp} says that OkHttp has made it from the redirect just before.
      */
     synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
         Marks marks = check(request);
         admitBody(request, write);
-        if (!marks.isWrite) {
+        if (marks.isRead(key)) {
             return new Attempt(null, false, null, null);
+        }
+        // A redirect's GET has the headers of the request before it, a method override too.
+        boolean isRedirectedGet = isFollowUp && !marks.canPay && place == Place.TAKEN;
+        if (isRedirectedGet && (handle != null || !holder.hasSafeMethod())) {
+            return new Attempt(write, false, null, null);
+        }
+        if (isRedirectedGet) {
+            place = Place.REDIRECTED;
         }
         // Redirects and later interceptors are watched, so they may move it.
         boolean isApps = !wasMovedUnseen || write.hasTargetOf(own);
