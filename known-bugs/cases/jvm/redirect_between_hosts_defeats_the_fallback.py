@@ -39,7 +39,9 @@ def answer(request: SimpleNamespace) -> bytes:
     if request.target == "/me":
         return reply()
     _, status, location = request.target.split("/", 2)
-    return reply(int(status), b"", f"location: {location}", *(["cache-control: max-age=3600"] if status == "301" else []))
+    return reply(
+        int(status), b"", f"location: {location}", *(["cache-control: max-age=3600"] if status == "301" else [])
+    )
 
 
 def shows() -> bool:
@@ -50,7 +52,10 @@ def shows() -> bool:
     (FOLDER / "hosts").write_text(f"127.0.0.1 localhost {' '.join(NAMES)}\n")
     names = {"jdk.net.hosts.file": FOLDER / "hosts"}
     said = app(APP, Edge(Backend(answer)), second=Backend(answer, tls="edge").port, dead=port(), **names)
-    need(all(end == "200 ok" for name, end in said.items() if name[:2] == "up" or name == "down auth"), "a plain request failed")
+    need(
+        all(end == "200 ok" for name, end in said.items() if name[:2] == "up" or name == "down auth"),
+        "a plain request failed",
+    )
     return any(end != "200 ok" for end in said.values())
 
 
