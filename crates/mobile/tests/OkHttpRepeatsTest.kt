@@ -126,10 +126,10 @@ suspend fun repeatsThroughOkHttp() {
         assertEquals(1, count(name))
     }
     test("a GET is not refused for the headers of the write that it was made from") { name ->
-        val overridden = post("/open/see-other/$name").header("X-HTTP-Method-Override", "PATCH")
+        val overridden = post("/open/send-on/$name", "/open/count/$name").header("X-HTTP-Method-Override", "PATCH")
         assertEquals("200 1", ours().fetch(overridden))
         assertEquals("200 2", ours { addInterceptor(keying) }.fetch(overridden))
-        val asking = first { it.newBuilder().url("$edge/count/$name").get().build() }
+        val asking = first { it.newBuilder().url("$edge/open/count/$name").get().build() }
         assertEquals("200 paid 12.50", ours(settings = asking).fetch(post("/open/pay/$name").header("Idempotency-Key", name)))
     }
     test("a QUERY with a key is not repeated after a 408") { name ->
