@@ -6,12 +6,12 @@ use std::time::Duration;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use http_body_util::BodyExt;
-use larkwire::payment::Verdict::{Completed, Replayed, Running, Unknown};
+use larkwire::payment::Verdict::{self, Completed, Replayed, Running, Unknown};
 use tokio::time::sleep;
 
 use crate::http2::Backend;
 use crate::payments::status_query;
-use crate::support::{Exchange, Mock, Site, connect, next_data, one_route, payment, soon, with};
+use crate::support::{Exchange, Mock, Site, connect, eventually, next_data, one_route, payment, soon, with};
 
 const PATIENT: &str = "running_wait = '1h'";
 const EVENTS: &str =
@@ -238,14 +238,49 @@ async fn json_shows_its_own_end_even_if_it_is_compressed_or_too_long_to_store() 
         ("identity", json(200_000), Completed),
         ("identity", cut(json(200_000)), Unknown),
     ] {
-        let (site, mut backend) = Site::with_mock(PATIENT).await;
-        let first = site.open(with(payment(), &[("accept-encoding", coding)]));
-        let head =
-            format!("HTTP/1.0 201 \r\ncontent-type: application/json\r\ncontent-encoding: {coding}\r\n\r\n");
-        let serve = async { begin(&mut backend, &head).await.write(&body).await };
-        let read = async { first.await.unwrap().unwrap().into_body().bytes(1 << 20).await };
-        let got = tokio::join!(serve, read).1;
-        assert_eq!(got.is_ok_and(|got| got == body), retry != Unknown, "{coding} {}", body.len());
-        assert_eq!(site.ask(payment()).await.verdict, Some(retry), "{coding} {}", body.len());
+        for offer in [coding, "identity"] {
+            let (site, mut backend) = Site::with_mock(PATIENT).await;
+            let first = site.open(with(payment(), &[("accept-encoding", offer)]));
+            let head = format!(
+                "HTTP/1.0 201 \r\ncontent-type: application/json\r\ncontent-encoding: {coding}\r\n\r\n"
+            );
+            let serve = async { begin(&mut backend, &head).await.write(&body).await };
+            let read = async { first.await.unwrap().unwrap().into_body().bytes(1 << 20).await };
+            let got = tokio::join!(serve, read).1;
+            let case = format!("{} bytes of {coding} for {offer}", body.len());
+            assert_eq!(got.is_ok_and(|got| got == body), retry != Unknown, "{case}");
+            let again = site.open(payment()).await.unwrap().unwrap();
+            assert_eq!(Verdict::from_headers(again.headers()), Some(retry), "{case}");
+        }
     }
+}
+
+#[tokio::test]
+async fn a_grpc_web_receipt_counts_against_the_memory_budget_while_it_is_kept() {
+    const PIECE: usize = 32 << 10;
+    const MIB: usize = 1 << 20;
+    let (site, mut backend) = Site::with_mock(PATIENT).await;
+    let lent = async || {
+        let metrics = site.admin("/metrics").await;
+        let value = metrics.lines().find_map(|line| line.strip_prefix("larkwire_memory_lent_bytes "));
+        value.unwrap().parse::<usize>().unwrap()
+    };
+    let response = site.open(payment());
+    let head = "HTTP/1.1 200 \r\ncontent-type: application/grpc-web\r\ntransfer-encoding: chunked\r\n\r\n";
+    let mut exchange = begin(&mut backend, head).await;
+    let mut body = response.await.unwrap().unwrap().into_body();
+    // The phone reads each piece before the next is sent, so that little else is held.
+    let mut pass = async |bytes| {
+        for _ in 0..bytes / PIECE {
+            exchange.write(format!("{PIECE:x}\r\n{}\r\n", "\0".repeat(PIECE))).await;
+            let mut read = 0;
+            while read < PIECE {
+                read += next_data(&mut body).await.len();
+            }
+        }
+    };
+    pass(3 * MIB).await;
+    assert!(lent().await >= 3 * MIB);
+    pass(2 * MIB).await;
+    eventually("it is too long to keep", async || lent().await < MIB).await;
 }

@@ -185,24 +185,26 @@ async fn only_the_shard_that_has_moved_refuses_earlier_handles() {
     pay_all(&edge, &handles("new", &edge)).await;
 }
 
+/// They are from an edge that starts while the second shard is down.
+async fn handles_in_an_outage(name: &str, stores: &[Store; 2]) -> Vec<Attempt> {
+    let Store::Postgres(server) = &stores[1] else { unreachable!() };
+    server.crash();
+    let giver = Ledger::open(&listed(stores), options()).await.unwrap();
+    until("it has a stamp", async || giver.stamp().is_some()).await;
+    assert_eq!(giver.reading()[2..], [0, 0]);
+    let fit = |it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it };
+    let handles = Vec::from_iter(many(name).into_iter().map(fit));
+    server.run(&[]);
+    giver.close().await.ok();
+    handles
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reached_its_shard() {
     let stores = [Store::postgres(), Store::postgres()];
-    let Store::Postgres(server) = &stores[1] else { unreachable!() };
     init(&listed(&stores)).await;
-    let handles_in_an_outage = async |name| {
-        server.crash();
-        let giver = Ledger::open(&listed(&stores), options()).await.unwrap();
-        until("it has a stamp", async || giver.stamp().is_some()).await;
-        assert_eq!(giver.reading()[2..], [0, 0]);
-        let fit = |it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it };
-        let handles = Vec::from_iter(many(name).into_iter().map(fit));
-        server.run(&[]);
-        giver.close().await.ok();
-        handles
-    };
-    let earlier = handles_in_an_outage("earlier").await;
+    let earlier = handles_in_an_outage("earlier", &stores).await;
     let edge = open(&listed(&stores)).await;
     for attempt in &earlier {
         until_status(&edge, attempt, Status::Absent).await;
@@ -225,8 +227,27 @@ async fn a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reach
     for store in &stores {
         store.age(DAY / 12).await;
     }
-    let later = handles_in_an_outage("later").await;
+    let later = handles_in_an_outage("later", &stores).await;
     pay_all(&open(&listed(&stores)).await, &later).await;
+}
+
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
+#[should_panic(expected = "known bug F1641")]
+async fn a_restored_dump_runs_new_handles_from_an_edge_that_had_not_reached_its_shard() {
+    let stores = [Store::postgres(), Store::postgres()];
+    init(&listed(&stores)).await;
+    open(&listed(&stores)).await.close().await.unwrap();
+    stores[1].back_up();
+    stores[1].restore();
+    open(&listed(&stores)).await.close().await.unwrap();
+
+    let handles = handles_in_an_outage("new", &stores).await;
+    let edge = open(&listed(&stores)).await;
+    for attempt in &handles {
+        assert_ne!(edge.status(attempt).await.unwrap(), Status::WrongLedger, "known bug F1641");
+    }
+    pay_all(&edge, &handles).await;
 }
 
 #[tokio::test]

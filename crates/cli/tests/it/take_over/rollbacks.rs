@@ -107,6 +107,43 @@ async fn nor_after_another_take_over() {
     assert_no_old_body_stays(&site, old, "third").await;
 }
 
+/// Whether a tile that nobody writes is fetched only once in two seconds of reading.
+async fn stays_cached(site: &Site) -> bool {
+    let first = read(site, "/tiles/0").await;
+    for _ in 0..20 {
+        sleep(Duration::from_millis(100)).await;
+        if read(site, "/tiles/0").await != first {
+            return false;
+        }
+    }
+    true
+}
+
+#[ignore = "needs the program of 0.4.0"]
+#[tokio::test]
+#[should_panic(expected = "known bug F1642")]
+async fn a_new_edge_keeps_its_cache_when_one_of_0_4_0_hangs() {
+    let (site, old) = paying_edge_of_0_4_0().await;
+    read(&site, "/tiles/0").await;
+    let _second = site.take_over("second", "").await.unwrap();
+    assert!(stays_cached(&site).await);
+    old.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    assert!(stays_cached(&site).await, "known bug F1642");
+}
+
+#[ignore = "needs the program of 0.4.0"]
+#[tokio::test]
+#[should_panic(expected = "known bug F1642")]
+async fn a_new_edge_caches_while_one_of_0_4_0_is_two_take_overs_back() {
+    let (site, _old) = paying_edge_of_0_4_0().await;
+    read(&site, "/tiles/0").await;
+    let _second = site.take_over("second", "").await.unwrap();
+    assert!(stays_cached(&site).await);
+    let _third = site.take_over("third", "").await.unwrap();
+    assert!(stays_cached(&site).await, "known bug F1642");
+}
+
 /// Whether the tile is new after an edge that an heir of 0.4.0 with these `settings` had left behind has written it.
 async fn is_new_after_a_rollback(settings: &str) -> bool {
     let (site, mut first) = Site::new("").await;
