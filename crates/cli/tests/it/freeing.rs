@@ -136,6 +136,19 @@ async fn no_failure_settles_a_key_whose_note_has_expired() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug F1640")]
+async fn the_failure_of_a_keys_only_attempt_frees_it_after_other_keys_have_expired() {
+    let desk = Desk::with_doubts(&[A]).await;
+    expire_responses(&desk).await;
+    desk.list("").await;
+    let outcome = desk.reconcile(&json!([failed(A)]).to_string(), &format!("{LISTED} --host {HOST}")).await;
+    if let Err(output) = outcome {
+        assert!(output.contains("cannot tell"), "{output}");
+    }
+    assert_eq!(desk.status(A).await, Status::Absent, "known bug F1640");
+}
+
+#[tokio::test]
 async fn only_a_success_settles_a_key_that_was_freed_before() {
     let desk = Desk::with_doubts(&[A]).await;
     desk.run(&format!("resolve {A} --did-not-run")).await.unwrap();
