@@ -73,6 +73,57 @@ async fn check_names_a_bad_line_and_starts_nothing() {
 }
 
 #[tokio::test]
+async fn check_holds_a_chains_last_signature_against_the_systems_roots() {
+    use rcgen::{CertificateParams, CertifiedIssuer, DnType, IsCa, KeyIdMethod, KeyPair};
+    let params = |name: &str, key_identifier: u8| {
+        let mut params = CertificateParams::new(["localhost".to_owned()]).unwrap();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.use_authority_key_identifier_extension = true;
+        params.key_identifier_method = KeyIdMethod::PreSpecified(vec![key_identifier]);
+        params
+    };
+    let new_key = || KeyPair::generate().unwrap();
+    let new_root =
+        |name, identifier| CertifiedIssuer::self_signed(params(name, identifier), new_key()).unwrap();
+    let root = new_root("root", 1);
+    let middle = CertifiedIssuer::signed_by(params("middle", 2), new_key(), &root).unwrap();
+    let key = new_key();
+    let leaf = params("leaf", 3).signed_by(&key, &middle).unwrap();
+    let good = leaf.pem() + &middle.pem();
+    // Eight letters from the end of its Base64, which is within the signature.
+    let end = good.rfind("-----END").unwrap();
+    let (at, letter) = good[..end].rmatch_indices(|it: char| it.is_ascii_alphanumeric()).nth(8).unwrap();
+    let mut damaged = good.clone();
+    damaged.replace_range(at..=at, if letter == "A" { "B" } else { "A" });
+
+    let site = Site::new().await;
+    let [chain_file, key_file, roots_file] =
+        ["chain.pem", "chain.key", "roots.pem"].map(|it| site.stage.file(it));
+    std::fs::write(&key_file, key.serialize_pem()).unwrap();
+    let more = format!("[[certificate]]\ncert = {chain_file:?}\nkey = {key_file:?}");
+    for (chain, roots, is_refused) in [
+        (&good, root.pem(), false),
+        (&good, new_root("root", 9).pem(), false),
+        (&good, new_root("stranger", 1).pem(), false),
+        (&good, "no roots".into(), false),
+        (&damaged, root.pem(), true),
+    ] {
+        std::fs::write(&chain_file, chain).unwrap();
+        std::fs::write(&roots_file, roots).unwrap();
+        let output = site
+            .configure("", &more)
+            .arg("--check")
+            .env("SSL_CERT_FILE", &roots_file)
+            .output()
+            .await
+            .unwrap();
+        assert_eq!(output.status.success(), !is_refused, "{output:?}");
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("is damaged"), is_refused, "{output:?}");
+    }
+}
+
+#[tokio::test]
 async fn sighup_applies_a_good_file_and_ignores_a_bad_one_and_sigterm_exits_cleanly() {
     let site = Site::new().await;
     let mut edge = site.stage.serve("edge", &mut site.configure("", "path = '/old'")).await.unwrap();

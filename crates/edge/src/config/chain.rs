@@ -6,10 +6,16 @@ use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
 use x509_cert::spki::AlgorithmIdentifierOwned;
 
-/// Only a signature whose issuer is among the `certificates` can be checked.
+/// Only a signature whose issuer is among the `certificates` or the system's roots can be checked.
 pub(super) fn is_damaged(certificates: &[&CertificateDer<'_>]) -> bool {
+    let roots = rustls_native_certs::load_native_certs().certs;
+    let roots: Vec<_> = roots.iter().filter_map(|der| Certificate::from_der(der).ok()).collect();
+    let own: Vec<_> = certificates.iter().filter_map(|der| Certificate::from_der(der).ok()).collect();
     certificates.iter().any(|der| {
-        let checks: Vec<_> = certificates.iter().filter_map(|issuer| is_signed_by(der, issuer)).collect();
+        let name = Certificate::from_der(der).ok().map(|it| it.tbs_certificate.issuer);
+        // An authority picks its own key identifier, so a stranger's root may have the same.
+        let roots = roots.iter().filter(|root| name.as_ref() == Some(&root.tbs_certificate.subject));
+        let checks: Vec<_> = own.iter().chain(roots).filter_map(|issuer| is_signed_by(der, issuer)).collect();
         AnyRef::from_der(der).is_err() || checks.contains(&false) && !checks.contains(&true)
     })
 }
@@ -17,9 +23,9 @@ pub(super) fn is_damaged(certificates: &[&CertificateDer<'_>]) -> bool {
 /// `None` if it does not name the key of `issuer` (RFC 5280 section 4.2.1.1), or if that is of a kind not known here.
 ///
 /// Names would not do, since an authority may keep its name for a new key.
-fn is_signed_by(der: &[u8], issuer: &[u8]) -> Option<bool> {
+fn is_signed_by(der: &[u8], issuer: &Certificate) -> Option<bool> {
     let certificate = Certificate::from_der(der).ok()?;
-    let issuer = Certificate::from_der(issuer).ok()?.tbs_certificate;
+    let issuer = &issuer.tbs_certificate;
     let (_, named) = certificate.tbs_certificate.get::<AuthorityKeyIdentifier>().ok()??;
     let (_, SubjectKeyIdentifier(identifier)) = issuer.get().ok()??;
     let key = issuer.subject_public_key_info.subject_public_key.as_bytes()?;
