@@ -66,3 +66,29 @@ Tiles' waits and link bytes moved by under 1%. This covers only the simulated tr
 | The edge's CPU, s | 16.0, 16.5, 16.4 | 17.3, 17.9, 17.8 |
 
 So the edge takes 9% more CPU there. The fixes were not separated. PostgreSQL, HTTP/2 backends and trips on real sockets are not measured.
+
+## 0.5.0
+
+ba82fcae and a7c675e0 ran in turn, three times each, on an idle machine with 32 cores. The host took CPU in the third round. No request failed, and no payment ran twice.
+
+Each round of whole trips ran `compare run --stacks larkwire --phones 80 --trip-seconds 75 --seed 431 --repeats 3`. These are the small requests' p99 in ms, as each round's median, with the worst of all nine runs in brackets.
+
+| Link | 0.4.0 | a7c675e0 |
+| --- | --- | --- |
+| Airport | 457, 457, 423 (475) | 435, 421, 440 (465) |
+| Indoors | 3,531, 3,564, 3,469 (3,596) | 3,465, 3,594, 3,465 (3,602) |
+| Train B | 7,000, 6,959, 7,057 (8,536) | 6,996, 7,115, 7,127 (8,397) |
+| Train A | 27,673, 27,673, 27,607 (27,967) | 27,673, 27,673, 27,722 (27,886) |
+| `city` | 360, 381, 368 (433) | 374, 356, 360 (431) |
+
+Payments ran on SQLite as above, and on one replicated shard by `bench/ledger/failover.py`.
+
+| | 0.4.0 | a7c675e0 |
+| --- | --- | --- |
+| SQLite: a payment's p99, ms | 6.3, 6.7, 7.4 | 7.6, 7.4, 6.3 |
+| SQLite: the edge's CPU, s | 15.2, 16.2, 16.1 | 18.3, 17.7, 16.6 |
+| Shard: added p99 at 1,000 a second, ms | 10.6, 11.8, 11.3 | 13.1, 11.0, 11.8 |
+| Shard: payments a second in a burst | 52,225, 59,197, 62,302 | 57,974, 64,678, 61,229 |
+| Shard: gap at a failover, s | 4.3, 4.3, 4.3 | 4.6, 4.6, 4.2 |
+
+Only the edge's CPU for payments is outside the runs' spread, at 10% more.
