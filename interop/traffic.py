@@ -48,7 +48,7 @@ class Case:
     reads_body: bool = True
     versions: tuple[str, ...] = VERSIONS
     rule: Rule | None = None
-    # Response fields that only the edge gives, where all else is as with nginx. docs/edge.md states each one.
+    # Fields that only the edge gives, to a response that it sends with no length. docs/edge.md states each one.
     added: tuple[tuple[str, str], ...] = ()
 
 
@@ -81,6 +81,13 @@ CASES = [
         curl=["--http1.0"],
         versions=("1.1",),
         script=[head(200, CHUNKED), chunk(b"old"), chunk(b"")],
+        added=(("vary", "larkwire-end, larkwire-codings"),),
+    ),
+    Case(
+        "HTTP/1.0 with a late end",
+        curl=["--http1.0"],
+        versions=("1.1",),
+        script=[head(200, CHUNKED), chunk(b"old"), 0.5, chunk(b"")],
         added=(("vary", "larkwire-end, larkwire-codings"),),
     ),
     Case(

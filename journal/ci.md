@@ -66,3 +66,8 @@ all 100 phones were silent for up to 275 ms at a time, and five requests ended u
 | 5, PostgreSQL, with the ledger on three of the cores | 37e2781 | 4 | Passed: 45 faults and 105,302 payments. The rides' p99 during the ledger's faults fell from 2,332 ms to 293 |
 
 The other six parts were not run, and none of the full campaign has run on the ledger's format 2.
+
+## A race in the comparison with nginx
+
+On a busy machine the case "HTTP/1.0" once lacked the edge's `vary`. Its backend writes three pieces with no pause. If all are there when the edge answers, it gives the body a length, and then no mark or `vary` is due. A backend that wrote them at once showed that, and one that paused showed the other.
+So the test was wrong. It now demands that `vary` exactly when there is no length, and a second case pauses before the end.
