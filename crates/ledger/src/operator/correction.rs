@@ -14,7 +14,7 @@ use crate::store::{self, IfMissing, Row, Table};
 impl Operator {
     /// Frees the key of `error`, or gives it another result. Its own status, with no response, makes it final as it is.
     pub async fn correct(&mut self, error: &StoredError, resolution: Resolution) -> Result<(), ResolveError> {
-        let StoredError { address, row, era } = error;
+        let StoredError { address, text, row, era } = error;
         let now = self.stamp_within(*era).await?;
         let rows = self.read(&[Table::Results], |_| vec![*address..=*address]).await?;
         if !rows.iter().any(|held| matches!(&held.row, Row::Settled(stored) if stored.record == row.record)) {
@@ -48,7 +48,9 @@ impl Operator {
             // The operator speaks of a doubt, and its edge has answered since.
             Resolution::DidNotRun { dead_edge: Some(_) } => return Err(Error::Superseded.into()),
             Resolution::DidNotRun { dead_edge: None } => {
-                self.note_freeing(*address, now, None, (*address, stored.lock), Some(i64::MIN)).await?;
+                // A result does not say which release stored it.
+                let alone_since = self.alone_since(text, [*address], row.is_kept).await?;
+                self.note_freeing(*address, now, None, (*address, stored.lock), alone_since).await?;
                 format!("DELETE FROM {schema}results")
             }
         };

@@ -66,6 +66,7 @@ pub struct Unsettled {
 #[derive(Debug)]
 pub struct StoredError {
     pub(super) address: KeyId,
+    pub(super) text: Vec<u8>,
     pub(super) row: Settled,
     pub(super) era: u64,
 }
@@ -141,6 +142,7 @@ impl Entry {
         view: &View,
         era: u64,
         id: KeyId,
+        text: &[u8],
         row: Row,
     ) -> Result<Option<Self>, Error> {
         let row = match row {
@@ -153,8 +155,12 @@ impl Entry {
         };
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
-        let error =
-            (result.can_be_corrected() && !row.is_old).then_some(StoredError { address: id, row, era });
+        let error = (result.can_be_corrected() && !row.is_old).then(|| StoredError {
+            address: id,
+            text: text.to_vec(),
+            row,
+            era,
+        });
         let SettledRecord { status, response, is_confirmed, .. } = result;
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
         Ok(Some(Self::Settled {

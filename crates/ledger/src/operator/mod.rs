@@ -85,8 +85,12 @@ impl Operator {
                     _ => return Err(Error::Superseded.into()),
                 }
                 let lock = (claim.address, claim.lock());
-                let alone_since = self.alone_since(claim).await?;
-                let id = self.places(&claim.key)?.0;
+                let (id, places) = self.places(&claim.key)?;
+                let is_shared = !self.stores.charter()?.per_user.contains_key(claim.key.host());
+                let alone_since = match is_shared || claim.has_looked_under_others {
+                    true => Some(i64::MIN),
+                    false => self.alone_since(claim.key.text(), places.own(), claim.is_undated()).await?,
+                };
                 self.note_freeing(id, now, Some(claim.token), lock, alone_since).await?;
                 KeyOp::Release { token: claim.token }
             }
@@ -132,13 +136,16 @@ impl Operator {
         Ok(stamp.ledger == self.stores.era()? && stamp.millis() > whole_since + slack)
     }
 
-    /// See [`FreeingOf::alone_since`]. Ask after taking the freeing's stamp, so that any later run outlasts that.
-    async fn alone_since(&mut self, claim: &Unsettled) -> Result<Option<i64>, Error> {
-        if claim.has_looked_under_others || !self.stores.charter()?.per_user.contains_key(claim.key.host()) {
-            return Ok(Some(i64::MIN));
-        }
+    /// [`FreeingOf::alone_since`] for a row at one of the `own` addresses, whose edge may not have looked under other users.
+    /// Ask after taking the freeing's stamp, so that any later run outlasts that.
+    async fn alone_since(
+        &mut self,
+        text: &[u8],
+        own: impl IntoIterator<Item = KeyId>,
+        is_undated: bool,
+    ) -> Result<Option<i64>, Error> {
         // Expiry keeps the addresses of an app's own key, so an edge can look for those itself.
-        if claim.is_undated() || self.is_used_elsewhere(&claim.key).await? {
+        if is_undated || self.has_records_beside(text, own).await? {
             return Ok(None);
         }
         Ok(Some(self.horizon().await?))

@@ -23,7 +23,8 @@ impl Operator {
     /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
     pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
         let (held, _) = self.claims().await?;
-        let mut claims = Vec::from_iter(self.entries(held)?.into_iter().filter_map(Entry::into_unsettled));
+        let mut claims =
+            Vec::from_iter(self.entries(&[], held)?.into_iter().filter_map(Entry::into_unsettled));
         claims.sort_by_key(|claim| claim.claimed_at);
         Ok(claims)
     }
@@ -45,7 +46,7 @@ impl Operator {
                 }
             }
         }
-        self.entries(rows)
+        self.entries(key.text(), rows)
     }
 
     /// The records of the key with this text, bare or in quotes, under any host and user.
@@ -53,7 +54,7 @@ impl Operator {
         let mut entries: Vec<Entry> = Vec::new();
         for range in self.in_any_scope(text)? {
             let rows = self.read(&Table::ALL, |_| vec![range.clone()]).await?;
-            let mut found = self.entries(rows)?;
+            let mut found = self.entries(text, rows)?;
             // A result does not say whose it is, so its other spelling is known by looking alike.
             found.retain(|entry| !entries.iter().any(|known| entry.is_settled_like(known)));
             entries.extend(found);
@@ -64,11 +65,19 @@ impl Operator {
     /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
     pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
         let (_, places) = self.places(key)?;
-        let ranges = self.in_any_scope(key.text())?;
+        self.has_records_beside(key.text(), places.own()).await
+    }
+
+    pub(super) async fn has_records_beside(
+        &mut self,
+        text: &[u8],
+        own: impl IntoIterator<Item = KeyId>,
+    ) -> Result<bool, Error> {
+        let ranges = self.in_any_scope(text)?;
         let mut rows = self.read(&Table::ALL, |_| ranges.clone()).await?;
-        let own = BTreeSet::from_iter(places.own());
+        let own = BTreeSet::from_iter(own);
         rows.retain(|held| !own.contains(&held.id));
-        Ok(!self.entries(rows)?.is_empty())
+        Ok(!self.entries(text, rows)?.is_empty())
     }
 
     /// Those of `texts` that are the key of no record, under any host or user.
@@ -168,13 +177,13 @@ impl Operator {
             .partition(|held| layout.route(held.id.slot()).holders().any(|it| it == held.shard)))
     }
 
-    /// One for each address, and one for all that have expired, which nothing tells apart.
-    fn entries(&self, rows: Vec<Held>) -> Result<Vec<Entry>, Error> {
+    /// One for each address, and one for all that have expired, which nothing tells apart. Only results need their key's `text`.
+    fn entries(&self, text: &[u8], rows: Vec<Held>) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         let mut known = BTreeSet::new();
         let era = self.stores.era()?;
         for Held { shard, id, row } in rows {
-            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, row)?
+            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, text, row)?
                 && known.insert(id)
             {
                 entries.push(entry);

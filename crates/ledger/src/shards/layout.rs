@@ -158,12 +158,16 @@ impl Layout {
 
     /// This process's last batch at a shard, unless the shard may have been restored since.
     pub(super) fn last_batch(&self, shard: usize) -> Option<Mark> {
-        self.identity_of(shard)?;
+        // A later charter that seats the same identity tells of no restore.
+        if self.identity_of(shard).is_none() && !self.is_intact(shard) {
+            return None;
+        }
         Some(self.stores[shard].as_ref()?.batch)
     }
 
     /// What a shard has of `run`, if that is this process's.
     pub(super) fn own_batches(&self, shard: usize, run: i64) -> Option<Batches> {
+        self.identity_of(shard)?;
         let own = self.last_batch(shard)?;
         let copied = self.stores[shard].as_ref()?.dump.map_or(0, |dump| dump.last_batch);
         (own.run == run).then_some(Batches { copied, last: own.sequence })
@@ -195,6 +199,50 @@ impl Layout {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::shards::readings;
+    use crate::store::Dump;
+    use crate::{Attempt, Caller, Key};
+
+    /// Both shards came from dumps, and only the first has shown the newest charter, which seats the other as `identity`.
+    fn while_the_charter_changes(identity: i64) -> Layout {
+        let former = Charter { version: 1, ..Charter::new(&[1, 2]) };
+        let mut newest = Charter { version: 2, ..former.clone() };
+        newest.shards[1].identity = identity;
+        let seen = |index, identity, charter: Charter| Seen {
+            view: View { identity, version: charter.version, ..View::default() },
+            membership: Some(Arc::new(Membership { index, charter })),
+            run: None,
+            batch: Mark { run: 7, sequence: 9 },
+            dump: Some(Dump { last_batch: 0, noticed_at: 0 }),
+            needs_name: false,
+        };
+        Layout::new(vec![Some(seen(0, 1, newest)), Some(seen(1, 2, former))]).unwrap().unwrap()
+    }
+
+    #[test]
+    fn a_reading_names_a_shard_that_lacks_the_newest_charter_unless_that_tells_of_its_loss() {
+        assert_eq!(readings::take(&while_the_charter_changes(2), 2), [7, 9, 7, 9]);
+        assert_eq!(readings::take(&while_the_charter_changes(4), 2), [7, 9, 0, 0]);
+    }
+
+    #[tokio::test]
+    async fn a_dump_that_lacks_the_newest_charter_refuses_a_reading_that_says_nothing_of_it() {
+        for identity in [2, 4] {
+            let layout = while_the_charter_changes(identity);
+            let key = (0..)
+                .map(|number| Key::new("pay.example", None, format!("{number:032}").as_bytes()).unwrap())
+                .find(|key| layout.route(key.bare().id().slot()).home == 1)
+                .unwrap();
+            let attempt = Attempt {
+                key,
+                stamp: Some(layout.stamp(|_| true)),
+                reading: vec![7, 9, 0, 0],
+                caller: Caller::new([], None),
+                key_may_be_older: false,
+            };
+            assert!(readings::judge(&[], &layout, &attempt).await.unwrap().predates_copy);
+        }
+    }
 
     /// An edge is cut off from shard 1, which then loses commits, and whose slots move.
     #[test]

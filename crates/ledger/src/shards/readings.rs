@@ -71,9 +71,7 @@ fn may_predate_unread_copy(layout: &Layout, attempt: &Attempt, shard: usize) -> 
     if attempt.reading.is_empty() || mark_of(attempt, shard).is_some() {
         return false;
     }
-    // While the shard lacks the newest charter no reading names it, and to refuse them all would stop new payments.
-    layout.last_batch(shard).is_some()
-        && attempt.stamp.is_some_and(|stamp| layout.may_be_copied_since(shard, stamp))
+    attempt.stamp.is_some_and(|stamp| layout.may_be_copied_since(shard, stamp))
 }
 
 fn holders(layout: &Layout, attempt: &Attempt) -> impl Iterator<Item = usize> {

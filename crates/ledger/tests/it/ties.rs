@@ -1,7 +1,7 @@
 //! What ties a handle to a user on a per-user host, and what is left of that once its notes are gone.
 
 use futures_util::future::join_all;
-use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::operator::{Entry, Operator, Resolution};
 use larkwire_ledger::{Attempt, Ledger, Reclaim, Status};
 
 use crate::logins::{Handle, at_0_4_0, per_user};
@@ -13,6 +13,8 @@ on_new_stores!(
     a_freeing_does_not_excuse_the_loss_of_another_users_payment,
     a_freed_stray_claim_does_not_revive_a_handle_that_paid_for_another_user,
     a_dead_edges_claim_that_is_freed_in_time_outlasts_its_stamp,
+    a_freed_error_of_0_4_0_does_not_revive_a_handle_that_paid_for_another_user,
+    an_error_that_is_freed_in_time_outlasts_its_stamp,
     an_expired_handle_gets_nothing_from_another_users_row,
     a_refused_attempt_does_not_tie_its_handle_to_a_later_payment,
     retries_write_no_note_again,
@@ -82,9 +84,13 @@ async fn leave_silent(store: &Store, edge: &Ledger, attempt: &Attempt) {
 
 /// Ages the ledger until the stamps from before `free` are too old, but not that of the freeing.
 async fn free_halfway(store: &Store, edge: &Ledger) {
+    halfway(store, edge, free(store)).await;
+}
+
+async fn halfway(store: &Store, edge: &Ledger, freeing: impl Future<Output = ()>) {
     let retention = store.number("SELECT retention FROM ledger").await;
     store.age(retention * 2 / 3).await;
-    free(store).await;
+    freeing.await;
     let freed_at = store.now().await;
     store.age(retention * 2 / 3).await;
     let stale = format!("SELECT count(*) FROM results WHERE settled_at < {}", freed_at - retention / 2);
@@ -124,6 +130,45 @@ async fn a_dead_edges_claim_that_is_freed_in_time_outlasts_its_stamp(store: fn()
         let attempt = Attempt { key_may_be_older, ..Handle::prepare(&edge, 1, 0).under(0) };
         leave_silent(&store, &edge, &attempt).await;
         free_halfway(&store, &edge).await;
+        pay(&edge, &attempt).await;
+    }
+}
+
+async fn free_error(store: &Store, attempt: &Attempt) {
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&attempt.key).await else {
+        panic!("no stored error")
+    };
+    operator.correct(&error, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+}
+
+async fn a_freed_error_of_0_4_0_does_not_revive_a_handle_that_paid_for_another_user(store: fn() -> Store) {
+    for key_may_be_older in [true, false] {
+        let store = store();
+        let edge = per_user(&store.location()).await;
+        let handle = Handle::prepare(&edge, 1, 0);
+        let [guest, member] = [0, 1].map(|user| Attempt { key_may_be_older, ..handle.under(user) });
+        // The member's error is as an edge leaves it that does not look under the guest.
+        at_0_4_0(&store, async { claim(&edge, &member).await.complete_unstored(403).await.unwrap() }).await;
+        store.execute("CREATE TABLE aside AS SELECT * FROM results; DELETE FROM results").await.unwrap();
+        pay(&edge, &guest).await;
+        let (columns, rows) = match store {
+            Store::Postgres(_) => ("", "*"),
+            _ => ("(id, settled_at, is_kept, record)", "id, settled_at, is_kept, record"),
+        };
+        store.execute(&format!("INSERT INTO results {columns} SELECT {rows} FROM aside")).await.unwrap();
+        halfway(&store, &edge, free_error(&store, &member)).await;
+        assert_eq!(refusal(&edge, &member).await, Status::TooOld);
+    }
+}
+
+async fn an_error_that_is_freed_in_time_outlasts_its_stamp(store: fn() -> Store) {
+    for key_may_be_older in [true, false] {
+        let store = store();
+        let edge = per_user(&store.location()).await;
+        let attempt = Attempt { key_may_be_older, ..Handle::prepare(&edge, 1, 0).under(0) };
+        claim(&edge, &attempt).await.complete_unstored(403).await.unwrap();
+        halfway(&store, &edge, free_error(&store, &attempt)).await;
         pay(&edge, &attempt).await;
     }
 }
