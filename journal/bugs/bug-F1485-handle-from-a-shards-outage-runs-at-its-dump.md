@@ -8,7 +8,7 @@ The outside test of F1166's fix found it. An edge started while shard 1 was down
 
 To refuse such readings for good needs no clock, but was not built. Readings also have zeros for up to a second after each change of the charter, so every `spread` of a ledger that was once restored would end handles.
 
-**What is left** is part of F1166. Such a handle still runs at both if it is given out over an hour after the restore, with the original still in use. So does one at a copy that lacks the newest charter: no reading names that shard, and a refusal would stop its new payments.
+**What is left** is part of F1166. Such a handle still runs at both if it is given out over an hour after the restore, with the original still in use. A copy that lacked the newest charter skipped the check until F1621's fix.
 
 **Test.** `dumps::a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reached_its_shard`.
 

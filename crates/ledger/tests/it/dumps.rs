@@ -355,3 +355,23 @@ async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
     free(&original).await;
     assert_runs_once(&freed, &edge, &copy_of(&original)).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[should_panic(expected = "known bug F1645")]
+async fn a_shard_that_was_moved_before_it_had_slots_runs_handles_from_after_the_move() {
+    let stores = [Store::postgres(), Store::postgres()];
+    let location = listed(&stores);
+    init(&stores[0].location()).await;
+    join_shards(&location).await;
+    open(&location).await.close().await.unwrap();
+    stores[1].back_up();
+    stores[1].restore();
+    let edge = open(&location).await;
+    let fit = |it| Attempt { stamp: edge.stamp(), reading: edge.reading(), ..it };
+    let handles = Vec::from_iter(many("later").into_iter().map(fit));
+    spread_shards(&location).await;
+    for attempt in &handles {
+        assert_eq!(edge.status(attempt).await.unwrap(), Status::Absent, "known bug F1645");
+    }
+}
