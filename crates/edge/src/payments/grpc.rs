@@ -11,6 +11,7 @@ use super::coding;
 pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");
 pub(super) const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
 const OF_STATUS: [&str; 3] = ["grpc-status", "grpc-message", "grpc-status-details-bin"];
+const PREFIX_BYTES: usize = 5;
 const PLAIN: u8 = 0;
 const COMPRESSED: u8 = 1;
 /// gRPC-Web puts its trailers in a last frame.
@@ -18,7 +19,7 @@ const TRAILERS: u8 = 0x80;
 const COMPRESSED_TRAILERS: u8 = TRAILERS | COMPRESSED;
 /// Each compressed message takes a decoder of its own.
 const MAX_DECODED_MESSAGES: usize = 1024;
-/// The most that a frame of trailers is decoded to.
+/// The longest frame of trailers that is read, and the most that one is decoded to.
 const MAX_TRAILER_BYTES: usize = 64 * 1024;
 /// Of a request.
 const MAX_FRAMES: usize = 16_384;
@@ -64,31 +65,96 @@ impl Framing {
             _ => Self::Native,
         })
     }
+}
 
-    /// The status in the last frame of a whole body, which came under `headers` and decodes to at most `limit` bytes.
-    pub(super) fn status_in(self, headers: &HeaderMap, body: Bytes, limit: usize) -> Status {
-        let Some(trailers) = self.trailers_in(headers, body, limit) else { return Status::Unread };
+/// Follows the frames of a gRPC-Web body as they pass, and keeps only a frame of trailers.
+#[derive(Default)]
+pub(super) struct LastFrame {
+    is_text: bool,
+    /// The start of a group of base64.
+    group: Vec<u8>,
+    /// The flags and length of the latest frame, as far as they have come.
+    prefix: Vec<u8>,
+    /// How much of its content has yet to come.
+    lacking: usize,
+    /// Its content, if it is trailers and not too long.
+    trailers: Option<Vec<u8>>,
+    is_malformed: bool,
+}
+
+impl LastFrame {
+    /// `None` unless the response is of gRPC-Web.
+    pub(super) fn of(headers: &HeaderMap) -> Option<Self> {
+        match Framing::of(headers)? {
+            Framing::Native => None,
+            framing => Some(Self { is_text: framing == Framing::WebText, ..Self::default() }),
+        }
+    }
+
+    /// Takes the next piece of the body, which has no content coding.
+    pub(super) fn follow(&mut self, piece: &[u8]) {
+        if !self.is_text {
+            return self.follow_frames(piece);
+        }
+        // Each piece that was flushed has padding of its own.
+        for &letter in piece {
+            self.group.push(letter);
+            if self.group.len() == 4 {
+                let mut bytes = [0; 3];
+                match STANDARD.decode_slice(&self.group, &mut bytes) {
+                    Ok(length) => self.follow_frames(&bytes[..length]),
+                    Err(_) => self.is_malformed = true,
+                }
+                self.group.clear();
+            }
+        }
+    }
+
+    fn follow_frames(&mut self, mut bytes: &[u8]) {
+        while let Some((&first, rest)) = bytes.split_first() {
+            if self.lacking > 0 {
+                let (content, rest) = bytes.split_at(self.lacking.min(bytes.len()));
+                self.trailers.iter_mut().for_each(|trailers| trailers.extend_from_slice(content));
+                self.lacking -= content.len();
+                bytes = rest;
+                continue;
+            }
+            if self.prefix.len() == PREFIX_BYTES {
+                self.prefix.clear();
+                self.trailers = None;
+            }
+            self.prefix.push(first);
+            bytes = rest;
+            if let [flags, a, b, c, d] = self.prefix[..] {
+                self.lacking = u32::from_be_bytes([a, b, c, d]) as usize;
+                self.trailers = (flags & TRAILERS != 0 && self.lacking <= MAX_TRAILER_BYTES).then(Vec::new);
+            }
+        }
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        self.trailers.as_ref().map_or(0, Vec::capacity)
+    }
+
+    /// The status of a body that has ended, and came under `headers`.
+    pub(super) fn status(self, headers: &HeaderMap) -> Status {
+        let Some(trailers) = self.into_trailers(headers) else { return Status::Unread };
         let trailers = String::from_utf8_lossy(&trailers);
         let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
         let status = fields.find(|(name, _)| STATUS == name.trim());
         status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
     }
 
-    fn trailers_in(self, headers: &HeaderMap, body: Bytes, limit: usize) -> Option<Vec<u8>> {
-        let mut body = coding::decode(&coding::applied(headers), body, limit)?;
-        if self == Self::WebText {
-            // Each piece that was flushed has padding of its own.
-            for group in std::mem::take(&mut body).chunks(4) {
-                STANDARD.decode_vec(group, &mut body).ok()?;
-            }
+    fn into_trailers(self, headers: &HeaderMap) -> Option<Vec<u8>> {
+        if self.is_malformed || !self.group.is_empty() || self.lacking > 0 {
+            return None;
         }
-        match last_frame(&body)? {
-            (TRAILERS, trailers) => Some(trailers.to_vec()),
-            (COMPRESSED_TRAILERS, trailers) => coding::decode(
-                &coding_of_frames(headers)?,
-                Bytes::copy_from_slice(trailers),
-                MAX_TRAILER_BYTES,
-            ),
+        let trailers = self.trailers?;
+        match self.prefix[0] {
+            TRAILERS => Some(trailers),
+            COMPRESSED_TRAILERS => {
+                coding::decode(&coding_of_frames(headers)?, trailers.into(), MAX_TRAILER_BYTES)
+            }
             _ => None,
         }
     }
@@ -151,19 +217,54 @@ fn frames(mut body: &[u8]) -> Option<Vec<(u8, &[u8])>> {
     Some(frames)
 }
 
-fn last_frame(mut body: &[u8]) -> Option<(u8, &[u8])> {
-    loop {
-        let frame = take_frame(&mut body)?;
-        if body.is_empty() {
-            return Some(frame);
-        }
-    }
-}
-
 fn take_frame<'a>(body: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
     let (flags, rest) = body.split_first()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
     *body = rest;
     Some((*flags, content))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(flags: u8, data: &[u8]) -> Vec<u8> {
+        [&[flags], &(data.len() as u32).to_be_bytes()[..], data].concat()
+    }
+
+    fn follower(is_text: bool) -> LastFrame {
+        LastFrame { is_text, ..LastFrame::default() }
+    }
+
+    fn is_ok<'a>(is_text: bool, pieces: impl IntoIterator<Item = &'a [u8]>) -> bool {
+        let mut last = follower(is_text);
+        pieces.into_iter().for_each(|piece| last.follow(piece));
+        matches!(last.status(&HeaderMap::new()), Status::Code(OK))
+    }
+
+    #[test]
+    fn a_status_counts_only_in_a_whole_last_frame_however_the_body_is_split() {
+        let end = frame(TRAILERS, b"grpc-status: 0\r\nx: y\r\n");
+        let frames = [frame(PLAIN, b""), frame(PLAIN, &end), frame(PLAIN, b"ab"), end];
+        for is_text in [false, true] {
+            let write = |bytes: &Vec<u8>| if is_text { STANDARD.encode(bytes).into() } else { bytes.clone() };
+            let body: Vec<u8> = frames.iter().flat_map(write).collect();
+            let longer = [body.clone(), write(&frame(PLAIN, b""))].concat();
+            for size in 1..=longer.len() {
+                assert!(is_ok(is_text, body.chunks(size)), "{size}");
+                assert_eq!(is_ok(is_text, [&longer[..size]]), size == body.len(), "{size}");
+            }
+            assert!(!is_ok(is_text, [b"!!!!", &body[..]]));
+        }
+    }
+
+    #[test]
+    fn neither_messages_nor_overlong_trailers_are_kept() {
+        for flags in [PLAIN, TRAILERS] {
+            let mut last = follower(false);
+            last.follow(&frame(flags, &[b'r'; MAX_TRAILER_BYTES + 1]));
+            assert_eq!(last.held_bytes(), 0);
+        }
+    }
 }

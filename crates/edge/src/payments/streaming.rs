@@ -38,8 +38,7 @@ const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
 /// How large a buffer is kept for a response that is too long to be stored.
 const PASSING_BYTES: usize = 16 * 1024;
-/// The most that is kept, and decoded, of a response whose outcome is in its content: JSON that only a close ends, and
-/// gRPC-Web.
+/// The most that is kept of JSON that only a close ends, and that it or a stored gRPC-Web body is decoded to.
 const MAX_INSPECTED_BYTES: usize = 4 << 20;
 
 /// The way back to the client.
@@ -96,8 +95,9 @@ impl Reply {
         let is_unframed = ending == Ending::ByClose;
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
         let framing = grpc::Framing::of(head.headers());
-        let is_grpc_web = matches!(framing, Some(grpc::Framing::Web | grpc::Framing::WebText));
-        let mut copy = (if is_unframed { is_json } else { is_grpc_web }).then(Vec::new);
+        let mut json = (is_unframed && is_json).then(Vec::new);
+        let codings = coding::applied(head.headers());
+        let mut last_frame = grpc::LastFrame::of(head.headers());
         // The connection cuts a download that stalls, and alone can tell that from a slow link. It waits long for a stream.
         let patience = match semantics::is_stream(head.headers()) {
             true => *rules.body_timeout,
@@ -118,8 +118,11 @@ impl Reply {
                     Ok(piece) => {
                         total += piece.len();
                         data.extend_from_slice(&piece);
-                        copy.take_if(|_| total > MAX_INSPECTED_BYTES);
-                        copy.iter_mut().for_each(|copy| copy.extend_from_slice(&piece));
+                        json.take_if(|_| total > MAX_INSPECTED_BYTES);
+                        json.iter_mut().for_each(|json| json.extend_from_slice(&piece));
+                        if codings.is_empty() {
+                            last_frame.iter_mut().for_each(|last| last.follow(&piece));
+                        }
                     }
                     Err(frame) => trailers = frame.into_trailers().ok(),
                 },
@@ -128,7 +131,9 @@ impl Reply {
                 }
                 Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
             }
-            let held = data.capacity() + copy.as_ref().map_or(0, Vec::capacity);
+            let held = data.capacity()
+                + json.as_ref().map_or(0, Vec::capacity)
+                + last_frame.as_ref().map_or(0, grpc::LastFrame::held_bytes);
             self._held = self.share.count(held);
             if total > MAX_STORED_BYTES {
                 self.begin_stream(&head);
@@ -155,16 +160,26 @@ impl Reply {
             head.status().is_client_error() && total == 0 && !head.headers().contains_key(CONTENT_TYPE);
         let mut status = grpc::Status::in_fields(head.headers(), trailers.as_ref());
         if is_unframed && !is_bare_refusal {
-            let (json, codings) = (copy.ok_or(Refusal::UNFRAMED)?, coding::applied(head.headers()));
+            let json = json.ok_or(Refusal::UNFRAMED)?;
             let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
             if !matches!(is_whole, Ok(true)) {
                 return Err(Refusal::UNFRAMED);
             }
-        } else if let (None, Some(framing), Some(copy)) = (&status, framing, copy) {
-            let is_quick = is_all && !grpc::is_coded(head.headers());
+        } else if let (None, Some(mut last)) = (&status, last_frame) {
             let fields = head.headers().clone();
-            let read = move || framing.status_in(&fields, copy.into(), MAX_INSPECTED_BYTES);
-            status = if is_quick { Some(read()) } else { lane.await.run(read).await.ok() };
+            if !grpc::is_coded(&fields) {
+                status = Some(last.status(&fields));
+            } else if codings.is_empty() {
+                status = lane.await.run(move || last.status(&fields)).await.ok();
+            } else if is_all {
+                // A decoder for each response that passes would take more memory than the budget has.
+                let coded = Bytes::copy_from_slice(&data);
+                let read = move || {
+                    last.follow(&coding::decode(&codings, coded, MAX_INSPECTED_BYTES).unwrap_or_default());
+                    last.status(&fields)
+                };
+                status = lane.await.run(read).await.ok();
+            }
         }
         let grpc =
             status.unwrap_or(if framing.is_some() { grpc::Status::Unread } else { grpc::Status::NotGrpc });

@@ -158,6 +158,8 @@ async fn a_grpc_call_is_settled_only_by_a_status_that_was_read_and_is_no_gateway
         (200, "grpc-web", long(70_000, 0), Completed),
         (200, "grpc-web", many(0), Completed),
         (200, "grpc-web", long(5 << 20, 14), Unknown),
+        (200, "grpc-web", long(5 << 20, 0), Completed),
+        (200, "grpc-web-text", text(long(5 << 20, 0)), Completed),
         (200, "grpc-web-text", text(long(70_000, 14)), Unknown),
         (200, "grpc-web-text", [text(frame(0, &[0; 70_001])), text(end(0))].concat(), Completed),
         (200, packed, gzip(0, &long(70_000, 14)), Unknown),
