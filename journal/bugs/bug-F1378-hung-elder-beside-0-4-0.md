@@ -12,7 +12,8 @@ An elder whose heir of 0.4.0 has left it behind purges that heir by the admin ad
 **A wrong guess.** The end of the tie seemed to show the elder's exit. But an elder of 0.4.0 that has only payments left closes the tie as it wakes. So the heir also watches the process that made the tie.
 
 **What is left.** An heir of 0.4.0 with another `admin` address cannot be purged, since it tells its elder no address.
-By reading, an elder of 0.4.0 in another process namespace cannot be watched, so its heir caches again when the tie closes. Nor is one passed on to a further heir after it has closed the tie.
+By reading, an elder of 0.4.0 in another process namespace cannot be watched, so its heir caches again when the tie closes.
+A further heir of 0.4.0 keeps an old body too, as `twice/rollback_forgets_a_woken_elder_of_0_4_0.py` shows. One of this build [does not](bug-F1631-second-take-over-forgets-a-woken-elder.md).
 
 **Test.** In `take_over::rollbacks`: `nothing_is_cached_while_an_edge_of_0_4_0_that_was_left_behind_lives`, `nor_after_another_take_over` and `an_edge_that_was_left_behind_purges_an_heir_of_0_4_0`.
 `also_one_that_has_another_admin_address` is expected to fail.

@@ -177,7 +177,7 @@ impl Elder {
         let (bequest, their_bequest) = UnixStream::pair()?;
         let elders = self.kin.elders().zip(estate.feeds.split_off(1));
         let (elder_ties, elder_feeds): (Vec<_>, Vec<_>) =
-            elders.filter(|(tie, _)| !tie.line.has_ended()).unzip();
+            elders.filter(|(tie, _)| tie.still_matters()).unzip();
         estate.feeds.extend(elder_feeds);
         let offer = Offer {
             version: VERSION,

@@ -71,7 +71,9 @@ impl Inheritance {
             ties.push(Line::from_fd(tie)?);
         }
         let reports = offer.always_reports.iter().copied().chain(std::iter::repeat(false));
-        let ties = ties.into_iter().zip(reports).map(|(line, reports)| Tie::new(line, reports)).collect();
+        let processes: Vec<_> = ties.iter().map(|line| line.maker(&ties[0])).collect();
+        let ties = ties.into_iter().zip(reports).zip(processes);
+        let ties = ties.map(|((line, reports), process)| Tie::new(line, reports, process)).collect();
         Ok(Self { estate, admin, bequest, ties, claim: Claim { line, offer, door } })
     }
 }

@@ -62,6 +62,8 @@ pub(crate) struct Tie {
     pub(super) line: Line,
     /// Whether the other end is known to send its removals even after it has been left behind. One of 0.4.0 does not.
     pub(super) always_reports: bool,
+    /// An elder's, if this edge can see it.
+    process: Option<OwnedFd>,
     /// Keeps the cache empty while that edge may end writes of which this one does not hear.
     unheard: Mutex<Option<Suspension>>,
     /// No edge at the other end serves from its cache any more.
@@ -276,7 +278,7 @@ impl Kin {
 
     pub(super) fn adopt(self: &Arc<Self>, line: Line, admin: SocketAddr) -> Heir {
         *self.heir.lock() = Standing::Starting(Vec::new());
-        let tie = Arc::new(Tie::new(line, false));
+        let tie = Arc::new(Tie::new(line, false, None));
         Heir { kin: self.clone(), admin, _loses: tie.lost.clone().drop_guard(), tie }
     }
 
@@ -346,10 +348,11 @@ impl Kin {
 }
 
 impl Tie {
-    pub(super) fn new(line: Line, always_reports: bool) -> Self {
+    pub(super) fn new(line: Line, always_reports: bool, process: Option<OwnedFd>) -> Self {
         Self {
             line,
             always_reports,
+            process,
             unheard: Mutex::default(),
             ended: CancellationToken::new(),
             lost: CancellationToken::new(),
@@ -358,6 +361,11 @@ impl Tie {
             open_writes: Mutex::default(),
             is_deposed: AtomicBool::new(false),
         }
+    }
+
+    /// Whether an heir must know of the elder at the other end.
+    pub(super) fn still_matters(&self) -> bool {
+        !self.line.has_ended() || self.unheard.lock().is_some()
     }
 
     async fn cache_nothing_unheard(&self, cache: &Cache) {
@@ -374,12 +382,11 @@ impl Tie {
         if self.always_reports {
             return;
         }
-        // An edge of 0.4.0 that was left behind may close the tie while it still has work.
-        let process = self.line.maker();
         if self.unheard.lock().is_none() {
             self.ended.cancelled().await;
         }
-        while !self.line.is_closed() || process.as_ref().is_some_and(lives) {
+        // An edge of 0.4.0 that was left behind may close the tie while it still has work.
+        while !self.line.is_closed() || self.process.as_ref().is_some_and(lives) {
             sleep(PULSE_GAP).await;
         }
         let suspension = self.unheard.lock().take();

@@ -140,12 +140,19 @@ impl Line {
         matches!(is_ready(self, PollFlags::HUP), Ok(true))
     }
 
-    /// A handle on the process that made this [pair](Self::pair) and keeps its other end, if this one can see it.
-    pub(crate) fn maker(&self) -> Option<OwnedFd> {
-        let id = Pid::from_raw(self.0.peer_cred().ok()?.pid()?)?;
+    /// A handle on the process that made this [pair](Self::pair), if this one can see it. It may have closed its end.
+    ///
+    /// The maker of `later` did not start before it.
+    pub(crate) fn maker(&self, later: &Self) -> Option<OwnedFd> {
+        let id = self.makers_id()?;
         let process = pidfd_open(id, PidfdFlags::empty()).ok()?;
-        // Its ID may have been reused.
-        if self.is_closed() { None } else { Some(process) }
+        let starts = start_of(id).zip(later.makers_id().and_then(start_of));
+        let is_reused = self.is_closed() && starts.is_some_and(|(its, latest)| its > latest);
+        if is_reused { None } else { Some(process) }
+    }
+
+    fn makers_id(&self) -> Option<Pid> {
+        Pid::from_raw(self.0.peer_cred().ok()?.pid()?)
     }
 
     pub(crate) async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {
@@ -226,6 +233,12 @@ pub(crate) fn unexpected(note: Note) -> io::Error {
 pub(super) fn is_ready(fd: &impl AsFd, event: PollFlags) -> io::Result<bool> {
     let ask = || poll(&mut [PollFd::new(fd, event)], Some(&Timespec::default()));
     Ok(rustix::io::retry_on_intr(ask)? > 0)
+}
+
+/// In clock ticks since boot. It is field 22 in proc_pid_stat(5), where field 2 is a name in brackets.
+fn start_of(process: Pid) -> Option<u64> {
+    let fields = std::fs::read_to_string(format!("/proc/{}/stat", process.as_raw_nonzero())).ok()?;
+    fields.rsplit_once(')')?.1.split_whitespace().nth(22 - 3)?.parse().ok()
 }
 
 fn address(name: impl Display) -> io::Result<SockAddr> {

@@ -256,7 +256,7 @@ async fn json_shows_its_own_end_even_if_it_is_compressed_or_too_long_to_store() 
 }
 
 #[tokio::test]
-async fn a_grpc_web_receipt_counts_against_the_memory_budget_while_it_is_kept() {
+async fn a_long_grpc_web_receipt_is_not_kept() {
     const PIECE: usize = 32 << 10;
     const MIB: usize = 1 << 20;
     let (site, mut backend) = Site::with_mock(PATIENT).await;
@@ -280,7 +280,5 @@ async fn a_grpc_web_receipt_counts_against_the_memory_budget_while_it_is_kept() 
         }
     };
     pass(3 * MIB).await;
-    assert!(lent().await >= 3 * MIB);
-    pass(2 * MIB).await;
-    eventually("it is too long to keep", async || lent().await < MIB).await;
+    eventually("it holds none of what has passed", async || lent().await < MIB).await;
 }

@@ -144,6 +144,28 @@ async fn a_new_edge_caches_while_one_of_0_4_0_is_two_take_overs_back() {
     assert!(stays_cached(&site).await, "known bug F1642");
 }
 
+#[tokio::test]
+#[ignore = "needs the program of 0.4.0"]
+async fn nor_after_one_that_follows_its_waking() {
+    let (site, mut first) = Site::new("").await;
+    // Past this time it closes the tie as soon as it wakes.
+    let mut command = site.command("old", "drain_timeout = '8s'");
+    command.arg("--take-over");
+    let old = start_0_4_0(&site, "old", &command).await;
+    first.wait().await.unwrap();
+    site.hold(payment("/tiles/held")).await.1.abort();
+    let mut second = site.take_over("second", "").await.unwrap();
+    old.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    old.signal(Signal::SIGCONT).unwrap();
+    site.logged("old", "draining").await;
+    // Nothing shows when the tie closes.
+    sleep(Duration::from_secs(2)).await;
+    let _third = site.take_over("third", "").await.unwrap();
+    second.wait().await.unwrap();
+    assert_no_old_body_stays(&site, old, "third").await;
+}
+
 /// Whether the tile is new after an edge that an heir of 0.4.0 with these `settings` had left behind has written it.
 async fn is_new_after_a_rollback(settings: &str) -> bool {
     let (site, mut first) = Site::new("").await;
