@@ -71,3 +71,7 @@ The other six parts were not run, and none of the full campaign has run on the l
 
 On a busy machine the case "HTTP/1.0" once lacked the edge's `vary`. Its backend writes three pieces with no pause. If all are there when the edge answers, it gives the body a length, and then no mark or `vary` is due. A backend that wrote them at once showed that, and one that paused showed the other.
 So the test was wrong. It now demands that `vary` exactly when there is no length, and a second case pauses before the end.
+
+## A payment's allocations
+
+The fix of F1479 lengthened a claim's record, and `costs` then counted 302 allocations for a payment, against its limit of 300. That fix is the likely cause, which we did not isolate. Each record's buffer had grown by doubling from nothing. It now starts with room for a claim, and the limit is unchanged.

@@ -16,6 +16,8 @@ use crate::{Error, Key, Response};
 
 /// A record's first byte. One of format 1 starts with the number of its lock's masks, which is far less.
 const TAG: u8 = 0xf2;
+/// Room for a claim, so that its buffer seldom grows.
+const USUAL_BYTES: usize = 256;
 
 /// An unsettled key. These are few, so they can afford all that an operator wants to know.
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,7 +146,8 @@ pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every list in a record has a known length")
+    postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
+        .expect("every list in a record has a known length")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
