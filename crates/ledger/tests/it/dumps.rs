@@ -356,8 +356,8 @@ async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
     assert_runs_once(&freed, &edge, &copy_of(&original)).await;
 }
 
-#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1645")]
 async fn a_shard_that_was_moved_before_it_had_slots_runs_handles_from_after_the_move() {
     let stores = [Store::postgres(), Store::postgres()];
