@@ -12,6 +12,7 @@ use super::Cache;
 use super::entry::Entry;
 use super::key::{Key, Scope};
 use super::record::{Record, Removal, Removed};
+use super::rights::SETTLING;
 use super::store::{Effect, Store, Suspension};
 
 /// What has not been copied by then is left behind.
@@ -83,6 +84,17 @@ impl Cache {
         removals
     }
 
+    /// Another edge has gone, or hangs, and any resource may have had a write open there. The other edges are told.
+    pub(crate) fn unsettle_all(&self) {
+        self.store.unsettle_all(SETTLING);
+        let _spreads_by_itself = self.store.report(everything_for(SETTLING));
+    }
+
+    /// What is left of [that](Self::unsettle_all), as a removal for an heir.
+    pub(crate) fn unsettling_of_all(&self) -> Option<Vec<u8>> {
+        self.store.all_unsettled_for().map(|time| everything_for(time).encode_to_vec())
+    }
+
     /// While an heir serves, writes on routes with no cache are reported too, since its routes may differ.
     ///
     /// Nothing is served after `until`, when the heir may have stopped waiting for this edge to repeat its removals.
@@ -114,12 +126,21 @@ impl Cache {
                 self.store.invalidate(&Key::of_resource(text), effect);
                 return;
             }
+            Some(Removed::EverythingFor(millis)) => {
+                let store = self.store.clone();
+                let unsettle = move || store.unsettle_all(Duration::from_millis(millis.into()));
+                return spawn_blocking(unsettle).await.expect("a purge does not panic");
+            }
             Some(Removed::Prefix(prefix)) => prefix,
             None => b"/".into(),
         };
         let store = self.store.clone();
         spawn_blocking(move || store.purge(&Scope { host, prefix })).await.expect("a purge does not panic");
     }
+}
+
+fn everything_for(time: Duration) -> Removal {
+    Removal { removed: Some(Removed::EverythingFor(time.as_millis() as u32)), ..Removal::default() }
 }
 
 fn write_all(store: &Store, heir: UnixStream) -> io::Result<()> {

@@ -41,7 +41,7 @@ pub(super) struct Field {
 /// What a write or a purge has removed. With neither, it stands for everything.
 #[derive(Message)]
 pub(super) struct Removal {
-    #[prost(oneof = "Removed", tags = "1, 2")]
+    #[prost(oneof = "Removed", tags = "1, 2, 10")]
     pub(super) removed: Option<Removed>,
     #[prost(string, optional, tag = "3")]
     pub(super) host: Option<String>,
@@ -56,6 +56,9 @@ pub(super) enum Removed {
     Resource(Vec<u8>),
     #[prost(bytes, tag = "2")]
     Prefix(Vec<u8>),
+    /// Nothing is stored for so many milliseconds either. An edge of 0.4.0 only removes everything.
+    #[prost(uint32, tag = "10")]
+    EverythingFor(u32),
 }
 
 impl Record {

@@ -28,6 +28,8 @@ pub(super) struct Rights {
     writes: HashMap<Resource, usize>,
     unsettled: HashMap<Resource, Unsettled>,
     unsettled_key_bytes: usize,
+    /// Until when a write may take effect whose target this edge does not know.
+    all_unsettled_until: Option<Instant>,
     next_sweep: Option<Instant>,
     last_id: u64,
 }
@@ -64,6 +66,7 @@ impl Rights {
         let id = self.new_id();
         let is_changing = self.writes.contains_key(&resource)
             || self.unsettled.get(&resource).is_some_and(|it| Instant::now() < it.until)
+            || self.all_unsettled_for().is_some()
             || self.purges.iter().any(|covers| covers(&name));
         if !is_changing {
             let new = || Generation { name, rights: BTreeMap::new(), led: HashMap::new() };
@@ -150,6 +153,15 @@ impl Rights {
             self.unsettled_key_bytes += key.bytes();
             unsettled.key = Some(key.clone());
         }
+    }
+
+    /// No fetch that begins within `time` may store.
+    pub(super) fn unsettle_all(&mut self, time: Duration) {
+        self.all_unsettled_until = self.all_unsettled_until.max(Some(Instant::now() + time));
+    }
+
+    pub(super) fn all_unsettled_for(&self) -> Option<Duration> {
+        self.all_unsettled_until?.checked_duration_since(Instant::now())
     }
 
     pub(super) fn unsettled_keys(&self) -> Vec<Key> {

@@ -5,6 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::RandomState;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -230,6 +231,16 @@ impl Store {
         self.rights.lock().begin_purge(&covers);
         self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
         Suspension { store: self, covers }
+    }
+
+    /// Removes everything, and stores nothing that is fetched within `time`.
+    pub(super) fn unsettle_all(&self, time: Duration) {
+        self.rights.lock().unsettle_all(time);
+        self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
+    }
+
+    pub(super) fn all_unsettled_for(&self) -> Option<Duration> {
+        self.rights.lock().all_unsettled_for()
     }
 
     fn remove_all(&self, covers: &Purge) -> usize {
@@ -499,6 +510,17 @@ mod tests {
         store.invalidate(&key("/t"), Effect::Unsettled);
         tokio::time::advance(std::time::Duration::from_secs(119)).await;
         assert!(!can_store(&store, &key("/t")), "known bug F933");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_with_an_unknown_target_bars_every_fetch_for_its_time() {
+        let store = Store::new(1 << 20);
+        store.unsettle_all(Duration::from_secs(60));
+        store.unsettle_all(Duration::from_secs(1));
+        tokio::time::advance(Duration::from_secs(59)).await;
+        assert!(!can_store(&store, &key("/a")));
+        tokio::time::advance(Duration::from_secs(2)).await;
+        assert!(can_store(&store, &key("/a")));
     }
 
     #[test]

@@ -74,8 +74,10 @@ pub(crate) struct Tie {
     purge_at: OnceLock<SocketAddr>,
     /// An heir's last word on which shards the youngest edge can use. One of 0.4.0 gives none.
     shards_up: Mutex<Vec<bool>>,
-    /// An elder's last word on what to remove if it dies.
+    /// An elder's last word on what to remove if it dies or hangs.
     open_writes: Mutex<Vec<Vec<u8>>>,
+    /// Whether a whole list of those has come, and not only additions.
+    has_listed: AtomicBool,
     /// The heir has gone on without this edge, and reads the elders' ties in its place.
     is_deposed: AtomicBool,
 }
@@ -228,6 +230,11 @@ impl Kin {
                         tracing::warn!("the earlier edge hangs, so this one goes on without it");
                         tie.line.introduce(&Note::Deposed(()));
                         server.disown(elder);
+                        tie.ended.cancel();
+                        self.unsettle_open_writes(tie);
+                        if tie.always_reports && !tie.has_listed.load(Relaxed) {
+                            self.cache.unsettle_all();
+                        }
                         break;
                     }
                     Ok(Ok(Note::Deposed(()))) => {
@@ -253,15 +260,19 @@ impl Kin {
                 while let Ok(note) = tie.line.receive().await {
                     self.on_note(note, tie, Toward::Heirs);
                 }
-                let open_writes = std::mem::take(&mut *tie.open_writes.lock());
-                for what in open_writes {
-                    self.on_note(Note::Removal(Removal { id: 0, what }), tie, Toward::Heirs);
-                }
+                self.unsettle_open_writes(tie);
             };
             tokio::join!(listen, tie.cache_again_after_its_exit());
         };
         let ties: Vec<_> = self.elders.iter().map(&attend).collect();
         join_all(ties).await;
+    }
+
+    fn unsettle_open_writes(self: &Arc<Self>, elder: &Arc<Tie>) {
+        let open_writes = elder.open_writes.lock().clone();
+        for what in open_writes {
+            self.on_note(Note::Removal(Removal { id: 0, what }), elder, Toward::Heirs);
+        }
     }
 
     fn youngests_shards(&self, ledger: &Ledger) -> Note {
@@ -277,7 +288,9 @@ impl Kin {
     }
 
     pub(super) fn adopt(self: &Arc<Self>, line: Line, admin: SocketAddr) -> Heir {
-        *self.heir.lock() = Standing::Starting(Vec::new());
+        let mut standing = self.heir.lock();
+        *standing = Standing::Starting(self.cache.unsettling_of_all().into_iter().collect());
+        drop(standing);
         let tie = Arc::new(Tie::new(line, false, None));
         Heir { kin: self.clone(), admin, _loses: tie.lost.clone().drop_guard(), tie }
     }
@@ -304,7 +317,10 @@ impl Kin {
                 });
             }
             Note::OpenWrites(open) if open.are_additions => from.open_writes.lock().extend(open.removals),
-            Note::OpenWrites(open) => *from.open_writes.lock() = open.removals,
+            Note::OpenWrites(open) => {
+                *from.open_writes.lock() = open.removals;
+                from.has_listed.store(true, Relaxed);
+            }
             Note::Removed(id) => drop(self.unconfirmed.lock().remove(&id)),
             _ => {}
         }
@@ -359,6 +375,7 @@ impl Tie {
             purge_at: OnceLock::new(),
             shards_up: Mutex::default(),
             open_writes: Mutex::default(),
+            has_listed: AtomicBool::new(false),
             is_deposed: AtomicBool::new(false),
         }
     }
@@ -486,6 +503,8 @@ impl Heir {
         };
         if matches!(parting, Parting::Died) {
             self.tie.ended.cancel();
+            // An heir does not list its open writes.
+            self.kin.cache.unsettle_all();
         }
         parting
     }

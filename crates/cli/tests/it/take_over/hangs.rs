@@ -226,6 +226,40 @@ async fn one_that_ends_in_time_does_not() {
 }
 
 #[tokio::test]
+async fn a_write_that_is_open_at_a_hung_elder_keeps_its_url_out_of_the_cache() {
+    let (site, first) = Site::new("").await;
+    site.hold(payment("/tiles/held")).await.1.abort();
+    let mut admin = Admin::connect(&site).await;
+    let _second = site.take_over("second", "").await.unwrap();
+    site.logged("first", "draining").await;
+    assert_eq!(read(&site, "/tiles/held").await, "2");
+    first.signal(Signal::SIGSTOP).unwrap();
+    site.logged("second", "goes on without it").await;
+    assert_stops_storing(&site, "/tiles/held").await;
+
+    // What it removes once it wakes still reaches its heir.
+    let stored = read(&site, "/tiles/other").await;
+    first.signal(Signal::SIGCONT).unwrap();
+    site.logged("first", "has gone on without it").await;
+    admin.purge().await;
+    assert_ne!(read(&site, "/tiles/other").await, stored);
+}
+
+#[tokio::test]
+async fn a_write_that_is_open_at_a_dead_heir_keeps_its_url_out_of_this_cache_and_the_next() {
+    let (site, _first) = Site::new("").await;
+    let _call = begin_payment(&site).await;
+    let mut second = site.take_over("second", "").await.unwrap();
+    site.logged("first", "another edge has taken over").await;
+    site.hold(request(Method::PUT, "/tiles/held")).await.1.abort();
+    second.kill().await.unwrap();
+    site.logged("first", "takes new connections again").await;
+    assert_ne!(read(&site, "/tiles/held").await, read(&site, "/tiles/held").await);
+    let _third = site.take_over("third", "").await.unwrap();
+    assert_ne!(read(&site, "/tiles/held").await, read(&site, "/tiles/held").await);
+}
+
+#[tokio::test]
 async fn a_middle_edge_that_was_left_behind_judges_its_elder_no_more() {
     let (site, first) = Site::new("").await;
     let _call = begin_payment(&site).await;
