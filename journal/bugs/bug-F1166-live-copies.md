@@ -31,6 +31,6 @@ SQLite's code was not shared. Its stamps name runs and PostgreSQL's do not, so t
 **Tests.** `dumps::a_restored_dump_refuses_earlier_handles_that_it_lacks`. `dumps::upkeep_upgrades_and_failovers_end_no_handle` runs `pg_upgrade`, but between servers of one version.
 With the fix taken out, the first fails, as do `only_the_shard_that_has_moved_refuses_earlier_handles` and `an_edge_that_outlasts_a_move_refuses_only_its_earlier_handles`. The fix's other four tests pass then, since they check that it refuses no more than it should.
 
-Three tests in `dumps` are expected to fail, for a base backup, a handle with no reading and a freed one. Their names have `runs_once_at_a_ledger_and_its`.
+Four tests in `dumps` are expected to fail, for a base backup, a handle with no reading, a freed one, and one from a shard's outage over an hour after the restore. Their names have `runs_once_at_a_ledger_and_its`.
 
 **Cost.** A move by dump ends the handles that had not run. Connecting takes one more statement, and at a copy one more round trip. An edge that finds a loss connects again.

@@ -13,5 +13,5 @@ The programs of 0.1.0 to 0.4.0 were run as phones: each reports an unknown outco
 
 **Cost.** A third-party client that knows `completed` only by its 410 now sees the backend's error status.
 
-**Left (F1615).** The ledger keeps only the HTTP status, and a failed gRPC call has 200. To keep gRPC's status takes another field in the record, which was not built.
+**Left ([F1615](bug-F1615-large-grpc-failure-looks-paid.md)).** The ledger keeps only the HTTP status, and a failed gRPC call has 200. To keep gRPC's status takes another field in the record, which was not built.
 `Status::Completed` has no status either, so a phone learns it from `resume`. Expected to fail: `takeovers::a_retry_can_tell_a_failed_grpc_call_from_a_success_when_the_response_is_too_large_to_store`.

@@ -107,9 +107,9 @@ pub(super) async fn gather(
 
 /// Whether `record` says that `key` may have run for another user of its host.
 fn is_run_of_another_user(record: &Record, key: &Key) -> bool {
-    matches!(record.says, Says::Ran(_) | Says::DidNotRun(None))
-        && record.host.as_ref().is_none_or(|host| host == key.host())
-        && !record.fits(key)
+    // As for the doubt's own user, only a recorded failure rules out a run.
+    let has_failed = matches!(record.says, Says::DidNotRun(Some(_)));
+    !has_failed && record.host.as_ref().is_none_or(|host| host == key.host()) && !record.fits(key)
 }
 
 async fn is_held_for(user: Option<&[u8]>, key: &Key, operator: &mut Operator) -> Result<bool> {

@@ -446,3 +446,22 @@ async fn a_key_is_not_freed_if_the_ledger_holds_only_a_later_run_for_another_use
     desk.reconcile(&export.replace("t,\n", "f,$NOW\n"), &flags).await.unwrap();
     assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
 }
+
+#[tokio::test]
+async fn another_users_row_that_asks_for_another_attempt_may_be_of_a_run() {
+    let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("guest", "17"));
+    desk.doubt(&doubt).await;
+    desk.run("identity --change").await.unwrap();
+    desk.run("identity --accept-loss").await.unwrap();
+    desk.ledger.flush().await.unwrap();
+    desk.pay(&of_user("held", "17")).await;
+    desk.list("").await;
+    let flags = format!("{LISTED} --count 2 --host {USERS_HOST} --has-every-attempt");
+    let export = |row: &str| format!("key,user,ran,status,failed_at\n17,guest,f,,$NOW\n17,{row}\n");
+    for row in ["lost,t,429,", "lost,t,307,", "lost,t,401,$NOW", "held,t,429,"] {
+        desk.refuses(&export(row), &flags, "another login").await;
+    }
+    assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
+    desk.reconcile(&export("lost,f,429,$NOW"), &flags).await.unwrap();
+    assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
+}

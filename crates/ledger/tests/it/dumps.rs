@@ -358,6 +358,31 @@ async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
 
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 #[tokio::test]
+#[should_panic(expected = "known bug F1166")]
+async fn a_late_handle_from_an_outage_runs_once_at_a_ledger_and_its_dump() {
+    let stores = [Store::postgres(), Store::postgres()];
+    init(&listed(&stores)).await;
+    open(&listed(&stores)).await.close().await.unwrap();
+    let Store::Postgres(original) = &stores[1] else { unreachable!() };
+    let copy = Store::Postgres(copy_of(original));
+    let with_copy = listed([&stores[0], &copy]);
+    open(&with_copy).await.close().await.unwrap();
+    for store in [&stores[0], &stores[1], &copy] {
+        store.age(DAY / 12).await;
+    }
+
+    let handles = handles_in_an_outage("late", &stores).await;
+    let edge = open(&listed(&stores)).await;
+    pay_all(&edge, &handles).await;
+    edge.close().await.unwrap();
+    let there = open(&with_copy).await;
+    for attempt in &handles {
+        assert_ne!(there.status(attempt).await.unwrap(), Status::Absent, "known bug F1166");
+    }
+}
+
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+#[tokio::test]
 #[should_panic(expected = "known bug F1645")]
 async fn a_shard_that_was_moved_before_it_had_slots_runs_handles_from_after_the_move() {
     let stores = [Store::postgres(), Store::postgres()];
