@@ -5,6 +5,7 @@ use std::sync::Arc;
 use http::StatusCode;
 use http::header::RETRY_AFTER;
 use larkwire::client::ProxyRefused;
+use larkwire::payment::Verdict;
 use larkwire::{ErrorKind, Outcome};
 
 use crate::Handle;
@@ -69,7 +70,9 @@ impl RequestError {
 impl From<larkwire::Error> for RequestError {
     fn from(error: larkwire::Error) -> Self {
         let kind = match error.kind() {
-            _ if error.status() == Some(StatusCode::UNAUTHORIZED) => Cause::Unauthorized,
+            _ if error.status() == Some(StatusCode::UNAUTHORIZED) && !is_completed(&error) => {
+                Cause::Unauthorized
+            }
             _ if error.cause().is::<ProxyRefused>() => Cause::Proxy,
             ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Cause::Network,
             ErrorKind::Tls => Cause::Tls,
@@ -92,6 +95,11 @@ impl From<larkwire::Error> for RequestError {
             }
         }
     }
+}
+
+/// Its status is then that of the payment's own result, which no token changes.
+fn is_completed(error: &larkwire::Error) -> bool {
+    error.refusal().is_some_and(|(headers, _)| Verdict::from_headers(headers) == Some(Verdict::Completed))
 }
 
 /// The app gets no response to read `retry-after` from.

@@ -159,7 +159,10 @@ final class Exchange {
         } else if var next = await withPassword(for: head, response, failures: failures) {
             // Only the 401's own cookies change it. The storage's others may be another user's by now.
             if let sent = next.value(forHTTPHeaderField: "Cookie") {
-                let set = storedCookies(for: url).filter(fresh.contains)
+                let stored = storedCookies(for: url)
+                let names = stored.filter(fresh.contains).map(cookieName)
+                // A name may have a cookie for each path, and their order counts.
+                let set = stored.filter { names.contains(cookieName($0)) && (fresh + cookiePairs(sent)).contains($0) }
                 let kept = cookiePairs(sent).filter { !set.map(cookieName).contains(cookieName($0)) }
                 if !set.isEmpty { next.setValue(cookieHeader(kept + set), forHTTPHeaderField: "Cookie") }
             }

@@ -165,6 +165,15 @@ suspend fun installationInOkHttp() {
         }
         assertEquals(1, count(name))
     }
+    test("OkHttp does not repeat a redirect's GET that is a write") { name ->
+        cutOff { phone, _ ->
+            // OkHttp retries if it has another address. This server keeps no connection, and does not say so.
+            val twice = object : Dns { override fun lookup(hostname: String) = loopback.lookup(hostname) + loopback.lookup(hostname) }
+            val read = request("/go/on?_open_crash_$name?%5Fmethod=POST").header("Connection", "close")
+            assertFailsWith<IOException> { installed(phone, thirdHost) { dns(twice) }.fetch(read) }
+        }
+        assertEquals(1, count(name))
+    }
     if (returnsToEdge) test("if the fallback host is out of reach too, a request waits out the tunnel") { name ->
         val closed = java.net.ServerSocket(0, 0, java.net.InetAddress.getLoopbackAddress()).use { it.localPort }
         cutOff { phone, isCut ->

@@ -132,6 +132,44 @@ suspend fun repeatsThroughOkHttp() {
         val asking = first { it.newBuilder().url("$edge/open/count/$name").get().build() }
         assertEquals("200 paid 12.50", ours(settings = asking).fetch(post("/open/pay/$name").header("Idempotency-Key", name)))
     }
+    test("nor is its retry with a new token") { name ->
+        fun Request.fresh() = newBuilder().header("Authorization", "fresh").build()
+        val renewals = listOf<Settings>(
+            { authenticator { _, refusal -> refusal.request().fresh() } },
+            { addInterceptor { chain -> chain.proceed(chain.proceed(chain.request()).use { it.request().fresh() }) } },
+        )
+        for (renewal in renewals) {
+            fun form() = post("/open/send-on/$name", "/open/guarded/$name")
+            assertEquals("200 paid ", ours(settings = renewal).fetch(form().header("X-HTTP-Method-Override", "PATCH")))
+            assertEquals("200 paid ", ours { renewal(); addNetworkInterceptor(keying) }.fetch(form()))
+        }
+    }
+    test("a GET whose URL makes it a write runs once after a POST's redirect") { name ->
+        val stacks = listOf<Settings>({}, again { it }, { again { it }(); addNetworkInterceptor(keying) })
+        for ((index, stack) in stacks.withIndex()) {
+            doubtOf { ours(settings = stack).fetch(post("/open/send-on/$name", "/open/crash/$name-$index?_method=POST")) }
+            assertEquals(1, count("$name-$index"))
+        }
+        val stalled = post("/open/send-on/$name", "/open/pay-and-stall/$name-busy?_method=POST")
+        assertEquals("503 " to 1, ours().fetch(stalled) to count("$name-busy"))
+        val http = ours { authenticator { _, refusal -> refusal.request().newBuilder().header("Authorization", "fresh").build() } }
+        assertEquals("200 paid ", http.fetch(post("/open/send-on/$name", "/open/guarded/$name?_method=POST")))
+    }
+    test("a GET with a key follows a cached redirect that a 304 has confirmed") { name ->
+        val cache = Cache(java.nio.file.Files.createTempDirectory("cache").toFile(), 1 shl 20)
+        val http = ours { cache(cache).addInterceptor(keying) }
+        repeat(2) { assertEquals("200 paid ", http.fetch(get("/open/tagged-move/$name"))) }
+        assertEquals(1, cache.hitCount())
+    }
+    test("a payment whose result was a long 401 asks for no token") { name ->
+        val path = "/open/final/long-refusal/$name"
+        val payment = post(path).tag(Handle::class.java, prepared(path))
+        assertEquals(401, ours().newCall(payment.build()).execute().use { it.body()!!.bytes(); it.code() })
+        var tokens = 0
+        val outcome = outcomeOf { ours { authenticator { _, _ -> tokens++; null } }.fetch(payment) }
+        assertEquals(larkwire.Cause.REJECTED, assertIs<RequestException.OutcomeUnknown>(outcome).kind)
+        assertEquals(0 to 1, tokens to count(name))
+    }
     test("a QUERY with a key is not repeated after a 408") { name ->
         val query = get("/open/pay-and-time-out/$name").method("QUERY", NOTHING).header("Idempotency-Key", name)
         assertEquals("408 " to 1, ours().fetch(query) to count(name))

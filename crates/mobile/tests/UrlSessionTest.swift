@@ -199,6 +199,11 @@ func testUrlSession() async throws {
         }
         return same(endings, ["200 own=1; session=new", "200 own=1; session=new"])
     }
+    try await test("and with a cookie of the same name for another path") { client, name in
+        let keeper = session(client) { keepPassword($0) }
+        _ = await keeper.ending(get("/path-cookie/locked-anew"))
+        return same([await keeper.ending(get("/locked-anew/\(name)"))], ["200 session=narrow; session=new"])
+    }
     try await test("only a declared payment is one, and it runs once") { client, name in
         let session = session(client)
         let declared = try await payment(client, "/pay/\(name)")

@@ -44,6 +44,7 @@ route = [
     {{ path = "/open", pool = "test" }},
     {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
     {{ path = "/open/limited", pool = "test", rate_limit = {{ requests = 1, per = "1h", by = "address" }} }},
+    {{ path = "/open/final", pool = "test", refused_statuses = [] }},
     {{ path = "/cached", pool = "test", hedge = true }},
     {{ path = "/bytes", pool = "fast" }},
 ]
@@ -123,6 +124,8 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 401, **{"www-authenticate": body.decode()})
         elif action == "pay-and-refuse":
             self.answer(b"expired", 401)
+        elif action == "long-refusal":
+            self.answer(bytes(100_000), 401)
         elif action == "cut-refusal":
             self.answer(b"half", 401, **{"content-length": "8"})
             time.sleep(0.2)
@@ -303,11 +306,16 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "renamed":
             location = f"https://{self.headers['host']}/header/authorization"
             self.answer(b"", 301, location=location, **{"cache-control": "max-age=600"})
+        elif action == "path-cookie":
+            self.answer(b"", 200, **{"set-cookie": f"session=narrow; Path=/{name}"})
         elif action == "domain-cookie":
             self.answer(b"", 200, **{"set-cookie": f"session=7; Domain={name}; Path=/"})
         elif action == "tagged":
             is_current = self.headers["if-none-match"] == '"1"'
             self.answer(b"" if is_current else b"first", 304 if is_current else 200, etag='"1"')
+        elif action == "tagged-move":
+            status = 304 if self.headers["if-none-match"] else 301
+            self.answer(b"", status, etag='"1"', location=f"/open/pay/{name}", **{"cache-control": "no-cache"})
         elif action == "loop":
             self.answer(b"", 302, location=self.path)
         elif action == "header":

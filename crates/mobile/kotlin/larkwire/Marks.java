@@ -54,6 +54,11 @@ final class Marks {
         return LarkwireKt.isRead(request.method(), request.url().encodedQuery(), names);
     }
 
+    /** The same, whatever its headers say. */
+    boolean isReadByUrl() {
+        return !canPay && LarkwireKt.isRead(request.method(), request.url().encodedQuery(), Collections.emptyList());
+    }
+
     static boolean isSafe(String method) {
         return IS_SAFE.size() < MAX_METHODS ? IS_SAFE.computeIfAbsent(method, Marks::askIfSafe) : askIfSafe(method);
     }

@@ -55,7 +55,7 @@ final class Transport implements Interceptor {
     private int status;
     /** A server has answered since the way was chosen. The cache does not count. */
     private boolean wasAnswered;
-    /** The status of the last response of this pass, if that was a redirect, or else 0. */
+    /** The status of the redirect that the follow-ups have last been given in this pass, until its follow-up has left, or 0. */
     private int redirect;
     /** How many writes may have run before this pass. */
     private int earlierWrites;
@@ -290,6 +290,7 @@ final class Transport implements Interceptor {
         okhttp3.Response shown = followUp.disguise(toFollow(response));
         heldHeaders = shown == response ? null : response.headers();
         status = response.code();
+        redirect = response.isRedirect() ? status : 0;
         wasAnswered |= response.networkResponse() != null;
         return shown;
     }
@@ -323,7 +324,6 @@ final class Transport implements Interceptor {
     public okhttp3.Response intercept(Chain chain) throws IOException {
         body = chain.request().body();
         okhttp3.Response response = sendByEither(chain);
-        redirect = response.isRedirect() ? response.code() : 0;
         // Only a pass's first request can be made again at the fallback.
         way = way == Way.EDGES_IF_REACHABLE ? Way.EDGES : way;
         return response;
@@ -443,6 +443,8 @@ final class Transport implements Interceptor {
             leaving = leaving.newBuilder().method(request.method(), new OkHttpBody(request.body(), content, write)).build();
         }
         attempt.leaves();
+        // If this attempt fails, OkHttp's own retry is a repeat.
+        redirect = 0;
         okhttp3.Response response = proceedAs(chain, leaving);
         attempt.wasAnswered(response.code(), null);
         followUp = attempt.isLast() ? FollowUp.REDIRECT : FollowUp.ANY;

@@ -20,7 +20,7 @@ final class Writes {
         FREE,
         /** Its write has got a whole 401, and may be sent again. */
         CHALLENGED,
-        /** Its write has got a 307 or 308, or any redirect if it is a GET. Many servers act first, so only OkHttp's follow-up may leave. */
+        /** Its write has got a 307 or 308, or any redirect to a GET that writes. Many servers act first, so only OkHttp's follow-up may leave. */
         REDIRECTED,
         /** Its write may have run. Only a ledger can answer a repeat. */
         TAKEN,
@@ -236,7 +236,13 @@ final class Writes {
     /** The payment that {@code request} has to be, or null. No tag exempts a write, which may be the payment in another form. */
     synchronized Payment paymentIn(okhttp3.Request request) throws LarkwireException {
         Marks marks = check(request);
-        return payment == null || marks.isRead(key) ? null : payment;
+        return payment == null || isRead(marks) ? null : payment;
+    }
+
+    /** The GET after a POST's redirect has that one's headers, a method override too, so only its URL speaks for it. */
+    private boolean isRead(Marks marks) {
+        boolean isAfterRedirect = place == Place.TAKEN && status / 100 == 3 && (handle != null || !holder.hasSafeMethod());
+        return isAfterRedirect ? marks.isReadByUrl() : marks.isRead(key);
     }
 
     synchronized void becomeOurs() {
@@ -278,16 +284,13 @@ final class Writes {
     synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
         Marks marks = check(request);
         admitBody(request, write);
-        if (marks.isRead(key)) {
+        if (isRead(marks)) {
             return new Attempt(null, false, null, null);
         }
-        // A redirect's GET has the headers of the request before it, a method override too.
-        boolean isRedirectedGet = isFollowUp && !marks.canPay && place == Place.TAKEN;
-        if (isRedirectedGet && (handle != null || !holder.hasSafeMethod())) {
-            return new Attempt(write, false, null, null);
-        }
-        if (isRedirectedGet) {
+        if (isFollowUp && !marks.canPay && place == Place.TAKEN && payment == null) {
             place = Place.REDIRECTED;
+            // No ledger holds this GET to one run, so the write that leads to it may not be replayed either.
+            handle = null;
         }
         // Redirects and later interceptors are watched, so they may move it.
         boolean isApps = !wasMovedUnseen || write.hasTargetOf(own);
