@@ -142,6 +142,7 @@ def test_the_edge_does_what_nginx_does(run: tuple[int, str], runs: dict[tuple[in
         if case.added:
             assert isinstance(nginx["fields"], list)
             # The edge gives a length to a chunked body that it has whole by the time that it answers.
+            assert not (edge["has a length"] and any(isinstance(step, float) for step in case.script))
             added = () if edge["has a length"] else case.added
             nginx = nginx | {"fields": [*nginx["fields"], *added], "has a length": edge["has a length"]}
         assert edge == nginx

@@ -124,6 +124,39 @@ async fn check_holds_a_chains_last_signature_against_the_systems_roots() {
 }
 
 #[tokio::test]
+async fn check_of_two_hundred_chains_takes_seconds_and_finds_damage_in_the_last() {
+    use rcgen::{CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let root = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    let site = Site::new().await;
+    let (mut more, mut last) = (String::new(), None);
+    for host in (0..200).map(|n| format!("h{n}.test")) {
+        let (key, file) = (KeyPair::generate().unwrap(), site.stage.file(format!("{host}.pem")));
+        let mut params = CertificateParams::new([host]).unwrap();
+        params.use_authority_key_identifier_extension = true;
+        let leaf = params.signed_by(&key, &root).unwrap().pem();
+        let rest = root.pem() + &key.serialize_pem();
+        std::fs::write(&file, leaf.clone() + &rest).unwrap();
+        more += &format!("[[certificate]]\ncert = {file:?}\nkey = {file:?}\n");
+        last = Some((file, leaf, rest));
+    }
+    let check = async || {
+        let output = site.configure("", &more).arg("--check").kill_on_drop(true).output();
+        tokio::time::timeout(std::time::Duration::from_secs(60), output).await.unwrap().unwrap()
+    };
+    assert!(check().await.status.success());
+
+    let (file, mut leaf, rest) = last.unwrap();
+    let end = leaf.rfind("-----END").unwrap();
+    let (at, letter) = leaf[..end].rmatch_indices(|it: char| it.is_ascii_alphanumeric()).nth(8).unwrap();
+    leaf.replace_range(at..=at, if letter == "A" { "B" } else { "A" });
+    std::fs::write(file, leaf + &rest).unwrap();
+    let errors = String::from_utf8(check().await.stderr).unwrap();
+    assert!(errors.contains("h199.test.pem") && errors.contains("is damaged"), "{errors}");
+}
+
+#[tokio::test]
 async fn sighup_applies_a_good_file_and_ignores_a_bad_one_and_sigterm_exits_cleanly() {
     let site = Site::new().await;
     let mut edge = site.stage.serve("edge", &mut site.configure("", "path = '/old'")).await.unwrap();

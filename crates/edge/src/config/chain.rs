@@ -6,10 +6,13 @@ use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
 use x509_cert::spki::AlgorithmIdentifierOwned;
 
-/// Only a signature whose issuer is among the `certificates` or the system's roots can be checked.
-pub(super) fn is_damaged(certificates: &[&CertificateDer<'_>]) -> bool {
+pub(super) fn system_roots() -> Vec<Certificate> {
     let roots = rustls_native_certs::load_native_certs().certs;
-    let roots: Vec<_> = roots.iter().filter_map(|der| Certificate::from_der(der).ok()).collect();
+    roots.iter().filter_map(|der| Certificate::from_der(der).ok()).collect()
+}
+
+/// Only a signature whose issuer is among the `certificates` or the `roots` can be checked.
+pub(super) fn is_damaged(certificates: &[CertificateDer<'_>], roots: &[Certificate]) -> bool {
     let own: Vec<_> = certificates.iter().filter_map(|der| Certificate::from_der(der).ok()).collect();
     certificates.iter().any(|der| {
         let name = Certificate::from_der(der).ok().map(|it| it.tbs_certificate.issuer);

@@ -102,9 +102,11 @@ impl Source<'_> {
     fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {
         let cert = file.cert.as_ref().ok_or_else(|| self.missing("cert = \"cert.pem\""))?;
         let key = file.key.as_ref().ok_or_else(|| self.missing("key = \"key.pem\""))?;
-        let mut tls = self.certificate(cert, key, ServerTls::from_pem)?;
+        let roots = super::chain::system_roots();
+        let mut tls = self.certificate(cert, key, &roots, ServerTls::from_pem)?;
         for more in &file.certificate {
-            tls = self.certificate(&more.cert, &more.key, |chain, key| tls.with_certificate(chain, key))?;
+            tls = self
+                .certificate(&more.cert, &more.key, &roots, |chain, key| tls.with_certificate(chain, key))?;
         }
         if let Some(path) = &file.secret_file {
             let secret = self.read(path, |path| fs::read(path))?;
@@ -120,6 +122,7 @@ impl Source<'_> {
         &self,
         cert: &Spanned<PathBuf>,
         key: &Spanned<PathBuf>,
+        roots: &[x509_cert::Certificate],
         load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
     ) -> Result<ServerTls, ConfigError> {
         let key_pem = self.read(key, |path| fs::read(path))?;
@@ -129,7 +132,7 @@ impl Source<'_> {
         };
         let tls =
             load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| unusable(&error))?;
-        if super::chain::is_damaged(&Vec::from_iter(tls.certificates())) {
+        if super::chain::is_damaged(tls.newest_chain(), roots) {
             return Err(unusable(
                 &"a certificate of the chain is damaged, as by a lost line or a changed letter. Copy the file again",
             ));

@@ -179,7 +179,15 @@ async fn a_grpc_call_is_settled_only_by_a_status_that_was_read_and_is_no_gateway
             );
             let serve = async { backend.next().await.respond([head.as_bytes(), body].concat()).await };
             // The reset that breaks a long response can overtake its head.
-            let read = async { first.await.unwrap()?.into_body().bytes(usize::MAX).await };
+            let is_such_a_reset = |error: &larkwire::Error| {
+                assert!(
+                    length > 64 << 10 && error.outcome() == larkwire::Outcome::OutcomeUnknown,
+                    "{index}: {error}"
+                );
+            };
+            let read = async {
+                first.await.unwrap().inspect_err(is_such_a_reset)?.into_body().bytes(usize::MAX).await
+            };
             let is_settled = is_direct || *verdict != Unknown;
             assert_eq!(tokio::join!(serve, read).1.is_ok_and(|got| got == body), is_settled, "{index}");
             let again = Verdict::from_headers(site.open(call()).await.unwrap().unwrap().headers()).unwrap();

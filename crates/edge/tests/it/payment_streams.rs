@@ -251,6 +251,7 @@ async fn json_shows_its_own_end_even_if_it_is_compressed_or_too_long_to_store() 
             assert_eq!(got.is_ok_and(|got| got == body), retry != Unknown, "{case}");
             let again = site.open(payment()).await.unwrap().unwrap();
             assert_eq!(Verdict::from_headers(again.headers()), Some(retry), "{case}");
+            again.into_body().bytes(1 << 20).await.unwrap();
         }
     }
 }

@@ -92,6 +92,11 @@ impl ServerTls {
         self.certificates.iter().flat_map(Certificates::chains).flat_map(|chain| &chain.cert)
     }
 
+    /// The chain that was given last. A configuration of your own shows none.
+    pub fn newest_chain(&self) -> &[CertificateDer<'static>] {
+        self.certificates.as_ref().map_or(&[], |certificates| &certificates.newest.cert)
+    }
+
     /// The key with which a QUIC-LB load balancer reads the edge ID from a connection ID.
     pub fn load_balancer_key(&self) -> [u8; 16] {
         let key = self.secret.derive("connection id", &[]);

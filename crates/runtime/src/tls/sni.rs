@@ -10,13 +10,14 @@ use webpki::EndEntityCert;
 #[derive(Clone, Debug)]
 pub(super) struct Certificates {
     first: Arc<CertifiedKey>,
+    pub(super) newest: Arc<CertifiedKey>,
     /// By each of their names in lower case, a wildcard's with its `*.`.
     named: HashMap<String, Vec<Arc<CertifiedKey>>>,
 }
 
 impl Certificates {
     pub(super) fn new(first: Arc<CertifiedKey>) -> Self {
-        let mut certificates = Self { first: first.clone(), named: HashMap::new() };
+        let mut certificates = Self { first: first.clone(), newest: first.clone(), named: HashMap::new() };
         certificates.add(first);
         certificates
     }
@@ -31,6 +32,7 @@ impl Certificates {
         for name in leaf.iter().flat_map(|leaf| leaf.valid_dns_names()) {
             self.named.entry(name.to_ascii_lowercase()).or_default().push(certified.clone());
         }
+        self.newest = certified;
     }
 }
 

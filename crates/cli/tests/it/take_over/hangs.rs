@@ -135,17 +135,27 @@ async fn nor_does_one_that_was_left_behind() {
 
 #[tokio::test]
 async fn a_write_that_ends_at_an_edge_that_was_left_behind_removes_at_its_heir() {
-    let (site, mut first) = Site::new("").await;
+    let (site, mut first) = Site::new("drain_timeout = '5m'").await;
     site.hold(payment("/tiles/held")).await.1.abort();
     let _second = site.take_over("second", "").await.unwrap();
     first.signal(Signal::SIGSTOP).unwrap();
     site.logged("second", "goes on without it").await;
-    assert_eq!(read(&site, "/tiles/held").await, "2");
+    // The heir stores the URL again once it has stopped waiting for that write.
+    let stored = timeout(3 * SOON, async {
+        loop {
+            let body = read(&site, "/tiles/held").await;
+            if read(&site, "/tiles/held").await == body {
+                break body.parse::<usize>().unwrap();
+            }
+            tokio::time::sleep(SOON / 40).await;
+        }
+    });
+    let stored = stored.await.unwrap();
     first.signal(Signal::SIGCONT).unwrap();
     site.logged("first", "has gone on without it").await;
     site.backend.release.cancel();
     assert!(timeout(SOON, first.wait()).await.unwrap().unwrap().success());
-    assert_eq!(read(&site, "/tiles/held").await, "3");
+    assert_eq!(read(&site, "/tiles/held").await, (stored + 1).to_string());
 }
 
 #[tokio::test]
