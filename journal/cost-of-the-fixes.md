@@ -92,3 +92,7 @@ Payments ran on SQLite as above, and on one replicated shard by `bench/ledger/fa
 | Shard: gap at a failover, s | 4.3, 4.3, 4.3 | 4.6, 4.6, 4.2 |
 
 Only the edge's CPU for payments is outside the runs' spread, at 10% more.
+
+The SQLite runs were repeated on 4af9e724, after the last large fixes, on a noisier host. The edge's CPU was 20.4, 19.3 and 19.6 s, against 17.5, 17.7 and 18.0 for 0.4.0, so 11% more.
+A payment's p99 was 17.0, 10.8 and 51.1 ms, against 16.0, 8.7 and 11.5. The host took most CPU in that worst run, which may explain it.
+The edge's CPU on whole trips was to be measured there too, but we had not built a program that it needs. The peers were not run again.

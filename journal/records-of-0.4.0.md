@@ -77,3 +77,8 @@ These trials were in virtual time, so they say nothing of a lack of CPU.
 | J97 | The two election tests with a pause and no cut | They pass, and are back. |
 | J47 | A mock proxy whose GOAWAY leaves out a request that it passed on | The write runs twice, and is listed as J47. The false reset was fixed as F901. |
 | J19, J86 | Tests with mock backends | They show (F1197, F1198). |
+
+## The outside cases, on 0.5.0
+
+All 184 were played once on 7c05788d, and 168 passed. Twelve show listed bugs. Those of F963 and F967 use commands that their fixes changed, and were not rewritten.
+The cases of F911 and F1051 could not run at first. They clear the environment, so the edge found the witness of an earlier run's ledger at the same URL, and rightly refused. With an empty folder for witnesses both pass.
