@@ -31,14 +31,16 @@ async def reconcile(system: System) -> list[Json]:
         rows = [row for row in rows if row["ran"] or row["key"] not in may_be_sent]
         # No record frees a key that was forwarded before, so those are looked up by hand.
         records.write_text(json.dumps(rows) + "\n")
-        trial = await system.operate("reconcile", records, "--list", listing, *dead, "--dry-run", "--json", check=False)
+        # Each row sums up all of its key's attempts.
+        command = ("reconcile", records, "--list", listing, *dead, "--has-every-attempt")
+        trial = await system.operate(*command, "--dry-run", "--json", check=False)
         by_hand = [line for line in map(json.loads, trial.splitlines()) if "forwarded before" in (line["error"] or "")]
         for doubt in by_hand:
             its_edge = dead & {f"--dead-edge={doubt['edge']}"}
             await system.operate("resolve", "--did-not-run", "--claim", doubt["claim"], *its_edge, "--", doubt["key"])
             rows = [row for row in rows if row["key"] != doubt["key"]]
         records.write_text(as_psql(rows) if system.setup.psql else json.dumps(rows) + "\n")
-        await system.operate("reconcile", records, "--list", listing, *dead)
+        await system.operate(*command)
     return doubts
 
 
