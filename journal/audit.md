@@ -167,3 +167,11 @@ These verdicts come from reading every change to a test from 489b7b9 to b10d8a2.
 | The audit's `steady` | Its routes set `backend_reads_body_first` | Narrower, as the promise now is. Restarts without it are in `rejections`, where doubt is allowed |
 | The audit's `exact_requests` | It skips a body that the handler did not read first | As strict in the older scenes, which have no such handler |
 | The audit's operator | Waits 2 s before reading the backends' records | Justified: the docs tell an operator to wait |
+
+## Before 0.5.0
+
+All 55 scenes ran on 4af9e724 with seed 309662, on 24 cores while other tests had the rest. That run **failed**. No payment of 89,474 ran twice, and no request of 609,864 missed its deadline.
+`expiry`, `restore` and `own-keys-expire` stopped, since `reconcile` refused 5 of their 56 doubts. That is the cost of F1188's fix, and is listed as F1640.
+
+The audit's operator now gives `--has-every-attempt`, as the changelog tells one whose records have every attempt. A reader who did not write that change found it true of those records, and as strict, though no scene now plays `reconcile` without the flag.
+The three scenes then passed on 866fb2e7, with the same seed.

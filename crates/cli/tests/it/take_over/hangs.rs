@@ -135,7 +135,7 @@ async fn nor_does_one_that_was_left_behind() {
 
 #[tokio::test]
 async fn a_write_that_ends_at_an_edge_that_was_left_behind_removes_at_its_heir() {
-    let (site, mut first) = Site::new("drain_timeout = '5m'").await;
+    let (site, mut first) = Site::new("").await;
     site.hold(payment("/tiles/held")).await.1.abort();
     let _second = site.take_over("second", "").await.unwrap();
     first.signal(Signal::SIGSTOP).unwrap();
