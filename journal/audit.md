@@ -175,3 +175,6 @@ All 55 scenes ran on 4af9e724 with seed 309662, on 24 cores while other tests ha
 
 The audit's operator now gives `--has-every-attempt`, as the changelog tells one whose records have every attempt. A reader who did not write that change found it true of those records, and as strict, though no scene now plays `reconcile` without the flag.
 The three scenes then passed on 866fb2e7, with the same seed.
+
+An outside checker then judged a record of the same code once, on a machine that ran nothing else: 262,176 calls under 536 faults. Of 434 promises it judged 246, some only in part, and 47 more by general rules. It could have judged 41 others.
+It found no new bug, though 2 of its 37 scenes failed on one call each. In one its rule forbade a replay that the manual allows after `--accept-loss`, and was changed. In the other its 22 scenes starved the backends of CPU, and a write was truly refused. Alone, that scene passed.
