@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from pathlib import Path
 
 from record import Json, load_runs
 from system import System
@@ -32,7 +33,7 @@ async def reconcile(system: System) -> list[Json]:
         # No record frees a key that was forwarded before, so those are looked up by hand.
         records.write_text(json.dumps(rows) + "\n")
         # Each row sums up all of its key's attempts.
-        command = ("reconcile", records, "--list", listing, *dead, "--has-every-attempt")
+        command: tuple[str | Path, ...] = ("reconcile", records, "--list", listing, *dead, "--has-every-attempt")
         trial = await system.operate(*command, "--dry-run", "--json", check=False)
         by_hand = [line for line in map(json.loads, trial.splitlines()) if "forwarded before" in (line["error"] or "")]
         for doubt in by_hand:
