@@ -217,6 +217,16 @@ async fn a_primary_with_a_full_disk_gives_way_and_rejoins_once_it_has_room() {
 #[tokio::test]
 #[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
 async fn a_candidate_with_a_full_disk_passes_the_key_on_and_votes() {
+    assert_that_a_full_candidate_votes(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn so_does_one_whose_full_disk_loses_the_room_that_its_guard_has_freed() {
+    assert_that_a_full_candidate_votes(2).await;
+}
+
+async fn assert_that_a_full_candidate_votes(fills: usize) {
     let run = Run::start(&["--disk-mb=300"]).await;
     let [primary, full, healthy] = run.roles().await;
     // Its disk fills once it has the key. Any sooner, and replay could stop its server.
@@ -227,9 +237,11 @@ while 'promote' in sys.argv and not os.path.exists(os.path.expanduser('~/go')): 
     run.cluster(&["kill", &primary]).await;
     run.until_logged(&full, "ending the lease").await;
     drop(guards);
-    run.cluster(&["fill", &full]).await;
-    // A guard looks at its disk once a second.
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    for _ in 0..fills {
+        run.cluster(&["fill", &full]).await;
+        // A guard looks at its disk once a second.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
     let leads = run.first_to_log("larkwire-guard: leading");
     std::fs::write(run.file(&full, "go"), "").unwrap();
     assert_eq!(leads.await, healthy);

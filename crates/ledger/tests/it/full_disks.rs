@@ -73,11 +73,13 @@ async fn a_candidate_whose_disk_fills_spends_its_reserve_and_hands_its_wal_to_a_
     // It is short of room by less than its reserve.
     fill_but_for(&run, &full, 39).await;
     let reserve = run.file(&full, "disk/data/.larkwire-full");
-    until("the reserve is spent", async || fs::metadata(&reserve).is_ok_and(|it| it.len() == 0)).await;
+    let left = || fs::metadata(&reserve).map(|it| it.len()).ok();
+    until("three quarters of the reserve are spent", async || left() == Some(512 << 10)).await;
 
     let leads = run.first_to_log("larkwire-guard: leading");
     run.cluster(&["reset"]).await;
     assert_eq!(leads.await, behind);
+    assert_eq!(left(), Some(0));
     run.survive(&["free", &full]).await;
     run.check().await;
 }

@@ -13,6 +13,7 @@ from . import shape, wal
 from .folder import mark_as_native, reprieve
 from .node import ON_TRIAL, READ_ONLY, Node, leads_to, log, refuse
 from .register import View
+from .room import spend_reserve
 from .rules import Origin, Report, Tally, may_report
 from .trust import Trust, end_stream
 
@@ -91,6 +92,7 @@ class Election:
                 return 1
             if not winner.nofailover:
                 log.warning("not leading, since %s holds more, has room or was upgraded from: %s", name, tally.reports)
+                spend_reserve(node.data)
                 node.register.give_key(view, winner)
                 return 0
         self.complain(view, tally)
@@ -103,6 +105,7 @@ class Election:
             heir, report = view.member(name), tally.reports[name]
             if not report.is_full and not heir.nofailover and self.can_fetch(report, me, own):
                 log.warning("not leading, since %s has room and can fetch what it lacks: %s", name, tally.reports)
+                spend_reserve(self.node.data)
                 self.node.register.give_key(view, heir)
                 return 0
         self.first_proved = self.first_proved or time.monotonic()

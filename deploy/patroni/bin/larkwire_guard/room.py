@@ -39,24 +39,28 @@ class Room:
                 (data / RESERVE).rename(data / FULL)
                 log.warning("this node's disk is full, so it leads only if no other node can")
                 return 0
-            elif self.has_election_begun():
-                spend_reserve(data)
+            else:
+                self.free_room_for_an_election()
         return 1
 
-    def has_election_begun(self) -> bool:
+    def free_room_for_an_election(self) -> None:
         """It asks etcd itself, since the guard's other chores do not while the server is down."""
         node, view = self.node, self.node.register.read()
-        is_candidate = view.holder == node.name and (node.data / "standby.signal").exists()
-        return is_candidate or view.key_revision != self.key_revision
+        if view.holder == node.name and (node.data / "standby.signal").exists():
+            # A candidate may yet have to pass the key on, and follow.
+            spend_reserve(node.data, keep=RESERVE_BYTES // 4)
+        elif view.key_revision != self.key_revision:
+            spend_reserve(node.data)
 
 
 def is_full(data: Path) -> bool:
     return (data / FULL).exists()
 
 
-def spend_reserve(data: Path) -> None:
+def spend_reserve(data: Path, keep: int = 0) -> None:
     """Only for an election, or whatever has filled the disk would take this too."""
-    os.truncate(data / FULL, 0)
+    with suppress(FileNotFoundError):
+        os.truncate(data / FULL, min(keep, (data / FULL).stat().st_size))
 
 
 def keep_reserve(data: Path) -> None:
