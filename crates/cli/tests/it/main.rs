@@ -21,6 +21,7 @@ mod paused_edge;
 mod postgres;
 mod qpack;
 mod request;
+mod stored;
 mod stores;
 #[cfg(target_os = "linux")]
 mod take_over;

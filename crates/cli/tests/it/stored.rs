@@ -1,0 +1,313 @@
+//! What each release has stored opens whole: its ledgers, its handles and its saved state.
+//!
+//! `tests/stored/freeze.py` makes a release's fixtures with its own programs. They never change afterwards.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
+
+use http::{Request, StatusCode};
+use http_body_util::BodyExt;
+use larkwire::Client;
+use larkwire::client::SavedState;
+use larkwire::payment::{Handle, VERDICT};
+use larkwire_lab::stage::{Process, Stage};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::postgres::Postgres;
+use crate::{ANY_PORT, databases, stage, text};
+
+const SHARED: &str = "shared.test";
+const PER_USER: &str = "users.test";
+
+macro_rules! releases {
+    ($($module:ident: $version:literal,)*) => {$(
+        mod $module {
+            #[tokio::test]
+            async fn a_sqlite_ledger_answers_every_payment() {
+                super::open_on_sqlite(super::Release($version)).await;
+            }
+
+            #[tokio::test]
+            #[ignore = "needs PostgreSQL"]
+            async fn a_postgresql_ledger_answers_every_payment() {
+                super::open_on_postgresql(super::Release($version)).await;
+            }
+
+            #[test]
+            fn saved_state_loses_nothing() {
+                super::read_saved_state(super::Release($version));
+            }
+        }
+    )*};
+}
+
+releases! {
+    of_0_1_0: "0.1.0",
+    of_0_2_0: "0.2.0",
+    of_0_3_0: "0.3.0",
+    of_0_4_0: "0.4.0",
+    of_0_5_0: "0.5.0",
+}
+
+#[derive(Clone, Copy)]
+struct Release(&'static str);
+
+/// One line of a fixture's list.
+#[derive(Debug, Deserialize)]
+struct Payment {
+    host: String,
+    kind: String,
+    key: String,
+    handle: Option<Handle>,
+}
+
+#[derive(Deserialize)]
+struct Tokens {
+    payer: String,
+    other: String,
+}
+
+#[derive(Debug, PartialEq)]
+struct Answer {
+    status: u16,
+    verdict: Option<String>,
+    body: String,
+}
+
+/// Today's programs, on a release's ledger.
+struct Site {
+    release: Release,
+    stage: Stage,
+    stores: Vec<String>,
+    /// How often each `HOST/pay/KIND` has run since the upgrade.
+    runs: Arc<Mutex<HashMap<String, u32>>>,
+    _folder: TempDir,
+}
+
+fn read_saved_state(release: Release) {
+    let stored: Value = release.json("saved-state.json");
+    let state: SavedState = release.json("saved-state.json");
+    assert_eq!(serde_json::to_value(&state).unwrap(), stored);
+}
+
+async fn open_on_sqlite(release: Release) {
+    let (folder, stage) = stage();
+    let file = stage.file("ledger.db");
+    fs::copy(release.file("sqlite.db"), &file).unwrap();
+    // An upgrade finds the file where the release left it, so it must not pass for a copy.
+    if release.notes_its_home() {
+        let born = fs::metadata(&file).unwrap().created().unwrap().duration_since(UNIX_EPOCH).unwrap();
+        let database = rusqlite::Connection::open(&file).unwrap();
+        database.execute("UPDATE last_home SET file = ?", [format!("born {}", born.as_nanos())]).unwrap();
+    }
+    let stores = vec![file.display().to_string()];
+    Site { release, stage, stores, runs: Arc::default(), _folder: folder }.upgrade("sqlite.jsonl").await;
+}
+
+async fn open_on_postgresql(release: Release) {
+    let (folder, stage) = stage();
+    let server = Postgres::start(&[]);
+    let mut stores = Vec::new();
+    for (shard, url) in databases(&server, ["a", "b"]).await.into_iter().enumerate() {
+        let dump = release.file(&format!("postgresql-{shard}.sql"));
+        if !dump.exists() {
+            break;
+        }
+        let dump = server.write("dump.sql", &fs::read_to_string(dump).unwrap());
+        server.call("psql", &[&url, "--set=ON_ERROR_STOP=1", "--file", &dump]);
+        // As on SQLite. A home is a row that names the transaction which wrote it, and one from a subtransaction.
+        if release.notes_its_home() {
+            let at_home = "DO $$ DECLARE home uuid := gen_random_uuid(); writer xid; BEGIN
+                DELETE FROM larkwire.homes;
+                INSERT INTO larkwire.homes VALUES (home, false) RETURNING xmin INTO writer;
+                UPDATE larkwire.homes SET written_by = writer;
+                BEGIN INSERT INTO larkwire.homes VALUES (home, false, writer); EXCEPTION WHEN OTHERS THEN RAISE; END;
+            END $$";
+            server.call("psql", &[&url, "--command", at_home]);
+        }
+        stores.push(url);
+    }
+    Site { release, stage, stores, runs: Arc::default(), _folder: folder }.upgrade("postgresql.jsonl").await;
+}
+
+impl Release {
+    fn file(self, name: &str) -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(self.0).join(name)
+    }
+
+    fn json<T: DeserializeOwned>(self, name: &str) -> T {
+        serde_json::from_slice(&fs::read(self.file(name)).unwrap()).unwrap()
+    }
+
+    fn has_users(self) -> bool {
+        self.0 != "0.1.0"
+    }
+
+    fn is_of_format_1(self) -> bool {
+        matches!(self.0, "0.1.0" | "0.2.0" | "0.3.0")
+    }
+
+    fn notes_its_home(self) -> bool {
+        !self.is_of_format_1() && self.0 != "0.4.0"
+    }
+}
+
+impl Site {
+    async fn upgrade(&self, list: &str) {
+        let list = fs::read_to_string(self.release.file(list)).unwrap();
+        let payments: Vec<Payment> = list.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        let tokens: Tokens = self.release.json("tokens.json");
+
+        if self.release.is_of_format_1() && self.release.has_users() {
+            self.ledger(&["migrate", "--per-user", &format!("{PER_USER}=sub")]).await;
+        } else {
+            self.ledger(&["migrate"]).await;
+        }
+        let edge = self.start_edge().await;
+        let client = Client::builder()
+            .edge(edge.address())
+            .server_name("localhost")
+            .root_pem(fs::read(self.stage.certificate()).unwrap())
+            .restore(self.release.json("saved-state.json"))
+            .build()
+            .unwrap();
+
+        let doubts = self.ledger(&["list", "--json"]).await;
+        assert_eq!(
+            doubts.lines().count(),
+            payments.iter().filter(|it| it.kind == "doubt").count(),
+            "{doubts}"
+        );
+        for payment in &payments {
+            self.check(&client, payment, &tokens).await;
+        }
+    }
+
+    async fn check(&self, client: &Client, payment: &Payment, tokens: &Tokens) {
+        let first_receipt = format!("first receipt of {}", payment.kind);
+        let answer = retry(client, payment, &tokens.payer).await;
+        let (expected, runs) = match payment.kind.as_str() {
+            // Those records do not say which of the caller's headers they cover, so only a handle opens them.
+            "third_party" if matches!(self.release.0, "0.1.0" | "0.2.0") => {
+                (Answer { status: 403, verdict: Some("taken".into()), body: answer.body.clone() }, 0)
+            }
+            "paid" | "own_key" | "third_party" | "resolved" => (Answer::replay(201, &first_receipt), 0),
+            "declined" => (Answer::replay(402, &first_receipt), 0),
+            "large" => (Answer::failure(410), 0),
+            "doubt" => {
+                assert_eq!(answer, Answer::failure(502), "{payment:?}");
+                self.free(&payment.key).await;
+                assert_eq!(retry(client, payment, &tokens.payer).await, Answer::new_receipt(), "{payment:?}");
+                (Answer::replay(201, "new receipt"), 1)
+            }
+            "refused" | "freed" => {
+                assert_eq!(answer, Answer::new_receipt(), "{payment:?}");
+                (Answer::replay(201, "new receipt"), 1)
+            }
+            other => panic!("no rule for the kind {other}"),
+        };
+        if runs == 0 {
+            assert_eq!(answer, expected, "{payment:?}");
+        }
+        assert_eq!(retry(client, payment, &tokens.payer).await, expected, "{payment:?}");
+
+        // Another user of a per-user host may use the same key, but not the same handle.
+        if payment.host == PER_USER && self.release.has_users() && payment.handle.is_some() {
+            let answer = retry(client, payment, &tokens.other).await;
+            assert!(matches!(answer.status, 403 | 410 | 412), "{payment:?}: {answer:?}");
+        }
+        let url = format!("{}/pay/{}", payment.host, payment.kind);
+        assert_eq!(self.runs.lock().unwrap().get(&url).copied().unwrap_or(0), runs, "{payment:?}");
+    }
+
+    async fn free(&self, key: &str) {
+        let doubts = self.ledger(&["list", "--json"]).await;
+        let mut doubts = doubts.lines().map(|line| line.parse::<Value>().unwrap());
+        let doubt = doubts.find(|doubt| doubt["key"] == key).expect("the doubt is listed");
+        self.ledger(&["resolve", key, "--did-not-run", "--claim", doubt["claim"].as_str().unwrap()]).await;
+    }
+
+    async fn start_edge(&self) -> Process {
+        let listener = TcpListener::bind(ANY_PORT).await.unwrap();
+        let backend = listener.local_addr().unwrap();
+        let runs = self.runs.clone();
+        let pay = async move |request: axum::extract::Request| {
+            let host = request.headers()["host"].to_str().unwrap();
+            *runs.lock().unwrap().entry(format!("{host}{}", request.uri().path())).or_default() += 1;
+            (StatusCode::CREATED, "new receipt")
+        };
+        let app = axum::Router::new().route("/pay/{kind}", axum::routing::post(pay));
+        tokio::spawn(axum::serve(listener, app).into_future());
+
+        let made =
+            rcgen::generate_simple_self_signed(["localhost", SHARED, PER_USER].map(String::from)).unwrap();
+        fs::write(self.stage.certificate(), made.cert.pem()).unwrap();
+        fs::write(self.stage.key(), made.signing_key.serialize_pem()).unwrap();
+        let mut settings = format!(
+            "listen = '{ANY_PORT}'\nadmin = '{ANY_PORT}'\ncert = 'cert.pem'\nkey = 'key.pem'\nworkers = 1\n\
+             ledger = {}\npool.main.backends = ['http://{backend}']\n\
+             [[route]]\nhost = '{SHARED}'\nrefused_statuses = [401]\n\
+             [[route]]\nhost = '{PER_USER}'\nrefused_statuses = [401]\n",
+            json!(self.stores)
+        );
+        if self.release.has_users() {
+            settings +=
+                &format!("user = {{ jwks = {}, claim = 'sub' }}", json!(self.release.file("keys.json")));
+        }
+        let file = self.stage.file("edge.toml");
+        fs::write(&file, settings).unwrap();
+        self.stage.serve("edge", self.stage.command(["edge", "--config"]).arg(file)).await.unwrap()
+    }
+
+    async fn ledger(&self, words: &[&str]) -> String {
+        let mut command = self.stage.command(["ledger"]);
+        command.args(words).args(self.stores.iter().map(|store| format!("--ledger={store}")));
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{words:?}: {}", text(&output.stderr));
+        text(&output.stdout).into()
+    }
+}
+
+/// From the payment's handle, or else with its key alone.
+async fn retry(client: &Client, payment: &Payment, token: &str) -> Answer {
+    let request = Request::post(format!("https://{}/pay/{}", payment.host, payment.kind))
+        .header("authorization", format!("Bearer {token}"))
+        .header("idempotency-key", &payment.key)
+        .body("10")
+        .unwrap();
+    let ended = match &payment.handle {
+        Some(handle) => client.resume(handle, request).await,
+        None => client.send(request).await,
+    };
+    match ended {
+        Ok(response) => Answer {
+            status: response.status().as_u16(),
+            verdict: response.headers().get(VERDICT).map(|verdict| verdict.to_str().unwrap().into()),
+            body: text(&response.into_body().collect().await.unwrap().to_bytes()).into(),
+        },
+        Err(error) => {
+            Answer::failure(error.status().unwrap_or_else(|| panic!("{payment:?}: {error}")).into())
+        }
+    }
+}
+
+impl Answer {
+    fn replay(status: u16, body: &str) -> Self {
+        Self { status, verdict: Some("replayed".into()), body: body.into() }
+    }
+
+    fn new_receipt() -> Self {
+        Self { verdict: None, ..Self::replay(201, "new receipt") }
+    }
+
+    fn failure(status: u16) -> Self {
+        Self { status, verdict: None, body: String::new() }
+    }
+}
