@@ -277,15 +277,12 @@ class Faults:
             await asyncio.sleep(pause)
 
     async def upgrade(self, at_once: bool) -> None:
-        """By the changelog's steps. Unless the earlier edges stop `at_once`, phones of 0.1.0 may give up on them."""
-        self.system.is_upgraded = True
+        """By the manual's steps. Or else the migration shuts out two earlier edges, which are replaced `at_once`."""
         with self.system.fault("migration"):
-            await self.roll([0], pause=0)
+            await self.roll([0] if at_once else range(EDGES), pause=0)
             await self.system.operate("migrate")
             if at_once:
                 await asyncio.gather(*(self.roll([index], pause=0) for index in range(1, EDGES)))
-            else:
-                await self.roll(range(1, EDGES), pause=0)
 
     async def grow(self) -> None:
         system = self.system

@@ -1,7 +1,6 @@
 """What a scene writes down: what phones sent and got, what backends ran, and what was seen of the edges."""
 
 import json
-import re
 from collections import Counter, defaultdict
 from dataclasses import asdict, dataclass, field
 from functools import cached_property
@@ -157,10 +156,6 @@ class Record:
     def load(folder: Path) -> "Record":
         sends = [Send(**{**line, "order": Order(**line["order"])}) for line in lines(folder / "sends.jsonl")]
         facts = json.loads((folder / "facts.json").read_text())
-        if facts["setup"]["released"]:
-            # The calls that today's edges forwarded, since those of 0.1.0 log no trace.
-            logs = "".join(log.read_text(errors="replace") for log in folder.glob("edge*.log"))
-            facts["forwarded_traces"] = re.findall(r'trace_id="(\w+)".* backend=', logs)
         return Record(sends, load_runs(folder), facts)
 
 

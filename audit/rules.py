@@ -166,8 +166,7 @@ def resumable(record: Record) -> Cases:
 def posts_once(record: Record) -> Cases:
     """A write with no key is neither retried nor hedged."""
     for send in record.sends:
-        is_repeated_by_0_1_0 = record.facts["setup"]["released"] and send.order.method == "PUT"
-        if send.order.kind in ("post", "edit", "position") and not is_repeated_by_0_1_0:
+        if send.order.kind in ("post", "edit", "position"):
             yield unless(len(record.effects(send.order.call)) <= 1, send)
 
 
@@ -227,9 +226,7 @@ def replays(record: Record) -> Cases:
         return
     for sends in record.payments.values():
         asked = [send for send in sends if send.order.phase == "sweep" and send.order.verb != "status"]
-        # The client of 0.1.0 hands out no handle with a response.
-        can_ask = any("handle" in send.ending or "idempotency-key" in dict(send.order.headers) for send in sends)
-        if can_ask and any(send.answered and send.order.phase == "load" for send in sends):
+        if any(send.answered and send.order.phase == "load" for send in sends):
             too_large = sends[0].order.plan.size > STORED_BYTES
             right = asked and (asked[-1].answered or (too_large and asked[-1].called_completed))
             yield unless(right, (asked or sends)[-1])
@@ -269,21 +266,14 @@ def gateway_failure(record: Record, doubt: Json) -> Json | None:
 
 
 def gateways_leave_doubt(record: Record) -> Cases:
-    """At an edge of this release, a key whose run answered 502 or 504 is in doubt, and that is no phone's result."""
+    """A key whose run answered 502 or 504 is in doubt, and that is no phone's result."""
     if {"forgetful", "hasty"} & set(record.facts["marks"]) or record.facts["stopped_by"]:
         return
     listed = {doubt["key"] for doubt in record.facts["doubts"]}
     for key, run in record.gateway_failures.items():
-        if is_from_this_release(record, run):
-            sends = (send for send in record.sends if send.order.call == run["call"] and send.order.phase != "settled")
-            told = next((send for send in sends if send.answered), None)
-            yield unless(key in listed and not told, told or f"{key} is not in doubt")
-
-
-def is_from_this_release(record: Record, run: Json) -> bool:
-    if not record.facts["setup"]["released"] or any(fault["end"] < run["at"] for fault in record.faults("migration")):
-        return True
-    return dict(run["headers"])["traceparent"].split("-")[1] in record.facts["forwarded_traces"]
+        sends = (send for send in record.sends if send.order.call == run["call"] and send.order.phase != "settled")
+        told = next((send for send in sends if send.answered), None)
+        yield unless(key in listed and not told, told or f"{key} is not in doubt")
 
 
 def is_told_of_a_gateway_failure(record: Record, send: Send) -> bool:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Audits this checkout: see README.md. AUDITED may name a commit to audit in its place.
-# LARKWIRE may name that code's `larkwire`, and LARKWIRE_RELEASED one of 0.1.0. They are otherwise built.
+# LARKWIRE may name that code's `larkwire`, and LARKWIRE_0_5_0 that release's. They are otherwise built.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 unset CARGO_TARGET_DIR LARKWIRE_LEDGER
@@ -17,14 +17,14 @@ unpack() {
     echo "$tree"
 }
 
-old=$(unpack 00a40c0 crates)
+old=$(unpack 23a23d1e audit)
 new=$root
 [ -z "${AUDITED:-}" ] || new=$(unpack "$AUDITED" audit)
 "$new/crates/ledger/cluster/install.sh"
 (
     cd "$old"
-    cargo build --quiet --release -p larkwire-audit --no-default-features
-    [ -n "${LARKWIRE_RELEASED:-}" ] || cargo build --quiet --release -p larkwire-cli
+    cargo build --quiet --release -p larkwire-audit
+    [ -n "${LARKWIRE_0_5_0:-}" ] || cargo build --quiet --release -p larkwire-cli
 ) &
 packages=(-p larkwire-audit)
 [ -n "${LARKWIRE:-}" ] || packages+=(-p larkwire-cli)
@@ -37,5 +37,5 @@ trap 'rm -r "$bin"' EXIT
 cp "${LARKWIRE:-$new/target/release/larkwire}" "$bin/larkwire"
 cp "$new/target/release/larkwire-audit" "$bin"
 python3 -B "$root/audit/main.py" "$@" --programs "$bin"/larkwire{,-audit} \
-    "${LARKWIRE_RELEASED:-$old/target/release/larkwire}" "$old/target/release/larkwire-audit" \
+    "${LARKWIRE_0_5_0:-$old/target/release/larkwire}" "$old/target/release/larkwire-audit" \
     "$new/crates/ledger/cluster/cluster"

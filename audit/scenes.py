@@ -205,7 +205,6 @@ def upgrade(crashes: bool, at_once: bool = False) -> Script:
             await faults.kill_all_edges()
             await asyncio.sleep(5)
         await faults.upgrade(at_once)
-        workload.modern = True
         if faults.system.setup.shards:
             await faults.grow()
         await asyncio.sleep(10)

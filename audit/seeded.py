@@ -121,13 +121,6 @@ def fail_gateway(
     return seed
 
 
-def store_during_upgrade(record: Record) -> None:
-    trace = dict(run_of(record, "post")["headers"])["traceparent"].split("-")[1]
-    fail_gateway(listed=False)(record)
-    record.facts["setup"]["released"] = True
-    record.facts["forwarded_traces"] = [trace]
-
-
 def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
 
@@ -220,7 +213,6 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.gateways_leave_doubt, "no doubt after 502", fail_gateway(listed=False)),
     (rules.gateways_leave_doubt, "no doubt after 504", fail_gateway(504, listed=False)),
     (rules.gateways_leave_doubt, "a 502 as the result", fail_gateway(error=None)),
-    (rules.gateways_leave_doubt, "no doubt during an upgrade", store_during_upgrade),
     *((rules.bounds, name, peak(name)) for name in ("blocked_streams_peak", "decoder_peak_bytes", "resident")),
     (rules.compression, "11%", inflate),
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),

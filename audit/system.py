@@ -146,7 +146,6 @@ class System:
         self.fronts = [Relay() for _ in range(EDGES)]
         self.behind = Relay()
         self.ledger = [str(folder / "ledger.db")]
-        self.is_upgraded = not setup.released
         self.shards_in_use = 1 if setup.released else max(setup.shards, 1)
         self.peaks: dict[str, float] = {}
         self.totals: dict[tuple[int, str], float] = {}
@@ -190,8 +189,8 @@ class System:
         await run("openssl", *request.split(), *extensions.split(), *files)
         if setup.shards:
             self.ledger = (await self.cluster("up", "--shards", setup.shards, "--owner", os.getpid())).split()
-            if not setup.released:
-                await self.operate("init")
+            program = (self.released if setup.released else self.new).larkwire
+            await run(program, "ledger", "init", *(f"--ledger={url}" for url in self.ledger[: self.shards_in_use]))
         if setup.gatherers:
             account, hosts, database = split_url(self.ledger[0])
             for index, host in enumerate(hosts):
@@ -255,8 +254,8 @@ class System:
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
-        more += "cache = true\n" * setup.cache + "hedge = true\n" * (not setup.released)
-        more += "backend_is_direct = true\n" * self.is_upgraded
+        more += "cache = true\n" * setup.cache
+        more += "hedge = true\nbackend_is_direct = true\n"
         if self.rate_limit:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):

@@ -60,10 +60,6 @@ class Payment:
     last: Send | None = None
     handle: str | None = None
     key: str | None = None
-    # It was made when no edge of 0.1.0 was left.
-    modern: bool = True
-    # The ledger knows its owner's credentials.
-    provable: bool = True
 
 
 class Workload:
@@ -73,7 +69,6 @@ class Workload:
         self.numbers = itertools.count()
         self.payments: list[Payment] = []
         self.tasks = asyncio.TaskGroup()
-        self.modern = not system.setup.released
         self.going = True
         self.phase = "load"
 
@@ -229,7 +224,11 @@ class Workload:
         plan = replace(plan, unframed=0)  # Only a payment is promised that the cut of such a response shows.
         order = self.order("post", phone, self.random.choice(["POST", "POST", "PATCH", "PUT"]), "notes", plan)
         size = self.random.choice([0, 100, 100, 100, 3000, 5000, 40000])
-        await self.send(replace(order, body=self.text(size), verb="stream" if self.chance(15) else "send"))
+        verb = "stream" if self.chance(15) else "send"
+        # With a key, a backend's 502 has to leave a doubt, at the edges of both releases.
+        if self.system.setup.released and order.method != "PUT" and self.chance(50):
+            verb = "keyed"
+        await self.send(replace(order, body=self.text(size), verb=verb))
 
     async def edit(self, phone: int) -> None:
         """Each write begins only once the one before it has ended."""
@@ -256,13 +255,10 @@ class Workload:
 
     async def pay(self, phone: int) -> None:
         draw = self.random
-        style = draw.choice(["route", "keyed", "prepare", *["own", "own"] * self.habits.own_keys])
+        style = draw.choice(["keyed", "keyed", "prepare", *["own", "own"] * self.habits.own_keys])
         path = "pay"
         if self.habits.unmarked:
-            style, path = "route", "pay/" + "".join(draw.choices("abcdefgh", k=2))
-        # Only a released phone lets its route make a payment.
-        if style == "route" and phone % len(self.processes) == 0:
-            style = "keyed"
+            style, path = "keyed", "pay/" + "".join(draw.choices("abcdefgh", k=2))
         key = self.text(32) if style == "own" else None
         status = draw.choice([201, 201, 201, 402, 500, 503])
         plan = Plan(draw.randint(20, 3000), status, chunked=int(self.chance(30)), wait=draw.randrange(400))
@@ -273,18 +269,15 @@ class Workload:
         if plan.gap and self.chance(30):
             order = replace(order, cancel_after=draw.uniform(0.3, 1))
         order = replace(order, body=body, verb=style if style in ("keyed", "prepare") else "send")
-        # What an edge of 0.1.0 has stored is replayed only to its handle.
-        provable = self.modern
-        order = order if provable or not key else replace(order, verb="prepare")
         patient = replace(order, cancel_after=None, deadline=self.habits.deadline)
-        payment = Payment(patient, key=key, modern=self.modern, provable=provable)
+        payment = Payment(patient, key=key)
         self.payments.append(payment)
 
-        if self.modern and self.chance(5):
+        if self.chance(5):
             order = with_header(order, "authorization", "Bearer expired")
-        elif key and provable and self.chance(25):
+        elif key and self.chance(25):
             self.tasks.create_task(self.send(replace(order, phone=phone + 1)))
-        if key and self.modern and self.chance(25):
+        if key and self.chance(25):
             self.tasks.create_task(self.steal(payment, draw.uniform(0, 1)))
         await self.try_payment(payment, order)
         await self.follow_up(payment, lambda: self.going)
@@ -304,11 +297,11 @@ class Workload:
     async def ask_again(self, payment: Payment, phone: int) -> None:
         """With the handle and a new token, or with the app's key, written as another library would."""
         order = replace(payment.order, phone=phone)
-        if payment.modern and self.chance(50):
+        if self.chance(50):
             order = replace(order, body=json.dumps(json.loads(order.body), sort_keys=True, indent=1))
             order = with_header(order, "cookie", f"lang=en; AWSALB={self.text(40)}")
-        if payment.key and payment.provable and (not payment.handle or self.chance(50)):
-            if self.modern and self.chance(30):
+        if payment.key and (not payment.handle or self.chance(50)):
+            if self.chance(30):
                 order = with_header(order, "idempotency-key", f'"{payment.key}"')
             await self.try_payment(payment, order)
         elif payment.handle:
@@ -359,7 +352,7 @@ class Workload:
 def is_open(payment: Payment) -> bool:
     """Whether the app can ask again, and could learn more."""
     last = payment.last
-    if not last or last.answered or not ((payment.key and payment.provable) or payment.handle):
+    if not last or last.answered or not (payment.key or payment.handle):
         return False
     return not any(reason in f"{last.ending.get('error')} {last.verdict}" for reason in FINAL)
 

@@ -1,7 +1,6 @@
 //! The two ends of the audit. They only act and record: `audit/rules.py` judges.
 
 mod backend;
-#[cfg(feature = "current")]
 mod networks;
 mod phones;
 mod record;
@@ -23,7 +22,6 @@ async fn main() -> Result<(), BoxError> {
         ["patient-phones", root, edges] => {
             phones::obey(root, edges, Config::client().silence_limit, |_| {}).await
         }
-        #[cfg(feature = "current")]
         ["patient-phones", root, edges, cellular_port] => {
             let port = cellular_port.parse()?;
             let equip = |client: &larkwire::Client| client.set_networks(networks::both(port));

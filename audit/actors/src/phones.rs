@@ -65,7 +65,6 @@ pub(crate) async fn obey(
     Ok(())
 }
 
-#[cfg(feature = "current")]
 fn marks(client: &Client, verb: &str) -> Extensions {
     let mut marks = Extensions::new();
     match verb {
@@ -74,11 +73,6 @@ fn marks(client: &Client, verb: &str) -> Extensions {
         _ => {}
     }
     marks
-}
-
-#[cfg(not(feature = "current"))]
-fn marks(_: &Client, _: &str) -> Extensions {
-    Extensions::new()
 }
 
 async fn carry_out(client: Client, order: Order, marks: Extensions, endings: Sender<Value>) {
