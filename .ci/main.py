@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from schedule import Result, Schedule, Stage, Verdict
-from stages import STAGES, environment
+from stages import QUICK, STAGES, environment
 
 LOGS = Path("target/ci/logs")
 LINES_OF_A_PASS = 6
@@ -26,10 +26,11 @@ def chosen_stages() -> list[Stage]:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("stages", nargs="*", metavar="STAGE", help=f"any of {', '.join(known)}; all by default")
     parser.add_argument("--alone", action="store_true", help="without the installs and builds that they need")
+    parser.add_argument("--quick", action="store_true", help=f"only {', '.join(QUICK)}")
     options = parser.parse_args()
     if unknown := [name for name in options.stages if name not in known]:
         parser.error(f"there is no stage {', '.join(unknown)}; choose from {', '.join(known)}")
-    names = options.stages or known
+    names = [*options.stages, *QUICK] if options.quick else options.stages or known
     chosen = set(names) if options.alone else with_needs(names)
     return [stage for stage in STAGES if stage.name in chosen]
 

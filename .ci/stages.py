@@ -5,12 +5,7 @@ from pathlib import Path
 from schedule import Stage
 
 TARGET = Path(__file__).resolve().parent.parent / "target"
-RELEASES = {
-    "LARKWIRE_RELEASED": "00a40c0",
-    "LARKWIRE_0_2_0": "c16994b",
-    "LARKWIRE_0_3_0": "976cd9b",
-    "LARKWIRE_0_4_0": "ba82fcae",
-}
+RELEASED = "23a23d1e"
 
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
@@ -36,15 +31,17 @@ def campaign(part: int, own_cores: int) -> Stage:
 
 def environment() -> dict[str, str]:
     """Defaults for every stage."""
-    released = {name: f"{TARGET}/interop/released/{commit}/larkwire" for name, commit in RELEASES.items()}
-    return {"CARGO_INCREMENTAL": "0", **released}
+    return {"CARGO_INCREMENTAL": "0", "LARKWIRE_0_5_0": f"{TARGET}/interop/released/{RELEASED}/larkwire"}
 
+
+# The gate of a few minutes, for use while working.
+QUICK = ["lint-rust", "lint-python", "test"]
 
 STAGES = [
     Stage("install", ".ci/install"),
     Stage("build", f"cargo build {WORKSPACE} --all-targets"),
     Stage("build-release", "cargo build --locked --release --package larkwire-cli"),
-    Stage("build-released", "known-bugs/build.sh released"),
+    Stage("build-released", f"interop/build-released.sh {TARGET}/interop/released {RELEASED}"),
     Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
     Stage("build-bindings", building_in("bindings", "crates/mobile/generate.sh target/ci/generated dev"), ("install",)),
     Stage("build-peers", "cargo build --release --manifest-path bench/Cargo.toml --workspace", ("install",)),
@@ -69,7 +66,7 @@ STAGES = [
     Stage(
         "known-bugs",
         "known-bugs/run.py",
-        ("install", "build", "build-release", "build-released", "build-bindings"),
+        ("install", "build", "build-release", "build-bindings"),
         own_cores=6,
     ),
     Stage(

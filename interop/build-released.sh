@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Builds a released `larkwire` into a folder, once, and prints its path. With no history it prints none.
 #
-#     interop/build-released.sh DIR [COMMIT]    # 0.1.0 by default
+#     interop/build-released.sh DIR [COMMIT]    # 0.5.0 by default
 set -euo pipefail
 
-commit=${2:-00a40c0}
+commit=${2:-23a23d1e}
 dir=$(realpath -m "$1")/$commit
 cd "$(dirname "$0")/.."
 

@@ -110,7 +110,7 @@ class Stage:
             config.write_text(NGINX.format(user="user root;" * (os.geteuid() == 0), folder=rig.folder, **values))
             return ["nginx", "-e", "stderr", "-c", config]
         settings = f"key_log = true\n{values['settings']}"
-        config = rig.edge_config(self.address(port), f"http://{backend}", settings, hedge=self.server != "released")
+        config = rig.edge_config(self.address(port), f"http://{backend}", settings)
         return ["env", f"SSLKEYLOGFILE={self.key_log}", PROGRAMS[self.server], "edge", f"--config={config}"]
 
     def fetch(self, *flags: str) -> None:

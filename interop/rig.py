@@ -28,7 +28,7 @@ workers = 2
 [pool.all]
 backends = ["{backend}"]
 [[route]]
-{rules}
+hedge = true
 """
 
 
@@ -78,9 +78,9 @@ class Rig:
         config = self.edge_config(f"{HOST}:0", f"{scheme}://{HOST}:{backend_port}", settings)
         return self.listen("edge", f"--config={config}")
 
-    def edge_config(self, listen: str, backend: str, settings: str, hedge: bool = True) -> Path:
+    def edge_config(self, listen: str, backend: str, settings: str) -> Path:
         config = self.folder / "edge.toml"
-        config.write_text(EDGE.format(listen=listen, backend=backend, settings=settings, rules="hedge = true" * hedge))
+        config.write_text(EDGE.format(listen=listen, backend=backend, settings=settings))
         return config
 
     def write_certificate(self) -> None:

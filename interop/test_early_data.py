@@ -91,11 +91,11 @@ def test_the_client_sends_no_write_early(stage: Stage) -> None:
 
 @pytest.mark.skipif(not os.environ.get("RELEASED"), reason="no build of the released commit")
 @pytest.mark.parametrize(("client", "server"), [("released", "larkwire"), ("larkwire", "released")])
-def test_a_return_between_releases_resumes_with_no_early_data(rig: Rig, client: str, server: str) -> None:
+def test_a_return_between_releases_resumes_with_early_data(rig: Rig, client: str, server: str) -> None:
     stage = Stage(rig, client, server)
     stage.serve((Request(1000, at_ms=4000 * number) for number in range(3)), "[http3]", 'idle_timeout = "1s"').loss = 0
     stage.fetch()
-    assert not any(packet.header.packet_type == Kind.ZERO_RTT for packet in stage.packets)
+    assert any(packet.header.packet_type == Kind.ZERO_RTT for packet in stage.packets) and accepted(stage)
     assert any(PRE_SHARED_KEY in each[-1] for each in hellos(stage.packets, DOWN))
 
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Keeps the README's known issues, docs/known-issues.md and the cases in step with bugs.toml.
 
-edit.py drop F12 F13    forgets fixed bugs, deletes the files that only they used, and renders
+edit.py drop F12 F13    forgets fixed bugs, deletes their cases, and renders
 edit.py render          writes both lists from bugs.toml
-edit.py check           fails if a list is out of date, a test is missing, or a file is unused
+edit.py check           fails if a list is out of date, a test is missing, or a case is unused
 """
 
 import argparse
@@ -17,24 +17,8 @@ from catalogue import CASES, LIST, ROOT, Bug, load
 from pages import render
 
 
-def names(text: str, file: Path) -> bool:
-    """Whether code imports the file, or names it."""
-    return file.name in text or bool(re.search(rf"^\s*(from|import) {re.escape(file.stem)}\b", text, re.MULTILINE))
-
-
 def unused(bugs: list[Bug]) -> list[Path]:
-    files = {file for file in CASES.glob("*/*") if file.is_file()}
-    used = {CASES / case for bug in bugs for case in bug.cases} & files
-    # A case is used only if it is listed, whoever mentions it.
-    support = {file for file in files - used if not os.access(file, os.X_OK)}
-    unread = list(used)
-    while unread:
-        user = unread.pop()
-        text = user.read_text()
-        found = {file for file in support - used if file.parent == user.parent and names(text, file)}
-        used |= found
-        unread += found
-    return sorted(files - used)
+    return sorted(set(CASES.glob("*.py")) - {CASES / case for bug in bugs for case in bug.cases})
 
 
 def is_expected_failure(test: str, bug: Bug) -> bool:
@@ -81,8 +65,6 @@ def drop(fixed: set[str]) -> None:
     for file in sorted(set(unused(left)) - set(unused(bugs))):
         file.unlink()
         print("deleted", file.relative_to(ROOT))
-        if not any(file.parent.iterdir()):
-            file.parent.rmdir()
 
 
 def main() -> None:

@@ -23,12 +23,16 @@ def by_rank(bugs: list[Bug]) -> dict[str, list[Bug]]:
 
 
 def readme_section(bugs: list[Bug]) -> str:
-    if not bugs:
-        return "No bug is known to be open.\n"
-    text = "Worst first. [The full list](docs/known-issues.md) has advice and a test for each.\n"
-    for title, members in by_rank(bugs).items():
-        text += f"\n### {title}\n\n" + "".join(f"- {bug.what} ({bug.name})\n" for bug in members)
-    return text
+    """It names the bugs of the worst rank, and links the rest."""
+    worst = [bug for bug in bugs if bug.rank == 1]
+    if worst:
+        text = "These can lose data or give a wrong answer:\n\n"
+        text += "".join(f"- {bug.what} ({bug.name})\n" for bug in worst) + "\n"
+    else:
+        text = "No bug that loses data or gives a wrong answer is known to be open.\n"
+    return text + (
+        f"[Known issues](docs/known-issues.md) lists all {len(bugs)} open bugs, each with advice and a test.\n"
+    )
 
 
 def full_list(bugs: list[Bug]) -> str:

@@ -2,7 +2,7 @@
 """Runs the case of each open bug, which is expected to fail. It needs root, and build.sh to have run.
 
 A steady case that passes, or cannot run, fails the run. An unsteady case is only reported, whatever it does.
-$LARKWIRE, $PROGRAMS, $BINDINGS, $LARKWIRE_RELEASED (0.1.0), $LARKWIRE_0_2_0 and so on name other builds.
+$LARKWIRE, $PROGRAMS and $BINDINGS name other builds.
 """
 
 import argparse
@@ -21,12 +21,6 @@ from pathlib import Path
 
 from catalogue import CASES, ROOT, Bug, load
 
-RELEASES = {
-    "LARKWIRE_RELEASED": "00a40c0",
-    "LARKWIRE_0_2_0": "c16994b",
-    "LARKWIRE_0_3_0": "976cd9b",
-    "LARKWIRE_0_4_0": "ba82fcae",
-}
 SHOWS, PASSES, BROKEN, LATE = "shows its bug", "passes", "could not run", "timed out"
 # A case has its own loopback, shared memory and process IDs. When it ends, the kernel ends all that it started.
 ISOLATED = ["unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c"]
@@ -51,14 +45,11 @@ class Outcome:
 
 
 def environment() -> dict[str, str]:
-    released = {name: ROOT / f"target/interop/released/{commit}/larkwire" for name, commit in RELEASES.items()}
     return {
         "LARKWIRE": str(ROOT / "target/release/larkwire"),
         "PROGRAMS": str(ROOT / "target/debug"),
         "BINDINGS": str(ROOT / "target/ci/generated"),
-        **{name: str(program) for name, program in released.items() if program.exists()},
         **{name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")},
-        "CHECKOUT": str(ROOT),
         # Its Python has gRPC and Hypercorn.
         "PATH": f"{ROOT}/target/interop/venv/bin:{os.environ['PATH']}",
         "PEERS": str(ROOT / "target/known-bugs/peers/bin"),
