@@ -81,14 +81,12 @@ CASES = [
         curl=["--http1.0"],
         versions=("1.1",),
         script=[head(200, CHUNKED), chunk(b"old"), chunk(b"")],
-        added=(("vary", "larkwire-end, larkwire-codings"),),
     ),
     Case(
         "HTTP/1.0 with a late end",
         curl=["--http1.0"],
         versions=("1.1",),
         script=[head(200, CHUNKED), chunk(b"old"), 3.0, chunk(b"")],
-        added=(("vary", "larkwire-end, larkwire-codings"),),
     ),
     Case(
         "HTTP/1.0 with no host",

@@ -25,7 +25,7 @@ impl Gate {
     }
 }
 
-pub(crate) fn requires_key(gates: &[Gate]) -> bool {
+fn requires_key(gates: &[Gate]) -> bool {
     gates.iter().any(|gate| gate.requires_key)
 }
 

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use larkwire::Server;
-use larkwire::payment::KeyRule;
 use larkwire::server::Builder;
 use larkwire_ledger::{Ledger, WitnessFolder};
 use parking_lot::Mutex;
@@ -205,13 +204,7 @@ impl Edge {
                 )
             }
         };
-        let key_rules = key_rules(&config);
-        let builder = configure_server(
-            &config,
-            count,
-            &backends,
-            payments.settings([&directory.settings(), &key_rules]),
-        );
+        let builder = configure_server(&config, count, &backends, payments.settings(&directory.settings()));
 
         let (listener, admin, ties, claim) = match inheritance {
             None => (builder.bind(config.listen), None, Vec::new(), None),
@@ -250,7 +243,6 @@ impl Edge {
             payments,
             metrics,
             purgers: config.purgers.into(),
-            key_rules: key_rules.into(),
             setup: Setup::new(&config.tls).into(),
             draining: CancellationToken::new(),
             started: SystemTime::now(),
@@ -349,7 +341,6 @@ impl Edge {
         let Running { workers, backends, rate_limits, disk, metrics, .. } = &*self.running;
         install_routes(config, workers, backends, rate_limits, disk, metrics);
         *self.running.purgers.lock() = config.purgers;
-        *self.running.key_rules.lock() = key_rules(config);
         self.running.directory.follow(config);
         self.running.announce();
         Ok(Vec::new())
@@ -457,21 +448,10 @@ fn install_routes(
         let live = Live {
             routes: Routes::new(config, &pools, rate_limits, &spool, metrics),
             balancers: config.settings.forwarded_for_from.clone(),
-            balancers_send_writes_once: config.settings.balancers_send_writes_once,
             access_log: config.settings.access_log,
         };
         let _old = std::mem::replace(&mut *worker.lock(), live);
     }
-}
-
-/// The HTTP/3 settings that say which routes require a key.
-fn key_rules(config: &Config) -> Vec<(u64, u64)> {
-    let rules = config.routes.iter().map(|route| KeyRule {
-        host: route.settings.host.as_ref().map(|host| host.as_str()),
-        prefix: &route.settings.path,
-        requires_key: route.settings.require_key,
-    });
-    KeyRule::to_settings(&rules.collect::<Vec<_>>())
 }
 
 /// Keeps the stamp in the SETTINGS of new connections fresh, and the routes checked against the ledger.

@@ -155,7 +155,8 @@ fn is_hop_by_hop(name: &[u8]) -> bool {
     )
 }
 
-/// Fields that the edge acts on itself, or that backends believe to come from a proxy.
+/// Fields that the edge acts on itself, or that backends believe to come from a proxy. A latest value's number is for
+/// the backend.
 fn is_the_edges_to_say(name: &[u8]) -> bool {
     fn listed(name: &[u8]) -> bool {
         name.starts_with(b"x-forwarded-")
@@ -178,7 +179,7 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
     if name.iter().fold(false, |any, byte| any | (hyphenate(byte) != *byte)) {
         is_cgi_variable(name) || listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
     } else {
-        listed(name)
+        listed(name) && name != b"larkwire-order"
     }
 }
 

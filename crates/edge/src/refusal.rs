@@ -41,7 +41,8 @@ refusals! {
     BAD_UPGRADE: Invalid, 501, "bad_upgrade", "A WebSocket needs a backend that speaks HTTP/1.1.";
     BAD_CODING: Invalid, 501, "bad_coding", "The only transfer-encoding is chunked. Name any other coding in content-encoding.";
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
-    BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp`, `key` or `status`, sent with OPTIONS.";
+    BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
+    THROUGH_PROXY: Invalid, 501, "through_proxy", "This app's client has come through an HTTP proxy, which can repeat or cut a request. Have the balancer pass TLS through to the edge, for TCP too. This attempt was not processed.";
     STRAY_HANDLE: Invalid, 400, "stray_handle", "This payment has not passed through Larkwire's client, so it has no key. Send it with a URLSession that has `install`.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
@@ -83,8 +84,8 @@ refusals! {
     UPLOAD_FAILED: Unknown, 502, "upload_failed", "The request body broke off, or passed the route's max_body. The backend has its start, so the request may have run.";
     BODY_UNREAD: Unknown, 504, "body_unread", "The backend answered, but neither read nor declined the rest of the request body. The request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
+    CLIENT_TOO_OLD: Unknown, 501, "client_too_old", "This app's client is older than 0.5.0, and must be upgraded. Any other client that sends a larkwire-stamp must name itself in larkwire-client. This attempt was not processed, but another may have been.";
     FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
-    MAY_HAVE_BEEN_LOST: Unknown, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so the request may have run.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";

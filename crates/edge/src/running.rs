@@ -30,8 +30,6 @@ pub(crate) struct Running {
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
-    /// As HTTP/3 settings.
-    pub(crate) key_rules: Mutex<Vec<(u64, u64)>>,
     pub(crate) setup: Mutex<Setup>,
     pub(crate) draining: CancellationToken,
     pub(crate) started: SystemTime,
@@ -45,9 +43,8 @@ impl Running {
         self.draining.is_cancelled() && !self.has_heir.load(Relaxed)
     }
 
-    /// Gives new connections today's stamp and rules in their SETTINGS.
+    /// Gives new connections today's stamp in their SETTINGS.
     pub(crate) fn announce(&self) {
-        let key_rules = self.key_rules.lock();
-        self.server.set_extra_settings(self.payments.settings([&self.directory.settings(), &key_rules]));
+        self.server.set_extra_settings(self.payments.settings(&self.directory.settings()));
     }
 }

@@ -89,6 +89,8 @@ parameters! {
     always_copies = 0x4c57_0020, 0;
     /// Larkwire's own. With 1 the sender is Larkwire, although it asks for no timestamps.
     plain_larkwire = 0x4c57_0030, 0;
+    /// Larkwire's own: a client's [`Release`](crate::Release).
+    release = 0x4c57_0040, 0;
 }
 
 impl TransportParameters {

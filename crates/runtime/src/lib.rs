@@ -20,6 +20,8 @@ pub mod http2;
 #[doc(hidden)]
 pub mod message;
 #[doc(hidden)]
+pub mod naming;
+#[doc(hidden)]
 pub mod probe;
 #[doc(hidden)]
 pub mod relays;

@@ -9,8 +9,6 @@ use crate::semantics;
 pub const UPLOAD: HeaderName = HeaderName::from_static("larkwire-upload");
 /// The backend has been sent the whole body or has declined the rest, and dropping the response loses none of it.
 pub const OVER: HeaderValue = HeaderValue::from_static("over");
-/// On a request of 0.3.0, which takes the head of any success to say that.
-pub const TELL: HeaderValue = HeaderValue::from_static("tell");
 
 /// With [`FLAG`], on a request or a response, it declares a stream.
 pub const STREAM: HeaderName = HeaderName::from_static("larkwire-stream");

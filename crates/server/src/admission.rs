@@ -38,6 +38,8 @@ pub(super) struct Resources {
     /// Asks the worker for a round.
     pub(super) round_wanted: AtomicWaker,
     pub(super) tally: Tally,
+    /// The one that all workers share.
+    pub(super) census: Arc<Mutex<crate::Census>>,
     pub(super) roster: Roster,
     /// New TCP connections that wait for the worker to look for so many bytes.
     pub(super) newcomers: Mutex<Vec<(usize, oneshot::Sender<()>)>>,
@@ -61,8 +63,9 @@ pub(super) struct Quota {
 }
 
 impl Resources {
-    pub(super) fn new(budget: MemoryBudget) -> Self {
+    pub(super) fn new(budget: MemoryBudget, census: Arc<Mutex<crate::Census>>) -> Self {
         Self {
+            census,
             budget: Arc::new(budget),
             queue: Mutex::new(RequestQueue::new()),
             round_wanted: AtomicWaker::new(),

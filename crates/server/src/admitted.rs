@@ -3,7 +3,7 @@
 use larkwire_runtime::driver::{Head, Receiver, Sender};
 
 use super::memory::Hold;
-use super::{EarlyData, Peer};
+use super::{EarlyData, Peer, Software};
 
 /// A request that has been admitted.
 pub(super) struct Exchange {
@@ -20,5 +20,5 @@ pub(super) struct Responder {
     pub(super) hold: Hold,
     /// Present if the request has come before the end of its handshake.
     pub(super) early: Option<EarlyData>,
-    pub(super) peer_is_larkwire: bool,
+    pub(super) software: Software,
 }

@@ -229,6 +229,7 @@ impl Builder {
             mapped: self.mapped,
             ticket_bytes,
             ailments: self.ailments,
+            census: Arc::new(Mutex::new(crate::Census::new())),
             balancers: self.balancers,
             tenure: watch::Sender::new(if estate.feeds.is_empty() {
                 Tenure::Serving
@@ -262,7 +263,10 @@ impl Builder {
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
                     .map_err(io::Error::other)?,
                 common: common.clone(),
-                resources: Arc::new(Resources::new(MemoryBudget::new(budget, self.connection_memory))),
+                resources: Arc::new(Resources::new(
+                    MemoryBudget::new(budget, self.connection_memory),
+                    common.census.clone(),
+                )),
                 steering,
                 siblings: siblings.clone(),
                 strays,

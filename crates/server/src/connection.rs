@@ -10,7 +10,7 @@ use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
 use super::memory::Account;
 use super::request_queue::Class;
-use super::{EarlyData, Peer, Protocol};
+use super::{EarlyData, Peer, Protocol, Software};
 
 /// What a running request holds beside its head: its future, the service's, and a socket's registration.
 const REQUEST_BYTES: usize = 4096;
@@ -42,6 +42,7 @@ impl Connection {
         if let Some(early) = self.early.take() {
             early.on_handshake();
         }
+        resources.census.lock().count(Software::of(state.h3.quic()));
         resources.tally.count(|stats| {
             stats.handshakes += 1;
             stats.early_handshakes += u64::from(state.h3.quic().early_data() == quic::EarlyData::Accepted);
@@ -67,16 +68,11 @@ impl Connection {
             return None;
         };
         let early = state.h3.is_reading_early().then(|| self.early.get_or_insert_default().clone());
-        let peer_is_larkwire = state.h3.quic().peer_is_larkwire();
+        let software = Software::of(state.h3.quic());
         let exchange = Exchange {
             peer: Peer::new(state.h3.quic().proven_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
-            responder: Responder {
-                sender: Sender::new(&self.session, state, id),
-                hold,
-                early,
-                peer_is_larkwire,
-            },
+            responder: Responder { sender: Sender::new(&self.session, state, id), hold, early, software },
             head,
         };
         Some((exchange, class))

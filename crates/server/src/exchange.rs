@@ -10,7 +10,6 @@ use http::{Method, Request, Response, StatusCode, header, response};
 use http_body_util::{Either, Full};
 use larkwire_h3::{SendError, Timeouts};
 use larkwire_runtime::driver::{Head, Receiver, Sender};
-use larkwire_runtime::relays::{Hearsay, hides_a_stale_stamp};
 use larkwire_runtime::semantics;
 use larkwire_runtime::{Body, BoxError};
 use tower_service::Service;
@@ -94,11 +93,11 @@ impl Responder {
     ) -> Result<Request<Body>, http::Error> {
         let mut request = heads::request(head.fields, mapped)?;
         let (session, id) = self.sender.session();
-        let hearsay = if self.peer_is_larkwire { None } else { Hearsay::of(&request) };
+        let is_safe = request.method().is_safe();
         let extensions = request.extensions_mut();
         extensions.insert(peer);
-        if let Some(hearsay) = hearsay {
-            extensions.insert(hearsay);
+        if !is_safe {
+            extensions.insert(self.software);
         }
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, head.profile, Some((Arc::downgrade(session), id))));
@@ -146,9 +145,6 @@ fn send_head<B: http_body::Body<Data = Bytes, Error: Into<BoxError>>>(
     if let Some(&timeouts) = head.extensions.get::<Timeouts>() {
         let (session, id) = sender.session();
         session.update(|state, now| state.h3.set_timeouts(now, id, timeouts));
-    }
-    if head.status.is_client_error() && hides_a_stale_stamp(&head.headers) {
-        sender.session().0.update(|state, now| state.h3.go_away(now));
     }
     let sent = match try_head(sender, &head, Either::Left(body), is_head) {
         Err(SendError::TooLarge) => {

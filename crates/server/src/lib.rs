@@ -43,6 +43,7 @@ mod proxy_protocol;
 mod request_queue;
 mod roster;
 mod sockets;
+mod software;
 mod stats;
 mod steering;
 #[cfg(unix)]
@@ -78,6 +79,7 @@ use self::heads::Mapped;
 pub use self::interim::Interim;
 pub use self::machine::machine_memory;
 pub use self::memory::Hold;
+pub use self::software::{Census, Software};
 pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
@@ -88,7 +90,7 @@ pub use larkwire_runtime::http2::receive::{
 };
 pub use larkwire_runtime::http2::sections::{Observer as Http2Observer, observe_http2};
 pub use larkwire_runtime::http2::{check_http2_sections, has_declined, mark_never_indexed, send_http2_body};
-use larkwire_runtime::relays::DIRECT_H2;
+use larkwire_runtime::naming::DIRECT_H2;
 use larkwire_runtime::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.
@@ -107,6 +109,7 @@ struct Common {
     /// The part of the memory budget that is for tickets, and that no worker has.
     ticket_bytes: usize,
     ailments: Ailments,
+    census: Arc<Mutex<Census>>,
     balancers: proxy_protocol::Balancers,
     /// The workers have copies of its sockets.
     estate: Mutex<Estate>,
@@ -163,6 +166,7 @@ impl Server {
     /// Totals over all workers. It visits every connection, on the caller's thread.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats { memory_budget: self.common.ticket_bytes as u64, ..Stats::default() };
+        stats.clients = self.common.census.lock().clone();
         for resources in &self.workers {
             resources.add_to(&mut stats);
         }

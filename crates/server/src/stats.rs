@@ -9,8 +9,8 @@ use larkwire_runtime::driver::{self, Session};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::Peer;
 use crate::own_answers::UNREADABLE_FIELD;
+use crate::{Census, Peer};
 
 const STALL: Duration = Duration::from_secs(3);
 
@@ -26,6 +26,8 @@ pub struct Stats {
     pub handshakes: u64,
     /// Those of them that took early data.
     pub early_handshakes: u64,
+    /// All handshakes, by their client's software.
+    pub clients: Census,
     /// Attempts to connect that were told to prove their address first.
     pub retries: u64,
     /// Attempts to connect that were refused or dropped, for want of memory or time or during a drain.

@@ -81,7 +81,8 @@ class Caller:
         """The headers of a handle for the app's own key."""
         while not (stamp := (await self.send("OPTIONS", {"larkwire-query": "stamp"})).headers.get("larkwire-stamp")):
             await asyncio.sleep(0.1)
-        return {"larkwire-stamp": stamp, "larkwire-secret": uuid.uuid4().hex, "larkwire-drawn": "no"}
+        handle = {"larkwire-stamp": stamp, "larkwire-secret": uuid.uuid4().hex, "larkwire-drawn": "no"}
+        return handle | {"larkwire-client": "crowd"}
 
     async def pay(self, user: str, key: str, body: str, handle: dict[str, str]) -> Reply:
         return await self.send(

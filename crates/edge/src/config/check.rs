@@ -48,9 +48,10 @@ impl Source<'_> {
             let advice = "this build cannot write traces: build it with `--features qlog`";
             return Err(self.error(Some(dir.span()), advice.to_owned()));
         }
-        if file.balancers_send_writes_once && file.forwarded_for_from == Default::default() {
-            let advice = "`balancers_send_writes_once` speaks for the balancers in `forwarded_for_from`: list them there";
-            return Err(self.error(None, advice.to_owned()));
+        if let Some(setting) = &file.balancers_send_writes_once {
+            let advice = "`balancers_send_writes_once` is gone, since the edge refuses phones that come through an HTTP \
+                          proxy: first have their balancers pass TLS through, for TCP too, and then remove this line";
+            return Err(self.error(Some(setting.span()), advice.to_owned()));
         }
         let qlog_dir =
             file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));

@@ -38,9 +38,8 @@ pub(crate) struct File {
     pub(crate) tcp: bool,
     pub(crate) proxy_protocol_from: Networks,
     pub(crate) forwarded_for_from: Networks,
-    /// Lets a write that is refused behind those balancers end as not processed, and a payment there go round a lost shard.
-    /// It is off since a proxy that repeats a write would make that untrue. Turn it on if none does (journal/proxies.md).
-    pub(crate) balancers_send_writes_once: bool,
+    /// No longer a setting. It is read so that its refusal can name the upgrade step.
+    pub(crate) balancers_send_writes_once: Option<Spanned<bool>>,
     pub(crate) memory_budget: Option<Spanned<ByteSize>>,
     pub(crate) cache_budget: Option<CacheBudget>,
     pub(crate) spool_dir: Option<PathBuf>,
@@ -91,7 +90,7 @@ impl Default for File {
             tcp: true,
             proxy_protocol_from: Networks::default(),
             forwarded_for_from: Networks::default(),
-            balancers_send_writes_once: false,
+            balancers_send_writes_once: None,
             memory_budget: None,
             cache_budget: None,
             spool_dir: None,

@@ -1,6 +1,6 @@
 //! The server's own statistics, as metrics.
 
-use larkwire::server::Stats;
+use larkwire::server::{Software, Stats};
 
 use super::Snapshot;
 
@@ -64,5 +64,17 @@ impl Snapshot {
         for (name, help, value) in counters {
             self.counter(&format!("larkwire_{name}_total"), help, value);
         }
+
+        let help = "Handshakes completed, by the version of Larkwire's client";
+        let clients = self.counters("larkwire_client_connections_total", help, &["version"]);
+        for (software, count) in &stats.clients.kinds {
+            let version = match software {
+                Software::Other => "none".to_owned(),
+                Software::Unversioned => "unstated".to_owned(),
+                Software::Larkwire(release) => release.to_string(),
+            };
+            clients.with_label_values(&[version]).inc_by(*count);
+        }
+        clients.with_label_values(&["unlisted"]).inc_by(stats.clients.unlisted);
     }
 }

@@ -22,9 +22,6 @@ pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
     pub(super) route: Arc<Route>,
     pub(super) origin: Origin,
-    /// Its client may tell the app that a payment with the verdict `stale` was not processed. Those up to 0.2.0 always do,
-    /// and those up to 0.4.0 if the body is late or a proxy has changed it.
-    pub(super) takes_stale_for_unsent: bool,
     /// The headers that say what it does, how its body is written, and how a replay may be.
     pub(super) formats: HeaderMap,
     /// Stands for its connection.
@@ -33,13 +30,6 @@ pub(crate) struct Keyed {
 }
 
 impl Keyed {
-    /// Has it wait for its own shard, whatever its client said.
-    pub(crate) fn keep_key(&mut self) {
-        if self.origin == Origin::Steerable {
-            self.origin = Origin::Drawn;
-        }
-    }
-
     pub(super) fn accepts(&self, codings: &[Vec<u8>]) -> bool {
         codings.iter().all(|coding| coding::is_accepted(&self.formats, coding))
     }
@@ -103,8 +93,8 @@ impl Proof {
         };
         let secret = self.secret.as_ref().map(HeaderValue::as_bytes);
         let caller = credentials::caller(&headers, &route.rules, secret);
-        // Clients up to 0.2.0 put a stamp on an app's own key without saying so.
-        let is_early_client = self.drawn.is_none() && self.stamp.is_some();
+        // A stamp vouches for a key's age only if the client says that it drew the key.
+        let is_unvouched = self.drawn.is_none() && self.stamp.is_some();
         let attempt = Attempt {
             key,
             caller,
@@ -112,7 +102,7 @@ impl Proof {
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
             reading: self.reading.map(|reading| reading.numbers().into()).unwrap_or_default(),
-            key_may_be_older: is_early_client || self.drawn == Some(Drawn::No),
+            key_may_be_older: is_unvouched || self.drawn == Some(Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {
             [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, grpc::ENCODING].contains(name)
@@ -123,7 +113,6 @@ impl Proof {
             attempt,
             route: route.clone(),
             origin,
-            takes_stale_for_unsent: self.stamp.is_some(),
             formats,
             peer,
             allowance: head.allowance.clone(),

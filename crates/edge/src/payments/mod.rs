@@ -99,12 +99,12 @@ impl Payments {
     }
 
     /// The HTTP/3 settings that announce the ledger, with the edge's `others`.
-    pub(crate) fn settings(&self, others: [&[(u64, u64)]; 2]) -> Vec<(u64, u64)> {
+    pub(crate) fn settings(&self, others: &[(u64, u64)]) -> Vec<(u64, u64)> {
         let mut settings = Stamp::to_settings(self.stamp());
         let shards = self.ledger.shards_available().len() as u64;
         settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
         settings.extend(self.slots().into_iter().flat_map(Slots::to_settings));
-        settings.extend(others.concat());
+        settings.extend(others);
         if let Some(reading) = self.reading() {
             settings.extend(reading.to_settings(&settings));
         }
@@ -114,13 +114,6 @@ impl Payments {
     /// Tells a client which slots to draw keys from, if the ledger is sharded.
     pub(crate) fn add_slots(&self, response: &mut HeaderMap) {
         response.extend(self.slots().map(|slots| (payment::SLOTS, slots.into())));
-    }
-
-    /// Whether its clients may have heard of slots, and so may draw another key. They can from other edges, even if this one
-    /// has reached no shard. Until a migration they must be free to leave it.
-    pub(crate) fn steers_keys(&self) -> bool {
-        let awaits_migration = || self.ledger.identity().is_none() && self.ledger.is_migrated() == Some(true);
-        self.ledger.shards_available().len() > 1 && !awaits_migration()
     }
 
     fn slots(&self) -> Option<Slots> {
@@ -313,7 +306,6 @@ impl Payments {
             Status::Mismatch => Refusal::MISMATCH,
             Status::Taken => Refusal::TAKEN,
             Status::WrongLedger => Refusal::WRONG_LEDGER,
-            Status::MayBeLost if keyed.takes_stale_for_unsent => Refusal::MAY_HAVE_BEEN_LOST,
             Status::MayBeLost => Refusal::MAY_BE_LOST,
             Status::Unnamed => {
                 self.terms.warn(NAME_A_LEDGER.into());

@@ -7,14 +7,12 @@ use std::time::Instant;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
-use larkwire::payment::{SLOTS, Slots, Verdict};
-use larkwire::relays::{Hearsay, ONCE};
+use larkwire::payment::Verdict;
 use larkwire::server::Peer;
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
 
 use super::access::Line;
-use super::marking::Marking;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::metrics::Metrics;
@@ -31,19 +29,6 @@ pub(super) struct Visit {
     line: Option<Box<Line>>,
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
-    pub(super) relay: Relay,
-    /// Its phone may be behind a proxy, and has not said that it is [wary](larkwire::relays::WARY) of one.
-    pub(super) is_credulous: bool,
-    pub(super) marking: Marking,
-}
-
-/// What an HTTP proxy before the edge means for the answer.
-pub(super) enum Relay {
-    /// There is none, or the client judges that by itself.
-    Irrelevant,
-    Possible(Hearsay),
-    /// The operator has stated that it repeats no write.
-    Vouched,
 }
 
 pub(super) type Shelf = Rc<Cell<Option<Visit>>>;
@@ -62,16 +47,7 @@ impl Visit {
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self {
-            started: Instant::now(),
-            route,
-            write: None,
-            line: None,
-            shelf,
-            relay: Relay::Irrelevant,
-            is_credulous: false,
-            marking: Marking::Unasked,
-        }
+        Self { started: Instant::now(), route, write: None, line: None, shelf }
     }
 
     /// Notes how the request will cross the edge.
@@ -106,30 +82,16 @@ impl Visit {
         }
         let status = response.status();
         let waited = self.started.elapsed();
-        // The list stays, since it makes such a phone wait for its shard.
-        if self.is_credulous
-            && let Some(slots) = response.headers_mut().get_mut(SLOTS)
-        {
-            *slots = Slots::matching(|_| true).into();
-        }
-        match self.relay {
-            Relay::Possible(hearsay) => hearsay.qualify(response.headers_mut()),
-            Relay::Vouched if reason.is_some() || self.write.is_some() => {
-                response.headers_mut().insert(ONCE, FLAG);
-            }
-            Relay::Vouched | Relay::Irrelevant => {}
-        }
         if let Some(route) = &self.route {
             route.meter.record(status, waited);
             let timeouts =
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
             response.extensions_mut().get_or_insert(timeouts);
         }
-        let response = match self.line {
+        match self.line {
             Some(line) => line.follow(response, reason),
             None => response,
-        };
-        self.marking.apply(response)
+        }
     }
 }
 

@@ -12,10 +12,10 @@
 
 mod access;
 mod body;
+mod clients;
 mod early;
 mod finish;
 mod forwarded;
-mod marking;
 mod route;
 mod upstream;
 
@@ -27,13 +27,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use http::request::Parts;
-use http::{Method, Request, Response, StatusCode};
+use http::{Request, Response, StatusCode};
 use larkwire::Body;
-use larkwire::relays::{Hearsay, WARY};
 use larkwire::server::EarlyData;
 use parking_lot::Mutex;
 
-use self::finish::{Relay, Turn, Visit};
+use self::finish::{Turn, Visit};
 use self::route::Job;
 use crate::cache::{Cache, Lookup};
 use crate::config::Networks;
@@ -57,7 +56,6 @@ pub(crate) struct Live {
     pub(crate) routes: Routes,
     /// Those whose `x-forwarded-for` is believed.
     pub(crate) balancers: Networks,
-    pub(crate) balancers_send_writes_once: bool,
     pub(crate) access_log: bool,
 }
 
@@ -114,33 +112,8 @@ impl Proxy {
         if live.access_log {
             visit.log(peer, &parts);
         }
-        visit.marking = marking::Marking::of(&parts);
-        visit.is_credulous =
-            parts.extensions.get::<Hearsay>().is_some() && route::values(&parts, &WARY).next().is_none();
-        let hearsay = if live.balancers_send_writes_once && route::is_from(&parts, &live.balancers) {
-            // A proxy fetches its error page with a read, and gives that answer to a write which may have run.
-            if !matches!(parts.method, Method::GET | Method::HEAD) {
-                visit.relay = Relay::Vouched;
-            }
-            None
-        } else {
-            parts.extensions.remove().map(|hearsay| match hearsay {
-                Hearsay::Steerable if !worker.payments.steers_keys() => Hearsay::Possible,
-                hearsay => hearsay,
-            })
-        };
         drop(live);
-        let mut job =
-            route::job(&mut parts, &body, &peer, arrival, route, |head| visit.marking.prepare(head));
-        if let Some(hearsay) = hearsay {
-            visit.relay = Relay::Possible(hearsay);
-        }
-        if let Ok(Job::Pay(keyed, ..)) = &mut job
-            && (matches!(hearsay, Some(Hearsay::Certain | Hearsay::Steerable))
-                || visit.is_credulous && hearsay.is_none())
-        {
-            keyed.keep_key();
-        }
+        let mut job = route::job(&mut parts, &body, &peer, arrival, route);
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
         }
@@ -151,7 +124,6 @@ impl Proxy {
             Ok(Job::Directory(question)) => {
                 Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))
             }
-            Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(visit, Ok(no_content())))),
             Ok(Job::Status(keyed)) => {
                 Box::pin(async move { worker.finish(visit, worker.payments.status(&keyed).await) })
             }

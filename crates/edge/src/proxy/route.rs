@@ -12,10 +12,10 @@ use http_body::Body as _;
 use larkwire::directory::Question;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
 use larkwire::server::{Interim, Peer, UploadLimit};
-use larkwire::whole_writes::{self, TELL, UPLOAD};
+use larkwire::whole_writes;
 use larkwire::{Body, HeaderList, semantics};
 
-use super::{body, forwarded};
+use super::{body, clients, forwarded};
 use crate::admission;
 use crate::config::Networks;
 use crate::head::{Flow, Head};
@@ -37,8 +37,6 @@ pub(super) enum Job {
     Padding,
     /// Nor does the directory.
     Directory(Question),
-    /// To hear that its route takes a write with no key.
-    KeyIsOptional,
     Status(Box<Keyed>),
     Pay(Box<Keyed>, Head, Arc<Route>),
     Forward(Head, Arc<Route>),
@@ -67,11 +65,6 @@ pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
     (peer, Arrival::Direct)
 }
 
-/// Whether the connection's peer is one of the `balancers`.
-pub(super) fn is_from(parts: &Parts, balancers: &Networks) -> bool {
-    parts.extensions.get::<Peer>().is_some_and(|peer| balancers.contains(peer.addr.ip()))
-}
-
 /// The values of a header. Over HTTP/3 only the list is sure to have them.
 pub(super) fn values<'a>(parts: &'a Parts, name: &HeaderName) -> impl DoubleEndedIterator<Item = &'a [u8]> {
     let (listed, mapped) = match parts.extensions.get() {
@@ -89,8 +82,8 @@ pub(super) fn job(
     peer: &Peer,
     arrival: Arrival,
     route: Result<Arc<Route>, Refusal>,
-    prepare: impl FnOnce(&mut Head),
 ) -> Result<Job, Refusal> {
+    clients::admit(parts)?;
     let query = query(parts);
     if query == Some(Query::Stamp) {
         return Ok(Job::Stamp);
@@ -102,13 +95,6 @@ pub(super) fn job(
         return Ok(Job::Directory(question));
     }
     let route = route?;
-    if query == Some(Query::Key) {
-        return if admission::requires_key(&route.gates) {
-            Err(Refusal::NO_KEY)
-        } else {
-            Ok(Job::KeyIsOptional)
-        };
-    }
     if headers::has_other_coding(&parts.headers) {
         return Err(Refusal::BAD_CODING);
     }
@@ -134,8 +120,7 @@ pub(super) fn job(
     }
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
-    let mut head = Head::forward(parts, peer, flow);
-    prepare(&mut head);
+    let head = Head::forward(parts, peer, flow);
     admission::admit(&route.gates, &head, keyed, arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
@@ -152,10 +137,7 @@ pub(super) fn job(
 fn flow(request: &Parts, route: &Route) -> Flow {
     let fields = &request.headers;
     let is_flagged = route.rules.streaming || whole_writes::is_flagged(fields);
-    // A phone of 0.3.0 that asks to be told may drop the response as soon as it has the head.
-    if fields.get(UPLOAD) == Some(&TELL) {
-        Flow::Whole
-    } else if semantics::is_stream(fields) || is_flagged && !request.method.is_safe() {
+    if semantics::is_stream(fields) || is_flagged && !request.method.is_safe() {
         Flow::Stream
     } else {
         Flow::Whole

@@ -158,20 +158,15 @@ async fn time_left_to_read(sent: Request<Body>, kind: &str, rules: &str) -> Dura
 
 #[tokio::test]
 async fn a_dropped_success_leaves_its_backend_the_body_timeout_and_is_then_cancelled() {
-    let told = |request| with(request, &[("larkwire-upload", "tell")]);
-    let cases =
-        [(upload(0), ""), (upload(10), ""), (upload(20_000), ""), (told(upload(20_000)), "streaming = true")];
-    let times = join_all(cases.map(|(sent, rules)| time_left_to_read(sent, "text/plain", rules))).await;
+    let times =
+        join_all([0, 10, 20_000].map(|length| time_left_to_read(upload(length), "text/plain", ""))).await;
     assert!(times.iter().all(|time| (TIME_TO_READ..2 * TIME_TO_READ).contains(time)), "{times:?}");
 }
 
 #[tokio::test]
 async fn a_responses_type_takes_none_of_that_time_away() {
-    let told = || with(upload(20_000), &[("larkwire-upload", "tell")]);
-    let cases =
-        ["text/event-stream", "application/grpc"].map(|kind| [(upload(20_000), kind), (told(), kind)]);
-    let times =
-        join_all(cases.into_iter().flatten().map(|(sent, kind)| time_left_to_read(sent, kind, ""))).await;
+    let kinds = ["text/event-stream", "application/grpc"];
+    let times = join_all(kinds.map(|kind| time_left_to_read(upload(20_000), kind, ""))).await;
     assert!(times.iter().all(|time| (TIME_TO_READ..2 * TIME_TO_READ).contains(time)), "{times:?}");
 }
 
@@ -242,21 +237,6 @@ async fn a_drain_waits_for_a_write_whose_phone_has_gone() {
     assert!(timeout(3 * LATER, &mut drain).await.is_err());
     assert_eq!(exchange.ok("").await.len(), LONG);
     timeout(Duration::from_secs(20), drain).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_phone_that_asks_to_be_told_is_taken_whole_and_answered_over() {
-    let (site, mut backend) = Site::with_mock("pool.reads_chunks = true\nstreaming = true").await;
-    for kind in ["image/jpeg", "application/grpc"] {
-        let (sender, body) = long_channel();
-        let answer =
-            site.send(request("POST", "/", &[("larkwire-upload", "tell"), ("content-type", kind)], body));
-        sleep(LATER).await;
-        drop(sender);
-        assert_eq!(backend.next().await.ok("done").await.len(), 4101);
-        let answer = answer.await.unwrap();
-        assert_eq!((answer.headers["larkwire-upload"].as_bytes(), &*answer.body), (&b"over"[..], "done"));
-    }
 }
 
 #[tokio::test]

@@ -2,11 +2,11 @@
 
 use http::{Request, Response};
 use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Status};
-use larkwire::payment::{Handle, KeyRule, MAX_KEY_RULES};
+use larkwire::payment::Handle;
 use larkwire::{Body, Client, Error, Outcome};
 use tokio::task::JoinHandle;
 
-use crate::support::{Answer, Mock, Site, channel, config, next_data, one_route, request, with};
+use crate::support::{Answer, Site, channel, config, next_data, one_route, request, with};
 
 fn post(path: &str) -> Request<Body> {
     request("POST", path, &[], "10 EUR")
@@ -63,11 +63,7 @@ async fn no_route_makes_a_payment_so_an_apps_own_retries_all_meet_no_key() {
     let routes = one_route(&[&backend.url], "")
         + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []";
     site.edge.reload(&config(site.folder.path(), &routes)).unwrap();
-    let too_many_to_announce: String = (0..MAX_KEY_RULES)
-        .map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true\nrefused_statuses = []"))
-        .collect();
-    let other = Site::start(&(routes + &too_many_to_announce)).await;
-    for client in [early, site.client(), other.client()] {
+    for client in [early, site.client()] {
         let (_still_open, stream) = channel();
         for (request, reason) in [
             (post("/rides/7/pay"), "no_key"),
@@ -83,25 +79,6 @@ async fn no_route_makes_a_payment_so_an_apps_own_retries_all_meet_no_key() {
             assert!(answer.status == 400 && answer.body.starts_with(reason), "{answer:?}");
         }
     }
-    assert_eq!(backend.requests(), 0);
-}
-
-#[tokio::test]
-async fn phones_of_earlier_releases_are_still_told_which_routes_require_a_key() {
-    let backend = Mock::start();
-    let site = Site::start(
-        &(one_route(&[&backend.url], "")
-            + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []"),
-    )
-    .await;
-    let client = site.client();
-    for (path, status) in [("/rides/7/pay", 400), ("/login", 204)] {
-        let query = request("OPTIONS", path, &[("larkwire-query", "key")], "");
-        assert_eq!(client.send(query).await.unwrap().status(), status, "{path}");
-    }
-    let rule = KeyRule { host: None, prefix: "/rides", requires_key: true };
-    let [(setting, value)] = KeyRule::to_settings(&[rule])[..] else { panic!("one route is one setting") };
-    assert_eq!(client.connection().unwrap().peer_setting(setting), Some(value));
     assert_eq!(backend.requests(), 0);
 }
 

@@ -74,12 +74,12 @@ async fn a_stamp_vouches_only_for_a_key_that_the_client_says_it_drew() {
     let mut retry = request("POST", "/pay", &[], "10 EUR");
     let handle = Handle::new(Some(stamp(&site).await.parse().unwrap()));
     handle.apply(retry.headers_mut());
-    // Clients up to 0.2.0 send an app's own key in this way.
-    let mut old = request("POST", "/pay", &[], "10 EUR");
-    handle.apply(old.headers_mut());
-    old.headers_mut().remove(DRAWN);
-    // They would tell the app that a stale payment was not processed.
-    assert_eq!(site.ask(old).await.gist(), (412, Some(Verdict::Unknown)));
+    let mut unvouched = request("POST", "/pay", &[], "10 EUR");
+    handle.apply(unvouched.headers_mut());
+    unvouched.headers_mut().remove(DRAWN);
+    let answer = site.ask(unvouched).await;
+    assert_eq!(answer.gist(), (412, Some(Verdict::Stale)));
+    assert_eq!(answer.headers["larkwire-reason"], "may_be_lost");
     let (paid, _) = tokio::join!(site.ask(retry), async { backend.next().await.respond(PAID).await });
     assert_eq!(paid.status, 201);
 }
@@ -122,18 +122,4 @@ async fn send_an_expired_drawn_key(is_prepared: bool) {
     }
     let error = site.client().send(bare()).await.unwrap_err();
     assert_eq!((error.outcome(), backend.requests()), (Outcome::OutcomeUnknown, 1));
-}
-
-/// Phones up to 0.4.0 take `stale` for not processed, unless they can read its body.
-#[tokio::test]
-async fn the_head_alone_says_that_a_key_may_be_lost() {
-    let (site, _backend) = Site::with_mock("").await;
-    lose_commits(&site).await;
-    let stamp = stamp(&site).await;
-    let of_a_phone = with(payment(), &[("larkwire-stamp", &stamp), ("larkwire-drawn", "no")]);
-    for (request, verdict) in [(of_a_phone, Verdict::Unknown), (payment(), Verdict::Stale)] {
-        let answer = site.ask(request).await;
-        assert_eq!(answer.gist(), (412, Some(verdict)));
-        assert_eq!(answer.headers["larkwire-reason"], "may_be_lost");
-    }
 }

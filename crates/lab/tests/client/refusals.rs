@@ -141,23 +141,6 @@ async fn close_also_ends_a_connection_that_takes_no_new_requests() {
     assert_eq!(open.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }
 
-/// A phone of 0.1.0 takes a new stamp only from `stale`, or from a new connection.
-#[tokio::test(start_paused = true)]
-async fn an_edge_retires_the_connection_of_a_phone_that_it_cannot_tell_of_a_stale_stamp() {
-    for (verdict, is_retired) in [(Verdict::Unknown, true), (Verdict::Stale, false)] {
-        let world = World::new(1, move |_, _| async move {
-            let mut refusal = refusal(412, verdict, "wrong_ledger");
-            refusal.headers_mut().insert(STAMP, stamp(2).into());
-            refusal
-        });
-        let phone = world.connected_phone().await;
-        let connection = phone.client.connection().unwrap();
-        assert_eq!(connection.send(unkeyed_post()).await.unwrap().status(), 412);
-        pass(500).await;
-        assert_eq!(connection.is_going_away(), is_retired);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_request_that_is_only_ever_refused_is_not_processed_wherever_its_deadline_falls() {
     for (status, reason) in [(429, "rate_limited"), (503, "ledger_down")] {

@@ -177,7 +177,7 @@ impl Builder {
         if !self.pins.is_empty() {
             tls = tls.with_pins(self.pins.iter().map(|pin| pin.parse()).collect::<Result<Vec<_>, _>>()?)?;
         }
-        let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tls.config(tcp::ALPN));
+        let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tcp::tls_config(&tls));
         let opens_sockets = self.network.is_none() || tcp.is_some();
         let proxy = Proxy::from_env().filter(|_| opens_sockets && !self.bypass_proxy);
         if let Some(proxy) = &proxy {

@@ -126,20 +126,6 @@ async fn a_request_that_is_shed_over_tcp_is_told_the_reason() {
 }
 
 #[tokio::test]
-async fn a_phones_payment_that_is_shed_behind_a_proxy_may_be_running() {
-    let edge = Edge::start(echo(), |builder| builder.memory_budget(MIB));
-    for (handle, verdict) in [("", "unavailable"), ("larkwire-stamp: 1\r\nlarkwire-secret: 2\r\n", "running")]
-    {
-        let mut client = edge.http1().await;
-        let start = "POST / HTTP/1.1\r\nhost: a\r\npriority: u=5\r\nidempotency-key: 3";
-        send(&mut client, format!("{start}\r\n{handle}x: {}\r\n\r\n", "x".repeat(20_000)).as_bytes()).await;
-        let head = read_head(&mut client).await;
-        assert!(head.starts_with("HTTP/1.1 503"), "{head}");
-        assert!(head.contains(&format!("larkwire-verdict: {verdict}")), "{head}");
-    }
-}
-
-#[tokio::test]
 async fn a_client_that_offers_only_http_1_0_is_served() {
     let edge = Edge::start(handler(async |_| Response::new("ride".into())), |builder| builder);
     let mut client = edge.try_dial(b"http/1.0").await.unwrap();

@@ -19,6 +19,7 @@ use crate::mtu::MtuDiscovery;
 use crate::packet::SpaceId;
 use crate::path::{BackOff, FourTuple};
 use crate::path_id::PathId;
+use crate::release::Release;
 use crate::space::{CryptoStream, Space};
 use crate::stream::TooFragmented;
 use crate::stream_id::Side;
@@ -29,6 +30,7 @@ use crate::transport_parameters::TransportParameters;
 /// What is kept of the peer's transport parameters.
 pub(super) struct Peer {
     pub(super) is_larkwire: bool,
+    pub(super) release: Option<Release>,
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
     pub(super) allows_migration: bool,
@@ -131,6 +133,7 @@ impl Setup {
             active_connection_id_limit: ACTIVE_IDS,
             timestamps: config.repair.into(),
             plain_larkwire: (!config.repair && !config.anonymous).into(),
+            release: if is_server || config.anonymous { 0 } else { Release::CURRENT.number() },
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
             initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
             always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
@@ -368,6 +371,7 @@ impl Quic {
         self.path.peer_ack_delay = Span::from_millis(peer.max_ack_delay);
         self.peer = Peer {
             is_larkwire: peer.timestamps == 1 || peer.plain_larkwire == 1,
+            release: Release::from_number(peer.release),
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
             allows_migration: !peer.disable_active_migration,

@@ -133,6 +133,7 @@ impl Quic {
             ack_request: AckRequest::default(),
             peer: Peer {
                 is_larkwire: false,
+                release: None,
                 ack_delay_exponent: 3,
                 takes_ack_frequency: false,
                 allows_migration: true,
@@ -227,6 +228,11 @@ impl Quic {
     /// Whether the peer's transport parameters have named it as Larkwire.
     pub fn peer_is_larkwire(&self) -> bool {
         self.peer.is_larkwire
+    }
+
+    /// The release that a client's transport parameters have stated.
+    pub fn peer_release(&self) -> Option<crate::Release> {
+        self.peer.release
     }
 
     /// For a client, the chain that the server presented, or that of the session which it resumed.

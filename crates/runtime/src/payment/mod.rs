@@ -17,7 +17,6 @@
 mod dated_key;
 mod drawn;
 mod handle;
-mod key_rule;
 mod query;
 mod reading;
 mod slots;
@@ -30,7 +29,6 @@ use http::HeaderName;
 pub use self::dated_key::drawn_at;
 pub use self::drawn::Drawn;
 pub use self::handle::Handle;
-pub use self::key_rule::{KeyRule, MAX_KEY_RULES, SETTING_KEY_RULES};
 pub use self::query::Query;
 pub use self::reading::Reading;
 pub use self::slots::Slots;
@@ -53,7 +51,7 @@ pub const SLOTS: HeaderName = HeaderName::from_static("larkwire-slots");
 pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
 /// Response header: a [`Verdict`]. The edge strips it from backends' responses.
 pub const VERDICT: HeaderName = HeaderName::from_static("larkwire-verdict");
-/// Response header: why the edge answers by itself, such as `ledger_down`. The body says it too, but proxies change bodies.
+/// Response header: why the edge answers by itself, such as `ledger_down`. The body says it too.
 pub const REASON: HeaderName = HeaderName::from_static("larkwire-reason");
 
 /// The shortest secret that an edge takes, and the shortest key unless the route names its user. Shorter

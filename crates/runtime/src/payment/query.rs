@@ -9,14 +9,11 @@ use super::QUERY;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     /// Asks for a stamp, at any path. An edge answers 204 with [`STAMP`](super::STAMP), or
-    /// [`Verdict::Unavailable`](super::Verdict::Unavailable) if it has never reached its ledger. Any other answer is from a proxy, or a server that keeps no ledger.
+    /// [`Verdict::Unavailable`](super::Verdict::Unavailable) if it has never reached its ledger. Any other answer is from a server that keeps no ledger.
     Stamp,
     /// Asks what became of a payment without running it. It goes to the payment's URL with the
     /// payment's handle. The answer always has a [`Verdict`](super::Verdict).
     Status,
-    /// Asks whether a POST to this URL requires a key. If so, an edge refuses the query as it would the POST.
-    /// Only phones of 0.3.0 and earlier ask.
-    Key,
     /// Asks for bytes that mean nothing, at any path, to measure a link.
     Padding,
 }
@@ -28,9 +25,7 @@ impl Query {
     /// Reads the [`QUERY`] header, if it is there and known.
     pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
         let value = headers.get(QUERY)?;
-        [Self::Stamp, Self::Status, Self::Key, Self::Padding]
-            .into_iter()
-            .find(|query| value == query.as_str())
+        [Self::Stamp, Self::Status, Self::Padding].into_iter().find(|query| value == query.as_str())
     }
 
     /// The value of the [`QUERY`] header.
@@ -38,7 +33,6 @@ impl Query {
         match self {
             Self::Stamp => "stamp",
             Self::Status => "status",
-            Self::Key => "key",
             Self::Padding => "padding",
         }
     }

@@ -107,7 +107,7 @@ impl From<&Reading> for HeaderValue {
 mod tests {
     use super::*;
     use crate::directory::Directory;
-    use crate::payment::{LedgerId, MAX_KEY_RULES, SETTING_KEY_RULES, SETTING_LEDGER_SHARDS, Slots, Stamp};
+    use crate::payment::{LedgerId, SETTING_LEDGER_SHARDS, Slots, Stamp};
 
     #[test]
     fn the_longest_of_all_other_settings_leave_room_to_say_that_it_is_left_out() {
@@ -115,7 +115,6 @@ mod tests {
         let mut all = Stamp::to_settings(Some(Stamp { ledger: LedgerId::new(most).unwrap(), time: most }));
         all.extend([(SETTING_LEDGER_SHARDS, MAX_SHARDS as u64), (Directory::new([]).to_setting().0, most)]);
         all.extend(Slots::matching(|slot| slot < 512 || slot % 2 == 0).to_settings());
-        all.extend([(SETTING_KEY_RULES, (1 << 30) - 1); MAX_KEY_RULES]);
         all.extend(Reading::new(vec![most; 2]).unwrap().to_settings(&all));
         assert!(encoded_len(&all) <= SETTINGS_ROOM);
     }

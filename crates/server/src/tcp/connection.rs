@@ -15,7 +15,6 @@ use http::{Request, Response};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
-use larkwire_runtime::relays::Hearsay;
 use larkwire_runtime::{Body, BoxError, driver, semantics};
 use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
@@ -28,7 +27,7 @@ use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
 use crate::request_queue::Class;
 use crate::roster::Member;
-use crate::{Allowance, Peer, heads, own_answers};
+use crate::{Allowance, Peer, Software, heads, own_answers};
 
 /// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
 const REQUEST_BYTES: usize = 48 * 1024;
@@ -42,7 +41,7 @@ pub(super) struct TcpConnection<S> {
     front: Rc<Front<S>>,
     pub(super) config: Config,
     peer: Peer,
-    peer_is_larkwire: bool,
+    software: Software,
     quota: RefCell<Quota>,
     pub(super) member: Arc<Member>,
     pub(super) limits: Rc<Limits>,
@@ -87,12 +86,12 @@ impl<S> TcpConnection<S> {
         front: Rc<Front<S>>,
         config: Config,
         peer: Peer,
-        peer_is_larkwire: bool,
+        software: Software,
         member: Arc<Member>,
         limits: Rc<Limits>,
     ) -> Self {
         let quota = RefCell::new(Quota::new(member.account.clone(), driver::now()));
-        Self { front, config, peer, peer_is_larkwire, quota, member, limits }
+        Self { front, config, peer, software, quota, member, limits }
     }
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
@@ -132,8 +131,8 @@ impl<S> TcpConnection<S> {
         {
             rewrite::restore(&mut request);
             request.extensions_mut().insert(self.peer);
-            if let Some(hearsay) = self.hearsay(&request) {
-                request.extensions_mut().insert(hearsay);
+            if !request.method().is_safe() {
+                request.extensions_mut().insert(self.software);
             }
             let allowance = Allowance::new(&admission.hold, profile(&request), None);
             request.extensions_mut().insert(allowance);
@@ -149,17 +148,10 @@ impl<S> TcpConnection<S> {
         Ok(response)
     }
 
-    fn hearsay(&self, request: &Request<Body>) -> Option<Hearsay> {
-        if self.peer_is_larkwire { None } else { Hearsay::of(request) }
-    }
-
     /// Tells the client that its request was not processed.
     pub(super) fn refusal(&self, request: &Request<Body>) -> Response<Bytes> {
         let mut response = own_answers::busy();
         response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
-        if let Some(hearsay) = self.hearsay(request) {
-            hearsay.qualify(response.headers_mut());
-        }
         response
     }
 

@@ -20,9 +20,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Request, Response};
 use larkwire_h3::Config;
+use rustls::server::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tower_service::Service;
 
@@ -31,8 +32,8 @@ pub(super) use self::front::Front;
 use self::socket::Socket;
 use super::handover::tenure::Tenure;
 use super::roster::{Member, Roster};
-use super::{Peer, Protocol, proxy_protocol};
-use larkwire_runtime::relays::DIRECT_H2;
+use super::{Peer, Protocol, Software, proxy_protocol};
+use larkwire_runtime::naming::{DIRECT_H2, release_in};
 use larkwire_runtime::{Body, BoxError};
 
 /// TLS records, the buffers of hyper or h2, and the header tables.
@@ -117,19 +118,25 @@ where
                 .await??
                 .unwrap_or(addr);
         }
-        let handshake = TlsAcceptor::from(settings.tcp_tls.clone()).accept(Socket::new(stream, config)?);
-        let stream = timeout(config.handshake_limit, handshake).await??;
+        let socket = Socket::new(stream, config)?;
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+            let release = start.client_hello().alpn().and_then(|mut names| names.find_map(release_in));
+            start.into_stream(settings.tcp_tls.clone()).await.map(|stream| (stream, release))
+        };
+        let (stream, release) = timeout(config.handshake_limit, handshake).await??;
         member.is_shaking_hands.store(false, Relaxed);
         self.resources.tally.count(|stats| stats.handshakes += 1);
 
         let limits = stream.get_ref().0.limits();
-        let is_larkwire = stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2);
+        let software = Software::new(stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2), release);
+        self.common.census.lock().count(software);
         let client = |protocol| {
             Rc::new(TcpConnection::new(
                 self.clone(),
                 Config::clone(config),
                 Peer::new(addr, protocol),
-                is_larkwire,
+                software,
                 member,
                 limits,
             ))

@@ -37,13 +37,13 @@ use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
+use crate::naming::{DIRECT_H2, release_name};
 use crate::net::Network;
-use crate::relays::DIRECT_H2;
 use crate::stream_limit::StreamLimit;
+use crate::tls::ClientTls;
 use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
 
-pub(super) const ALPN: &[&[u8]] = &[DIRECT_H2, b"h2", b"http/1.1"];
 /// A handshake whose round trips took longer may have waited out a tunnel or a suspension.
 const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
 
@@ -262,6 +262,11 @@ impl Dialer {
         }
         Ok(stream)
     }
+}
+
+/// The TLS settings of a client's connections.
+pub(super) fn tls_config(tls: &ClientTls) -> Arc<rustls::ClientConfig> {
+    tls.config(&[DIRECT_H2, b"h2", b"http/1.1", &release_name()])
 }
 
 /// Declares a length that is known. One that is wrong is refused, since HTTP/1.1 would cut the body to it.

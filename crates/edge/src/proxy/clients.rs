@@ -1,0 +1,51 @@
+//! Refuses the phones to which the edge cannot keep its promises: those behind an HTTP proxy, and those before 0.5.0.
+//!
+//! A later phone sends nothing through a proxy. A refusal speaks for one copy of a request, and a proxy may have given
+//! another to an edge that took it. So its status is 501, which says nothing of other copies, and which balancers do not
+//! count against the edge's health.
+
+use http::HeaderName;
+use http::request::Parts;
+use larkwire::payment::{DRAWN, QUERY, SECRET, STAMP};
+use larkwire::server::Software;
+use larkwire::whole_writes::UPLOAD;
+
+use crate::refusal::Refusal;
+
+/// A phone of 0.5.0 sends these only to a peer that has not named itself. Its question for a stamp has only the second.
+/// That question's refusal keeps a payment from leaving, so its app hears a true "not processed".
+const PROXY_SIGNS: [HeaderName; 2] =
+    [HeaderName::from_static("larkwire-end"), HeaderName::from_static("larkwire-wary")];
+
+/// By this, a third party that sends stamps shows that it is no old phone. Its value is not read.
+const CLIENT: HeaderName = HeaderName::from_static("larkwire-client");
+
+pub(super) fn admit(request: &Parts) -> Result<(), Refusal> {
+    if PROXY_SIGNS.iter().any(|name| request.headers.contains_key(name)) {
+        return Err(Refusal::THROUGH_PROXY);
+    }
+    if is_too_old(request) {
+        return Err(Refusal::CLIENT_TOO_OLD);
+    }
+    Ok(())
+}
+
+/// Whether the request has something that 0.5.0 never sends.
+fn is_too_old(request: &Parts) -> bool {
+    let headers = &request.headers;
+    if request.method.is_safe() {
+        return headers.get(QUERY).is_some_and(|query| query == "key");
+    }
+    if headers.get(UPLOAD).is_some_and(|upload| upload == "tell") {
+        return true;
+    }
+    let has_handle = headers.contains_key(STAMP) && headers.contains_key(SECRET);
+    if !has_handle || headers.contains_key(CLIENT) {
+        return false;
+    }
+    match request.extensions.get().expect("the server adds it to every write") {
+        Software::Larkwire(_) => false,
+        Software::Unversioned => !headers.contains_key(DRAWN),
+        Software::Other => true,
+    }
+}
