@@ -111,7 +111,7 @@ def edges(args: argparse.Namespace) -> None:
     directory.write_text("".join(lines))
     backend = f"{args.host}:{BACKEND_PORT}"
     flags = [f"--listen={backend}", "--payment-ms=100", f"--history={args.folder}/backend-{began_ms}.jsonl"]
-    start(args, "backend", ["backend", "--threads=1", *flags])
+    start(args, "backend", ["backend", "--plain", "--threads=1", *flags])
     flags = [f"--backend=http://{backend}", f"--directory={directory}", f"--ledger={ledger_urls(args)}"]
     flags += [f"--cert={args.tls}/cert.pem", f"--key={args.tls}/key.pem", "--workers=1"]
     own = [address for address in sites(args) if address.startswith(f"{args.host}:")]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use larkwire_lab::backend::{self, Backend};
+use larkwire_lab::backend::{self, Attempts, Backend};
 use larkwire_lab::history::{self, Role};
 use larkwire_lab::workload::Workload;
 use tokio::runtime::Handle;
@@ -27,6 +27,7 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 #[command(
     after_help = "GET /_backend/executions answers with how often each idempotency key was executed.\n\
+    POST /settle answers an edge that has `--settle-path /settle`.\n\
     SIGTERM lets open requests finish. After SIGUSR1 every request gets 503, until SIGUSR2."
 )]
 pub(crate) struct Args {
@@ -39,6 +40,12 @@ pub(crate) struct Args {
     /// Record every execution here, for `larkwire check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Keep the table of attempts in this file, which several backends on one machine can share [default: in memory]
+    #[arg(long, value_name = "FILE")]
+    attempts: Option<PathBuf>,
+    /// Keep no table of attempts, so that a payment which is forwarded twice runs twice, and `larkwire check` sees that
+    #[arg(long, conflicts_with = "attempts")]
+    plain: bool,
     /// How long a request with an idempotency key takes
     #[arg(long, value_name = "MS", default_value_t = 0)]
     payment_ms: u32,
@@ -61,7 +68,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let listener =
             backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let history = args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
-        let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
+        let mut backend = Backend::new(workload, history).with_payment_time(payment_time);
+        if !args.plain {
+            let shared = args.attempts.as_deref().map(Attempts::shared).transpose()?;
+            backend = backend.with_attempts(shared.unwrap_or_default());
+        }
+        let backend = Arc::new(backend);
         process::announce(listener.local_addr()?);
         let draining = CancellationToken::new();
         let serving = tokio::spawn(backend.clone().serve(listener, runtimes, draining.clone()));
@@ -74,7 +86,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         draining.cancel();
         let _ = timeout(DRAIN_LIMIT, serving).await;
-        let (keys, repeats) = backend.keys_and_repeats();
+        let (keys, repeats) = backend.keys_and_repeats()?;
         tracing::info!("executed {keys} keys, {repeats} of them more than once");
         Ok(ExitCode::SUCCESS)
     })

@@ -178,7 +178,8 @@ impl Rig {
     pub(super) async fn start_backend(&mut self, index: usize) -> anyhow::Result<()> {
         let history = self.stage.file(format!("backend-{}.jsonl", self.histories.len()));
         let address = self.backends[index].address.to_string();
-        let mut command = self.stage.command(["backend", "--threads", "1", "--payment-ms", PAYMENT_MS]);
+        let mut command =
+            self.stage.command(["backend", "--plain", "--threads", "1", "--payment-ms", PAYMENT_MS]);
         command.args(["--listen", &address, "--history"]);
         self.backends[index].process = Some(self.stage.serve("backends", command.arg(&history)).await?);
         self.histories.push(history);

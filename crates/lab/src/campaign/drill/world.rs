@@ -150,8 +150,9 @@ impl World {
                 [("backend", BACKEND_PORT, 100), ("instant", INSTANT_BACKEND_PORT, 0)]
             {
                 let host = self.subnet.backend_host(region, zone);
-                let args =
-                    words(&format!("backend --threads=1 --payment-ms={payment_ms} --listen={host}:{port}"));
+                let args = words(&format!(
+                    "backend --plain --threads=1 --payment-ms={payment_ms} --listen={host}:{port}"
+                ));
                 self.add(format!("{kind}-{}", zone_name(region, zone)), Job::Backend { zone }, region, args)?;
             }
         }

@@ -1,7 +1,9 @@
 //! The demo backend. It speaks HTTP/1.1 and cleartext HTTP/2, so any proxy can stand in front of it.
 //!
-//! It answers every path with that path's right body, and tells the caller what it received. It does not deduplicate:
-//! every request with an idempotency key is an execution of that key, and is recorded.
+//! It answers every path with that path's right body, and tells the caller what it received. Every request with an
+//! idempotency key is an execution of that key, and is recorded, unless a table of [`Attempts`] turns it away.
+
+mod attempts;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,7 +19,7 @@ use bytes::Bytes;
 use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
 use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Version};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode, Version};
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -31,6 +33,8 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::attempts::Attempts;
+use self::attempts::Charge;
 use crate::history::{self, Event, Executed, Fingerprinter};
 use crate::workload::{self, Answer, Workload};
 
@@ -40,6 +44,9 @@ pub const RECEIVED: HeaderName = HeaderName::from_static("x-received");
 pub const EXECUTION: HeaderName = HeaderName::from_static("x-execution");
 /// Answers with a JSON object that maps each key to how often it was executed.
 pub const EXECUTIONS_PATH: &str = "/_backend/executions";
+
+/// Where an edge asks about an attempt.
+pub const SETTLE_PATH: &str = "/settle";
 
 /// The `cache-control` of a tile.
 pub const SHAREABLE: HeaderValue = HeaderValue::from_static("public, max-age=3600");
@@ -57,7 +64,9 @@ pub struct Backend {
     workload: Option<Workload>,
     history: Option<history::Writer>,
     payment_time: Duration,
+    attempts: Option<Attempts>,
     refusing: AtomicBool,
+    /// Those that have no row among the attempts.
     executions: Mutex<BTreeMap<String, u32>>,
 }
 
@@ -75,6 +84,7 @@ impl Backend {
             workload,
             history,
             payment_time: Duration::ZERO,
+            attempts: None,
             refusing: false.into(),
             executions: Mutex::default(),
         }
@@ -84,6 +94,12 @@ impl Backend {
     #[must_use]
     pub fn with_payment_time(self, payment_time: Duration) -> Self {
         Self { payment_time, ..self }
+    }
+
+    /// Has it keep a row for each attempt that an edge names, and answer at [`SETTLE_PATH`].
+    #[must_use]
+    pub fn with_attempts(self, attempts: Attempts) -> Self {
+        Self { attempts: Some(attempts), ..self }
     }
 
     /// Has it answer every request with 503 and execute none, or go back to work.
@@ -109,16 +125,19 @@ impl Backend {
         let (head, mut body) = request.into_parts();
         let path = head.uri.path_and_query().map_or("/", |target| target.as_str());
         if path == EXECUTIONS_PATH {
-            let executions = serde_json::to_vec(&*self.executions.lock())?;
+            let executions = serde_json::to_vec(&self.executions()?)?;
             return Ok(Response::builder()
                 .header(CONTENT_TYPE, "application/json")
                 .body(Content { rest: executions.into(), hides_length: false })?);
         }
 
         if self.refusing.load(Relaxed) {
-            return Ok(Response::builder()
-                .status(StatusCode::SERVICE_UNAVAILABLE)
-                .body(Content::default())?);
+            return Ok(empty(StatusCode::SERVICE_UNAVAILABLE));
+        }
+        if let Some(attempts) = &self.attempts
+            && head.uri.path() == SETTLE_PATH
+        {
+            return self.settle(attempts, &head.headers);
         }
 
         let mut fingerprinter = Fingerprinter::new(&head.method, &head.uri, &head.headers);
@@ -129,14 +148,29 @@ impl Backend {
         }
         let executed = Executed::new(&head, &fingerprinter);
 
-        let mut response = Response::builder()
-            .header(CONTENT_TYPE, HeaderValue::from_static("text/plain"))
-            .header(RECEIVED, executed.fingerprint.to_string());
+        let received = executed.fingerprint.to_string();
+        let execution = executed.execution.clone();
         let pause = (executed.key.is_some() && !self.payment_time.is_zero()).then_some(self.payment_time / 2);
         OptionFuture::from(pause.map(sleep)).await;
-        if let Some((key, execution)) = executed.key.as_ref().zip(executed.execution.as_ref()) {
-            *self.executions.lock().entry(key.clone()).or_default() += 1;
-            response = response.header(EXECUTION, execution.as_str());
+        let mut author = None;
+        if let Some((key, execution)) = executed.key.clone().zip(execution.clone()) {
+            let names = text(&head.headers, "larkwire-attempt").zip(text(&head.headers, "larkwire-payment"));
+            if let Some((attempts, (attempt, payment))) = self.attempts.as_ref().zip(names) {
+                let charge = Charge {
+                    attempt: attempt.into(),
+                    payment: payment.into(),
+                    key,
+                    execution,
+                    received: received.clone(),
+                    path: path.into(),
+                };
+                if !attempts.insert(&charge)? {
+                    return Ok(empty(StatusCode::CONFLICT));
+                }
+                author = Some(attempt);
+            } else {
+                *self.executions.lock().entry(key).or_default() += 1;
+            }
         }
         if let Some(history) = &self.history {
             history.record(&Event::Executed(executed));
@@ -144,18 +178,65 @@ impl Backend {
             history.verify()?;
         }
         OptionFuture::from(pause.map(sleep)).await;
+        self.respond(path, head.method.is_safe(), &received, execution.as_deref(), author)
+    }
+
+    /// How many keys have been executed, and how many of those more than once.
+    pub fn keys_and_repeats(&self) -> io::Result<(usize, usize)> {
+        let executions = self.executions()?;
+        Ok((executions.len(), executions.values().filter(|&&count| count > 1).count()))
+    }
+
+    fn executions(&self) -> io::Result<BTreeMap<String, u32>> {
+        let mut executions = self.executions.lock().clone();
+        if let Some(attempts) = &self.attempts {
+            for key in attempts.keys()? {
+                *executions.entry(key).or_default() += 1;
+            }
+        }
+        Ok(executions)
+    }
+
+    fn settle(&self, attempts: &Attempts, fields: &HeaderMap) -> anyhow::Result<Response<Content>> {
+        let Some((attempt, payment)) = text(fields, "larkwire-settle").zip(text(fields, "larkwire-payment"))
+        else {
+            return Ok(empty(StatusCode::BAD_REQUEST));
+        };
+        match attempts.settle(attempt, payment)? {
+            Some(Charge { attempt, execution, received, path, .. }) => {
+                self.respond(&path, false, &received, Some(&execution), Some(&attempt))
+            }
+            None => {
+                let mut void = empty(StatusCode::NO_CONTENT);
+                void.headers_mut().insert("larkwire-void", attempt.parse()?);
+                Ok(void)
+            }
+        }
+    }
+
+    fn respond(
+        &self,
+        path: &str,
+        is_read: bool,
+        received: &str,
+        execution: Option<&str>,
+        author: Option<&str>,
+    ) -> anyhow::Result<Response<Content>> {
+        let mut response = Response::builder()
+            .header(CONTENT_TYPE, HeaderValue::from_static("text/plain"))
+            .header(RECEIVED, received);
+        if let Some(execution) = execution {
+            response = response.header(EXECUTION, execution);
+        }
+        if let Some(attempt) = author {
+            response = response.header("larkwire-result", attempt);
+        }
         let answer = self.answer(path.as_bytes());
-        if answer.is_shareable && head.method.is_safe() {
+        if answer.is_shareable && is_read {
             response = response.header(CACHE_CONTROL, SHAREABLE);
         }
         let rest = workload::right_body(path.as_bytes(), answer.bytes);
         Ok(response.body(Content { rest, hides_length: !answer.has_length })?)
-    }
-
-    /// How many keys have been executed, and how many of those more than once.
-    pub fn keys_and_repeats(&self) -> (usize, usize) {
-        let executions = self.executions.lock();
-        (executions.len(), executions.values().filter(|&&count| count > 1).count())
     }
 
     /// A path that no workload knows is answered with itself.
@@ -185,6 +266,16 @@ impl Body for Content {
     fn size_hint(&self) -> SizeHint {
         if self.hides_length { SizeHint::new() } else { SizeHint::with_exact(self.rest.len() as u64) }
     }
+}
+
+fn empty(status: StatusCode) -> Response<Content> {
+    let mut response = Response::new(Content::default());
+    *response.status_mut() = status;
+    response
+}
+
+fn text<'a>(fields: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    fields.get(name)?.to_str().ok()
 }
 
 /// Listens on `address` in the current runtime, even if a backend that was killed has just left it.
