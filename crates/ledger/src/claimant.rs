@@ -19,6 +19,10 @@ pub struct Claimant {
 impl Claimant {
     /// The process that calls this.
     pub fn this_process() -> Self {
+        #[cfg(any(test, feature = "simulation"))]
+        if let Some(id) = ACTED.get() {
+            return Self { machine: "simulated".into(), pid: 0, id };
+        }
         static THIS_PROCESS: LazyLock<Claimant> = LazyLock::new(|| Claimant {
             machine: gethostname().unwrap_or_default().to_string_lossy().into_owned(),
             pid: std::process::id(),
@@ -31,4 +35,15 @@ impl Claimant {
     pub fn id(&self) -> u64 {
         self.id
     }
+}
+
+#[cfg(any(test, feature = "simulation"))]
+thread_local! {
+    static ACTED: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) };
+}
+
+/// Has this thread make its claims as the process with that [ID](Claimant::id), where one thread plays many.
+#[cfg(any(test, feature = "simulation"))]
+pub fn act_as(id: u64) {
+    ACTED.set(Some(id));
 }

@@ -62,7 +62,8 @@ mod shards;
 #[cfg(any(test, feature = "simulation"))]
 pub mod simulation {
     //! Stores in memory, for tests.
-    pub use crate::store::simulated::Simulated;
+    pub use crate::claimant::act_as;
+    pub use crate::store::simulated::{Simulated, Trip};
 }
 mod start;
 mod store;

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rusqlite::Connection;
+use tokio::runtime::Handle;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -36,6 +37,8 @@ pub(crate) struct Disk {
     made: Instant,
     pub(crate) is_file: bool,
     pub(crate) site: Mutex<Site>,
+    /// Where batches travel, if not on their sender's runtime.
+    runtime: OnceLock<Handle>,
 }
 
 /// How a process reaches a store.
@@ -48,16 +51,23 @@ pub(crate) struct Way {
 
 /// What becomes of one batch.
 #[derive(Clone, Copy)]
-#[cfg_attr(not(test), expect(dead_code, reason = "only the crate's own simulation has faults"))]
-pub(crate) enum Trip {
+pub enum Trip {
+    /// It commits, and its sender hears so.
     Answered {
+        /// On the way to the store.
         there: Duration,
         /// At the store, which takes one batch of a sender's at a time.
         spent: Duration,
+        /// On the way back.
         back: Duration,
     },
-    /// The sender gets an error after `wait`. The batch arrives at its own time, if at all.
-    Failed { wait: Duration, arrives: Option<Duration> },
+    /// The sender gets an error.
+    Failed {
+        /// Until that error.
+        wait: Duration,
+        /// The batch arrives at its own time, if at all.
+        arrives: Option<Duration>,
+    },
     /// The sender is dead.
     Never,
 }
@@ -86,6 +96,23 @@ impl Simulated {
             Way::new(way.disk.clone(), Box::new(move || Trip::Answered { there: half, spent, back: half }))
         };
         Self { ways: self.ways.iter().enumerate().map(way).collect() }
+    }
+
+    /// The same stores at other locations, where `next_trip` says for a store what becomes of each batch.
+    #[must_use]
+    pub fn by_way_of(&self, next_trip: impl Fn(usize) -> Trip + Clone + Send + Sync + 'static) -> Self {
+        let way = |(store, way): (usize, &Arc<Way>)| {
+            let next_trip = next_trip.clone();
+            Way::new(way.disk.clone(), Box::new(move || next_trip(store)))
+        };
+        Self { ways: self.ways.iter().enumerate().map(way).collect() }
+    }
+
+    /// Has all batches travel on the current runtime, so that they arrive even if their sender's stops.
+    pub fn stay_on_this_runtime(&self) {
+        for way in &self.ways {
+            way.disk.runtime.get_or_init(Handle::current);
+        }
     }
 
     /// Has a store name its region and its zone.
@@ -123,6 +150,7 @@ impl Disk {
             made: Instant::now(),
             is_file,
             site: Mutex::default(),
+            runtime: OnceLock::new(),
         })
     }
 
@@ -182,9 +210,10 @@ impl Link {
     pub(crate) fn send(&self, header: Header, ops: Vec<Op>) -> Pending {
         let Self { way, if_missing, turn } = self.clone();
         let sent = Instant::now();
+        let runtime = way.disk.runtime.get().cloned().unwrap_or_else(Handle::current);
         match (way.next_trip)() {
             Trip::Answered { there, spent, back } => {
-                let trip = tokio::spawn(async move {
+                let trip = runtime.spawn(async move {
                     let turn = turn.lock().await;
                     sleep_until(sent + there).await;
                     drop(way.stall.read().await);
@@ -199,7 +228,10 @@ impl Link {
             }
             Trip::Failed { wait, arrives } => {
                 if let Some(delay) = arrives {
-                    tokio::spawn(sleep(delay).map(move |()| way.disk.apply(&header, &ops, if_missing)));
+                    runtime.spawn(async move {
+                        sleep(delay).await;
+                        way.disk.apply(&header, &ops, if_missing)
+                    });
                 }
                 sleep(wait).map(|()| Err(Error::Unavailable("the connection was lost".into()))).boxed()
             }
