@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::key::KeyId;
+use crate::record::{Record, Tail};
 use crate::safeguard::Safeguard;
 use crate::{Error, Key, random};
 
@@ -36,8 +37,20 @@ pub(crate) struct Charter {
     pub(crate) migration: Option<OldRows>,
     /// The identities of the stores whose announced losses were still open when it was written. 0.4.0 neither reads
     /// nor writes this, and its commands date no term.
-    #[serde(deserialize_with = "crate::record::or_default")]
+    #[serde(skip_deserializing)]
     pub(crate) open_losses: Option<Vec<i64>>,
+    /// A store gets a charter that has this only once it has shut out the programs of format 2.
+    #[serde(skip_deserializing)]
+    pub(crate) format_3: Option<Format3>,
+}
+
+/// When a ledger came to format 3, by its stamps. A ledger that was made in it has zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Format3 {
+    /// No handle with a later stamp has met an edge that writes no pins.
+    pub(crate) unpinned_until: i64,
+    /// Nor one of 0.4.0 or earlier, which left no note of its handles either.
+    pub(crate) unnoted_until: i64,
 }
 
 /// One shard's place.
@@ -95,6 +108,14 @@ pub(crate) struct Membership {
     pub(crate) charter: Charter,
 }
 
+impl Record for Membership {
+    fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
+        self.charter.open_losses = tail.next()?;
+        self.charter.format_3 = tail.next()?;
+        Ok(())
+    }
+}
+
 impl Charter {
     /// That of a new ledger on stores with these identities. It has yet to be given a version.
     pub(crate) fn new(identities: &[i64]) -> Self {
@@ -108,6 +129,7 @@ impl Charter {
             per_user: BTreeMap::new(),
             migration: None,
             open_losses: Some(Vec::new()),
+            format_3: Some(Format3::default()),
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);

@@ -266,6 +266,7 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
             is_deduplicated: self.is_deduplicated,
             owner: terms.owner,
+            settle_route: None,
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });
         let token = Token::random();

@@ -104,6 +104,12 @@ impl Ledger {
         driver.refutation().or_else(|| driver.check_takes_payments().err())
     }
 
+    /// The ledger's format: 2 until it has been [migrated](crate::migrate), and then 3. It is `None` until a store has
+    /// been reached.
+    pub fn format(&self) -> Option<u32> {
+        Some(if self.shards.layout().ok()?.charter().format_3.is_some() { 3 } else { 2 })
+    }
+
     /// Whether an earlier release made the ledger. It is `None` until a store has been reached.
     pub fn is_migrated(&self) -> Option<bool> {
         match self.shards.layout() {

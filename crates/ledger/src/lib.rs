@@ -42,6 +42,7 @@ mod decision;
 mod driver;
 mod error;
 mod format1;
+mod format2;
 mod hash;
 mod key;
 mod ledger;

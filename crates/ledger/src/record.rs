@@ -1,8 +1,8 @@
 //! The records that the stores keep as opaque bytes.
 //!
-//! They are in postcard's wire format, which has no field names. Any change to these types, or to a
-//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT). Only a field at a record's very end does not:
-//! earlier releases never read that far, and their records get its [default](or_default).
+//! They are in postcard's wire format, which has no field names. Any change to these types, or to a type inside them,
+//! needs a new [format](crate::store::FORMAT). The exceptions are a new last variant of an enum, which only format 3 may
+//! hold, and a new [tail](Record::read_tail).
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -32,23 +32,33 @@ pub(crate) struct ClaimRecord {
     /// An earlier claim on this key may have run.
     pub(crate) reclaimed: bool,
     /// Its request went to a backend that was said to run a key only once.
-    #[serde(deserialize_with = "or_default")]
+    #[serde(skip_deserializing)]
     pub(crate) is_deduplicated: bool,
-    #[serde(deserialize_with = "or_default")]
+    #[serde(skip_deserializing)]
     pub(crate) owner: Option<Owner>,
     /// The nanoseconds that `claimed_at` leaves out.
-    #[serde(deserialize_with = "or_default")]
+    #[serde(skip_deserializing)]
     pub(crate) nanos: Option<u32>,
     /// The ledger and time of a stamp that dates the key, so that no attempt at it is older.
-    #[serde(deserialize_with = "or_default")]
+    #[serde(skip_deserializing)]
     pub(crate) stamp: Option<(u64, u64)>,
+    /// The route under whose `settle_path` it was made. Only such a claim may be asked about.
+    #[serde(skip_deserializing)]
+    pub(crate) settle_route: Option<String>,
 }
 
 impl ClaimRecord {
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, Error> {
-        let mut record: Self = read(bytes)?;
-        record.terms.owner = record.owner;
-        Ok(record)
+        read(bytes)
+    }
+}
+
+impl Record for ClaimRecord {
+    fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
+        (self.is_deduplicated, self.owner, self.nanos, self.stamp) = tail.next()?;
+        self.settle_route = tail.next()?;
+        self.terms.owner = self.owner;
+        Ok(())
     }
 }
 
@@ -73,18 +83,28 @@ pub(crate) struct SettledRecord {
     pub(crate) fingerprint: Fingerprint,
     pub(crate) status: u16,
     pub(crate) response: Stored,
-    #[serde(deserialize_with = "or_default", skip_serializing_if = "Option::is_none")]
+    #[serde(skip_deserializing)]
     pub(crate) owner: Option<Owner>,
-    /// An operator has made a backend's error final. Only [`confirmed`](Self::confirmed) writes it.
-    #[serde(deserialize_with = "or_default", skip_serializing)]
+    /// An operator has made a backend's error final.
+    #[serde(skip_deserializing)]
     pub(crate) is_confirmed: bool,
+    /// The status of a gRPC call, whose HTTP status is 200 even if it fails.
+    #[serde(skip_deserializing)]
+    pub(crate) grpc_status: Option<u32>,
+}
+
+impl Record for SettledRecord {
+    fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
+        self.owner = tail.next()?;
+        self.is_confirmed = tail.next()?;
+        self.grpc_status = tail.next()?;
+        Ok(())
+    }
 }
 
 impl SettledRecord {
-    /// Here a missing owner is written too, since a field follows it.
     pub(crate) fn confirmed(self) -> Bytes {
-        let owner = self.owner;
-        write(&(Self { owner: None, ..self }, owner, true))
+        write(&Self { is_confirmed: true, ..self })
     }
 
     /// Only a backend's error can be. Every other result is final, so it holds in any copy of the ledger.
@@ -102,6 +122,35 @@ pub(crate) enum Stored {
     /// An operator has no caller's proof to seal a response with.
     ByOperator(Option<Response>),
 }
+
+/// What is stored behind the [`TAG`].
+pub(crate) trait Record: DeserializeOwned {
+    /// Reads the fields that releases have added at the end, oldest first. Those are marked `skip_deserializing`.
+    ///
+    /// An earlier release never reads that far, and drops them if it writes the record again.
+    fn read_tail(&mut self, _tail: &mut Tail<'_>) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
+/// The bytes that follow a record's first fields.
+pub(crate) struct Tail<'a>(&'a [u8]);
+
+impl Tail<'_> {
+    /// Reads one addition, which is a tuple if it has several fields. It has its default only in a record that ends
+    /// before it. One that is cut short or malformed is damage.
+    pub(crate) fn next<T: DeserializeOwned + Default>(&mut self) -> Result<T, Error> {
+        if self.0.is_empty() {
+            return Ok(T::default());
+        }
+        let (addition, rest) = postcard::take_from_bytes(self.0).map_err(|_| Error::Damaged)?;
+        self.0 = rest;
+        Ok(addition)
+    }
+}
+
+impl Record for Freeing {}
+impl Record for FreeingOf {}
 
 /// The note that an operator has freed a key: a stamp from when its row still stood. 0.4.0 noted only the time.
 #[derive(Serialize, Deserialize)]
@@ -126,9 +175,7 @@ pub(crate) struct FreeingOf {
     pub(crate) alone_since: Option<i64>,
 }
 
-pub(crate) fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
+fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
 }
 
@@ -141,8 +188,12 @@ pub(crate) fn write(record: &impl Serialize) -> Bytes {
     encode(&(TAG, record)).into()
 }
 
-pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    decode(bytes.strip_prefix(&[TAG]).ok_or(Error::Damaged)?)
+/// Bytes behind the last addition that this release knows are a later one's, and are left unread.
+pub(crate) fn read<T: Record>(bytes: &[u8]) -> Result<T, Error> {
+    let fields = bytes.strip_prefix(&[TAG]).ok_or(Error::Damaged)?;
+    let (mut record, tail): (T, _) = postcard::take_from_bytes(fields).map_err(|_| Error::Damaged)?;
+    record.read_tail(&mut Tail(tail))?;
+    Ok(record)
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -16,7 +16,7 @@ use crate::charter::Charter;
 use crate::key::KeyId;
 use crate::shards::Stores;
 use crate::store::{self, KeyOp, Op, Row, Table};
-use crate::{Error, record};
+use crate::{Error, format2, record};
 
 /// What [`migrate`] has done.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,11 +74,12 @@ pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, 
     let stopped_for = stopped_at.map(|at| at.elapsed()).unwrap_or_default();
 
     let mut stores = Stores::open_whole(location).await?;
+    let had_format_2 = format2::upgrade(&mut stores).await?;
     for (host, claim) in &migration.per_user {
         stores.make_per_user(host, claim, true).await?;
     }
     Ok(Migrated {
-        was_needed: stopped_at.is_some(),
+        was_needed: stopped_at.is_some() || had_format_2,
         stopped_for,
         doubts: leave_one_row_for_each_doubt(&mut stores).await?,
         has_lost_commits: !stores.layout()?.lost_shards().is_empty(),

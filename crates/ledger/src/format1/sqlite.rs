@@ -14,7 +14,7 @@ use super::steps::{Assumed, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_
 use crate::charter::{Charter, OldRows};
 use crate::clock::SILENCE;
 use crate::store::sqlite::{Sqlite, apply, open_ledger, wall};
-use crate::store::{FORMAT, IfMissing, MERGED, check_format};
+use crate::store::{IfMissing, MERGED, check_format};
 use crate::{Error, random, record};
 
 /// The tables that 0.1.0 or 0.2.0 did not make.
@@ -59,12 +59,12 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
         surveys.push(file.with_connection(|db| survey(db, migration))??);
         files.push(file);
     }
-    if surveys[0].format == FORMAT && surveys[1..].iter().all(|survey| survey.format == MERGED) {
+    if surveys[0].format > 1 && surveys[1..].iter().all(|survey| survey.format == MERGED) {
         return Ok(None);
     }
-    if surveys.iter().any(|survey| survey.format == FORMAT) {
+    if surveys.iter().any(|survey| survey.format > 1) {
         return Err(Error::Unusable(
-            "one of the files is a whole ledger of format 2 already; list it alone".into(),
+            "one of the files is a whole ledger of a later format already; list it alone".into(),
         ));
     }
     let map = OldMap::agreed(&surveys, migration)?;
@@ -320,6 +320,7 @@ fn open(db: &Connection, all: &[Fenced], map: &OldMap, mut charter: Charter, kee
     ))?;
     let has_spellings = keeps_all || has_quotes(claims().map(|(.., record)| &record[..]));
     charter.migration = Some(OldRows { has_spellings, ..old });
+    charter.format_3 = former.format_3;
     open_ledger(db, charter)
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::records::OldClaim;
 use crate::Error;
-use crate::charter::{Charter, OldRows, Slot};
+use crate::charter::{Charter, Format3, OldRows, Slot};
 
 /// The milliseconds for which 0.3.0 refused an app's own keys after a loss had passed the horizon.
 pub(super) const LOSS_LIFE: i64 = 30 * 86_400_000;
@@ -180,6 +180,7 @@ impl OldMap {
         charter.salt = self.salt;
         charter.horizon = self.horizon;
         charter.migration = Some(old);
+        charter.format_3 = Some(Format3 { unpinned_until: old.until, unnoted_until: old.until });
         charter
     }
 }

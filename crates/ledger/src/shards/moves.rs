@@ -155,7 +155,6 @@ async fn end_moves(stores: &mut Stores, slots: &[usize]) -> Result<(), Error> {
                 )
                 .await?;
         }
-        stores.pass_on_unnoted(from, home).await?;
         if Safeguard::MovedHorizon.holds() {
             charter.horizon = charter.horizon.max(stores.view(from).clock.horizon);
         }

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::layout::Layout;
 use crate::charter::{Charter, Membership, PerUser, Seat, host_name};
-use crate::clock::{Clock, MAX_LEAD, View};
+use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
@@ -104,13 +104,9 @@ impl Stores {
         self.commit(shard, &[op]).await?.pop().ok_or(Error::Damaged)
     }
 
-    /// For rows that have moved `from` one shard: their `home` learns whether any may lack the note of its handle.
-    pub(crate) async fn pass_on_unnoted(&mut self, from: usize, home: usize) -> Result<(), Error> {
-        let heard = self.apply(from, Op::LastUnnoted).await?.into_numbers()?.pop().ok_or(Error::Damaged)?;
-        if heard > 0 && heard + MAX_LEAD >= self.view(from).clock.horizon {
-            self.sessions[home].report_unnoted().await?;
-        }
-        Ok(())
+    /// See [`Session::upgrade`].
+    pub(crate) async fn upgrade(&mut self, shard: usize) -> Result<i64, Error> {
+        self.sessions[shard].upgrade().await
     }
 
     /// Commits `ops` on every shard, and returns their views.
@@ -214,6 +210,12 @@ impl Stores {
                 self.view(index).identity == seat.identity || self.layout()?.check_place(index).is_ok();
             if previous == charter.version || !belongs {
                 continue;
+            }
+            // The store may be a backup from before the migration.
+            let has_format_3 =
+                self.seen[index].membership.as_ref().is_some_and(|own| own.charter.format_3.is_some());
+            if charter.format_3.is_some() && !has_format_3 {
+                self.upgrade(index).await?;
             }
             let record = record::write(&Membership { index, charter: charter.clone() });
             let outcome =

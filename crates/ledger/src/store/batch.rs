@@ -296,6 +296,7 @@ impl Settled {
     pub(crate) fn new(terms: &Terms, status: u16, response: Stored) -> Self {
         let record = SettledRecord {
             is_confirmed: false,
+            grpc_status: None,
             lock: terms.lock.clone(),
             fingerprint: terms.fingerprint,
             status,

@@ -36,11 +36,15 @@ use crate::clock::{Mark, View};
 use crate::{Error, random, record};
 
 /// The version of the tables and of the records in them.
-pub(crate) const FORMAT: i32 = 2;
+pub(crate) const FORMAT: i32 = 3;
+/// That of 0.4.0 and 0.5.0. Edges work on it beside those, until it is [upgraded](Session::upgrade).
+pub(crate) const FORMER_FORMAT: i32 = 2;
 /// What a SQLite shard has instead, once the migration has merged it into the first.
 pub(crate) const MERGED: i32 = -2;
 
-/// The lowest bits of a run that leaves a note for each handle that it serves. 0.4.0 drew them at random.
+/// The lowest bits of every run that knows format 3. A store of that format refuses the batches of any other.
+const KNOWS_FORMAT_3: i64 = 0x4c36;
+/// Those of a run of 0.5.0, which left a note for each handle that it served. 0.4.0 drew them at random.
 const NOTES_HANDLES: i64 = 0x4c35;
 const RUN_MARK: i64 = 0xffff;
 
@@ -84,6 +88,12 @@ pub(crate) struct Site {
 pub(crate) struct Reply {
     header: Header,
     answer: Result<Answer, Error>,
+}
+
+/// What one try at [`Session::upgrade`] has found.
+pub(crate) struct Upgrade {
+    was_needed: bool,
+    last_unnoted: i64,
 }
 
 enum Store {
@@ -210,13 +220,25 @@ impl Session {
         }
     }
 
-    /// Leaves the trace of a run that [notes no handles](Op::LastUnnoted), in a store that has been given such a run's rows.
-    pub(crate) async fn report_unnoted(&mut self) -> Result<(), Error> {
-        let unmarked = Header { run: new_run() ^ 1, ..Header::default() };
-        let own = std::mem::replace(&mut self.header, unmarked);
-        let result = self.commit(&[]).await;
-        self.header = Header { version: 0, ..own };
-        result.map(drop)
+    /// Brings the store to format 3, unless it has that. No batch of an earlier release commits afterwards, on whichever
+    /// connection it comes. No row is rewritten.
+    ///
+    /// Returns when a run of 0.4.0 was last heard, or zero.
+    pub(crate) async fn upgrade(&mut self) -> Result<i64, Error> {
+        loop {
+            let Upgrade { was_needed, last_unnoted } = match &mut self.store {
+                Store::Sqlite(store) => store.with_connection(sqlite::upgrade)?,
+                Store::Postgres(store) => store.upgrade().await?,
+                #[cfg(any(test, feature = "simulation"))]
+                Store::Simulated(link) => link.upgrade()?,
+            };
+            // Only a batch shows that what came before it is durable. A failover may come between the two, so the store
+            // is asked again.
+            self.commit(&[]).await?;
+            if !was_needed {
+                return Ok(last_unnoted);
+            }
+        }
     }
 
     /// Whether the next batch would make a new ledger.
@@ -278,12 +300,14 @@ impl Session {
 }
 
 fn new_run() -> i64 {
-    random::identity() & !RUN_MARK | NOTES_HANDLES
+    random::identity() & !RUN_MARK | KNOWS_FORMAT_3
 }
 
 /// The query for [`Op::LastUnnoted`], given the name of the table.
 fn last_unnoted(runs: &str) -> String {
-    format!("SELECT coalesce(max(heard), 0) FROM {runs} WHERE id & {RUN_MARK} <> {NOTES_HANDLES}")
+    format!(
+        "SELECT coalesce(max(heard), 0) FROM {runs} WHERE id & {RUN_MARK} NOT IN ({NOTES_HANDLES}, {KNOWS_FORMAT_3})"
+    )
 }
 
 /// Finds the faults of a ledger's location that need no connection to find, and changes nothing.
@@ -337,7 +361,7 @@ pub(crate) fn name(location: &str) -> Result<String, Error> {
 
 pub(crate) fn check_format(format: i32) -> Result<(), Error> {
     match format {
-        FORMAT => Ok(()),
+        FORMER_FORMAT | FORMAT => Ok(()),
         1 => Err(Error::NeedsMigration),
         MERGED => {
             Err(Error::Unusable("it was a shard, and has been merged into the first; list only that".into()))

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::location::{SIMULATED, join_locations};
 use super::sqlite::apply;
-use super::{Answer, Header, IfMissing, Op, Pending, Site};
+use super::{Answer, Header, IfMissing, Op, Pending, Site, Upgrade};
 use crate::{Error, clock, random};
 
 /// The ways that have a location.
@@ -162,6 +162,7 @@ impl Disk {
             let new = db.insert(Connection::open_in_memory().map_err(failed)?);
             new.set_prepared_statement_cache_capacity(64);
             apply::create_tables(new, random::identity(), wall).map_err(failed)?;
+            super::sqlite::upgrade(new).map_err(failed)?;
         }
         let db = db.as_mut().ok_or_else(|| Error::Unavailable("this store holds no ledger".into()))?;
         let answer = apply::commit(db, header, ops, || wall).map_err(failed)?;
@@ -204,6 +205,12 @@ impl Link {
 
     pub(crate) fn site(&self) -> Site {
         self.way.disk.site.lock().clone()
+    }
+
+    pub(crate) fn upgrade(&self) -> Result<Upgrade, Error> {
+        let mut db = self.way.disk.db.lock();
+        let db = db.as_mut().ok_or_else(|| Error::Unavailable("this store holds no ledger".into()))?;
+        super::sqlite::upgrade(db).map_err(|error| Error::Unusable(error.to_string()))
     }
 
     /// The batch is on its way at once, whether or not its sender waits for the answer.

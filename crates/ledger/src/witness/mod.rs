@@ -40,6 +40,8 @@ pub(crate) struct Witness {
     wall: i64,
 }
 
+impl crate::record::Record for Witness {}
+
 impl Witness {
     fn last_commit(&self) -> i64 {
         self.wall.max(self.version)

@@ -9,7 +9,7 @@
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::LOCK_SCHEMA;
-use crate::store::FORMAT;
+use crate::store::{FORMAT, FORMER_FORMAT};
 
 /// After [`settle`] in one transaction, it says whether the store is a copy, and whether that is news.
 const FINDINGS: &str =
@@ -49,7 +49,7 @@ fn settling() -> String {
             writer xid;
             payer text;
         BEGIN
-            IF (SELECT format FROM larkwire.ledger) IS DISTINCT FROM {FORMAT} THEN
+            IF NOT EXISTS (SELECT FROM larkwire.ledger WHERE format IN ({FORMER_FORMAT}, {FORMAT})) THEN
                 RETURN;
             ELSIF has_tables THEN
                 was_copied := ({HOME});

@@ -23,10 +23,11 @@ pub use self::gather::Gatherer;
 use self::gather::{Pipeline, Search};
 use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
-use super::{Batch, Dump, IfMissing, Pending, Site};
+use super::{Batch, Dump, FORMAT, FORMER_FORMAT, IfMissing, Pending, Site, Upgrade};
 use crate::Error;
 
-pub(crate) const SCHEMA: &str = include_str!("schema.sql");
+pub(crate) const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("functions.sql"));
+const FUNCTIONS: &str = include_str!("functions.sql");
 /// Processes that make tables take turns. The lock's number spells "larkwire".
 pub(crate) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 
@@ -72,12 +73,6 @@ impl Postgres {
             Some(route) if !self.may_be_restored => self.improve(route),
             _ => self.connect(batch.header.run).await?,
         };
-        let route = match route {
-            Route::Gathered(pipeline) if !pipeline.can_carry(&batch) => {
-                self.connect(batch.header.run).await?
-            }
-            route => route,
-        };
         let pending = match &route {
             Route::Direct { connection, apply, .. } => {
                 send_directly(connection.clone(), apply.clone(), batch)
@@ -86,6 +81,32 @@ impl Postgres {
         };
         self.route = Some(route);
         Ok(pending)
+    }
+
+    /// One try at [`Session::upgrade`](super::Session::upgrade). It holds up batches for as long as one commit takes.
+    pub(super) async fn upgrade(&mut self) -> Result<Upgrade, Error> {
+        let connection = self.servers.connect_to_primary().await?;
+        let survey =
+            format!("SELECT format, ({}) FROM larkwire.ledger", super::last_unnoted("larkwire.runs"));
+        let row = connection.query(&survey).await?.pop().ok_or(Error::Damaged)?;
+        let was_needed = row.get::<_, i32>(0) == FORMER_FORMAT;
+        if was_needed {
+            // Batches lock `runs` first too.
+            let sql = format!(
+                "DO $upgrade$ BEGIN
+                    {LOCK_SCHEMA};
+                    PERFORM set_config('role', tableowner, true) FROM pg_tables
+                        WHERE schemaname = 'larkwire' AND tablename = 'ledger';
+                    LOCK TABLE larkwire.runs IN SHARE ROW EXCLUSIVE MODE;
+                    UPDATE larkwire.ledger SET format = {FORMAT} WHERE format = {FORMER_FORMAT};
+                    IF FOUND THEN
+                        {FUNCTIONS}
+                    END IF;
+                END $upgrade$"
+            );
+            connection.query(&sql).await?;
+        }
+        Ok(Upgrade { was_needed, last_unnoted: row.get(1) })
     }
 
     pub(super) fn site(&self) -> Site {
@@ -134,7 +155,7 @@ impl Postgres {
         self.dump = connection.dump(run).await?;
         self.may_be_restored = false;
         let search = match self.client {
-            // A gatherer of 0.4.0 would go on working.
+            // No gatherer works for such a primary.
             Client::Edge if connection.objection.is_some() => None,
             Client::Edge => Some(Search::start(connection.clone(), self.has_used_a_gatherer)),
             Client::Operator => connection.query("SET idle_session_timeout = 0").await.map(|_| None)?,

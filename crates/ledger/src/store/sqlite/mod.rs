@@ -17,7 +17,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, params};
 
 use self::file::{check_has_one_name, check_is_within_reach};
 use self::home::Home;
-use super::{Answer, FORMAT, Header, IfMissing, Op};
+use super::{Answer, FORMAT, Header, IfMissing, KNOWS_FORMAT_3, Op, RUN_MARK, Upgrade};
 use crate::charter::{Charter, Membership};
 use crate::{Error, clock, random, record};
 
@@ -260,6 +260,29 @@ pub(crate) fn open_ledger(db: &Connection, charter: Charter) -> rusqlite::Result
     let values = params![membership.charter.version, &record::write(&membership)[..]];
     db.execute("UPDATE charter SET version = ?, record = ?", values)?;
     db.pragma_update(None, "application_id", APPLICATION_ID)?;
+    shut_out_format_2(db)
+}
+
+/// One try at [`Session::upgrade`](super::Session::upgrade).
+pub(crate) fn upgrade(db: &mut Connection) -> rusqlite::Result<Upgrade> {
+    let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let (_, format) = marks(&tx)?;
+    let was_needed = format < FORMAT;
+    if was_needed {
+        shut_out_format_2(&tx)?;
+    }
+    let last_unnoted = tx.query_row(&super::last_unnoted("runs"), [], |row| row.get(0))?;
+    tx.commit()?;
+    Ok(Upgrade { was_needed, last_unnoted })
+}
+
+/// The number stops the programs that open the file. The trigger stops those that have it open, since every batch writes its run.
+fn shut_out_format_2(db: &Connection) -> rusqlite::Result<()> {
+    db.execute_batch(&format!(
+        "CREATE TRIGGER format_3 BEFORE INSERT ON runs WHEN NEW.id & {RUN_MARK} <> {KNOWS_FORMAT_3} BEGIN
+            SELECT RAISE(ABORT, 'it is in format 3; upgrade larkwire');
+        END"
+    ))?;
     db.pragma_update(None, "user_version", FORMAT)
 }
 

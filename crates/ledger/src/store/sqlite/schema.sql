@@ -1,4 +1,4 @@
--- Format 2. Times are milliseconds. No table has the name of one that an edge of format 1 writes to.
+-- The tables of formats 2 and 3. Times are milliseconds. No table has the name of one that an edge of format 1 writes to.
 CREATE TABLE ledger (
     identity   INTEGER NOT NULL,
     now        INTEGER NOT NULL,

@@ -24,9 +24,7 @@ use crate::store::postgres::target::crypto_provider;
 use crate::store::postgres::timeout::with_timeout;
 
 /// Change it with the layout of any message. An edge and a gatherer that differ do without each other.
-const PROTOCOL: &[u8] = b"larkwire-gather/7";
-/// That of 0.4.0, which is the same but for [`Op::LastBatch`](crate::store::Op::LastBatch) and what follows it.
-const FORMER_PROTOCOL: &[u8] = b"larkwire-gather/6";
+const PROTOCOL: &[u8] = b"larkwire-gather/8";
 const NAME: &str = "gatherer.invalid";
 
 pub(in crate::store::postgres) struct Link {
@@ -52,10 +50,6 @@ impl Link {
             io::Result::Ok(link)
         };
         with_timeout(&format!("the gatherer at {peer}"), connect.map_err(unavailable)).await
-    }
-
-    pub(super) fn reads_runs(&self) -> bool {
-        self.stream.get_ref().1.alpn_protocol() == Some(PROTOCOL)
     }
 
     pub(super) async fn accept(socket: TcpStream, acceptor: &TlsAcceptor) -> io::Result<Self> {
@@ -96,7 +90,7 @@ impl Credential {
             .with_client_cert_verifier(verifier.build().map_err(unavailable)?)
             .with_single_cert(vec![self.certificate()], PrivatePkcs8KeyDer::from(self.key.clone()).into())
             .map_err(unavailable)?;
-        config.alpn_protocols = vec![PROTOCOL.into(), FORMER_PROTOCOL.into()];
+        config.alpn_protocols = vec![PROTOCOL.into()];
         Ok(Arc::new(config).into())
     }
 
@@ -110,7 +104,7 @@ impl Credential {
                 PrivatePkcs8KeyDer::from(self.key.clone()).into(),
             )
             .map_err(unavailable)?;
-        config.alpn_protocols = vec![PROTOCOL.into(), FORMER_PROTOCOL.into()];
+        config.alpn_protocols = vec![PROTOCOL.into()];
         Ok(Arc::new(config).into())
     }
 

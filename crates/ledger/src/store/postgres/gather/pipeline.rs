@@ -16,7 +16,6 @@ type Request = (Batch, oneshot::Sender<Answer>);
 pub(in crate::store::postgres) struct Pipeline {
     requests: mpsc::UnboundedSender<Request>,
     name: String,
-    reads_runs: bool,
     /// Dropping it closes the socket.
     _task: JoinSet<io::Result<()>>,
 }
@@ -25,13 +24,8 @@ impl Pipeline {
     pub(in crate::store::postgres) fn new(link: Link) -> Self {
         let ((requests, inbox), mut task) = (mpsc::unbounded_channel(), JoinSet::new());
         let name = format!("the gatherer at {}", link.peer);
-        let reads_runs = link.reads_runs();
         task.spawn(carry(link, inbox));
-        Self { requests, name, reads_runs, _task: task }
-    }
-
-    pub(in crate::store::postgres) fn can_carry(&self, batch: &Batch) -> bool {
-        self.reads_runs || batch.runs_to_read().next().is_none() && !batch.asks_for_unnoted()
+        Self { requests, name, _task: task }
     }
 
     pub(in crate::store::postgres) fn send(&self, batch: Batch) -> Pending {

@@ -1,0 +1,42 @@
+//! Brings a ledger of format 2, which 0.4.0 and 0.5.0 wrote, to format 3. It rewrites no row, and this release's edges
+//! go on paying.
+//!
+//! 1. Each store [shuts out](crate::store::Session::upgrade) the programs of format 2.
+//! 2. Once all have, the charter says so, and from which stamp on no handle can have met one of those.
+//!
+//! Each step is one transaction on one store, so the whole can be cut short and run again.
+
+use crate::Error;
+use crate::charter::{Charter, Format3};
+use crate::clock::{MAX_LEAD, SILENCE};
+use crate::shards::Stores;
+
+/// Returns false if an earlier run had come as far as the charter.
+pub(crate) async fn upgrade(stores: &mut Stores) -> Result<bool, Error> {
+    let charter = stores.charter()?.clone();
+    if charter.format_3.is_some() {
+        stores.publish().await?;
+        return Ok(false);
+    }
+    charter.check_all_listed(stores.shards().len())?;
+    let mut last_unnoted = Vec::new();
+    for shard in stores.shards() {
+        last_unnoted.push(stores.upgrade(shard).await?);
+    }
+
+    // Every stamp that a program of format 2 has met was read from one of these clocks, before it was shut out.
+    let views = stores.on_all(&[]).await?;
+    let unpinned_until = views.iter().map(|view| view.clock.now).max().unwrap_or(0);
+    let mut unnoted_until = charter.migration.map_or(0, |old| old.until);
+    // A run is dated by its own shard's clock, which may have been further behind the others then than it is now.
+    let slack = if views.len() > 1 { MAX_LEAD } else { SILENCE };
+    for (view, heard) in views.iter().zip(last_unnoted) {
+        if heard > 0 {
+            let lag = unpinned_until - view.clock.now;
+            unnoted_until = unnoted_until.max(heard + lag + slack);
+        }
+    }
+    let format_3 = Format3 { unpinned_until, unnoted_until: unnoted_until.min(unpinned_until) };
+    stores.change(Charter { format_3: Some(format_3), ..charter }).await?;
+    Ok(true)
+}
