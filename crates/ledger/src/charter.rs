@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::key::KeyId;
 use crate::record::{Record, Tail};
 use crate::safeguard::Safeguard;
@@ -42,6 +43,8 @@ pub(crate) struct Charter {
     /// A store gets a charter that has this only once it has shut out the programs of format 2.
     #[serde(skip_deserializing)]
     pub(crate) format_3: Option<Format3>,
+    #[serde(skip_deserializing)]
+    pub(crate) history: History,
 }
 
 /// When a ledger came to format 3, by its stamps. A ledger that was made in it has zeros.
@@ -112,6 +115,7 @@ impl Record for Membership {
     fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
         self.charter.open_losses = tail.next()?;
         self.charter.format_3 = tail.next()?;
+        self.charter.history = tail.next()?;
         Ok(())
     }
 }
@@ -130,6 +134,7 @@ impl Charter {
             migration: None,
             open_losses: Some(Vec::new()),
             format_3: Some(Format3::default()),
+            history: History::default(),
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);
@@ -202,6 +207,11 @@ impl Charter {
         self.identity(|_| None)
     }
 
+    /// Whether `slot` had lost nothing since the ledger had that `identity`, when this was written.
+    pub(crate) fn has_lost_nothing_since(&self, identity: i64, slot: usize) -> bool {
+        identity == self.declared_identity() || self.history.honours(identity, slot)
+    }
+
     /// Whether the shard's store had that identity when this was written.
     pub(crate) fn seats(&self, shard: usize, identity: i64) -> bool {
         self.shards.get(shard).is_some_and(|seat| seat.identity == identity)
@@ -214,11 +224,6 @@ impl Charter {
         seat.term == identity
             || seat.announced_in() == self.version
             || self.open_losses.as_ref().is_some_and(|open| open.contains(&identity))
-    }
-
-    /// Whether a command of 0.4.0 wrote it after `time`, and has announced the loss of a store with that identity.
-    pub(crate) fn has_announced_undated(&self, shard: usize, identity: i64, time: i64) -> bool {
-        self.open_losses.is_none() && self.version > time && self.has_announced(shard, identity)
     }
 
     /// Whether a command has announced a loss at `shard` after `time`.

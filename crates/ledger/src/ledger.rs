@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::shards::{Shards, readings};
+use crate::shards::{Past, Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};
 
@@ -199,14 +199,14 @@ impl Ledger {
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|mut layout| async move {
             layout.is_for_a_new_key = origin != Origin::Caller;
-            if let Some(attempt) = readings::presume(&layout, attempt) {
-                match Lookup::new(&self.shards, &layout, &attempt).await?.claim(payment, reclaim).await? {
+            if let Some(past) = Past::presume(&layout, attempt) {
+                match Lookup::new(&self.shards, &layout, attempt, past).await?.claim(payment, reclaim).await? {
                     Decision::Refused(Status::WrongLedger) => {}
                     decision => return Ok(decision),
                 }
             }
-            let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
-            Lookup::new(&self.shards, &layout, &attempt).await?.claim(payment, reclaim).await
+            let past = Past::gather(&self.shards, &layout, attempt).await?;
+            Lookup::new(&self.shards, &layout, attempt, past).await?.claim(payment, reclaim).await
         });
         tokio::select! {
             biased;
@@ -218,14 +218,14 @@ impl Ledger {
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         let status = |layout| async move {
-            if let Some(attempt) = readings::presume(&layout, attempt) {
-                match Lookup::new(&self.shards, &layout, &attempt).await?.status().await? {
+            if let Some(past) = Past::presume(&layout, attempt) {
+                match Lookup::new(&self.shards, &layout, attempt, past).await?.status().await? {
                     Status::WrongLedger => {}
                     status => return Ok(status),
                 }
             }
-            let attempt = readings::judge(&self.shards.drivers, &layout, attempt).await?;
-            Lookup::new(&self.shards, &layout, &attempt).await?.status().await
+            let past = Past::gather(&self.shards, &layout, attempt).await?;
+            Lookup::new(&self.shards, &layout, attempt, past).await?.status().await
         };
         self.shards.by_layout(status).await
     }

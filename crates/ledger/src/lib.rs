@@ -44,6 +44,7 @@ mod error;
 mod format1;
 mod format2;
 mod hash;
+mod history;
 mod key;
 mod ledger;
 mod lookup;

@@ -9,27 +9,9 @@ use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::safeguard::Safeguard;
 use crate::seal::{Caller, Fingerprint, Lock, Login, Owner, RecordKey};
+use crate::shards::{Memory, Standing};
 use crate::store::{ClaimRow, Row};
 use crate::{Attempt, Error, Payment, Response, Stamp, Status};
-
-/// How much of its past the ledger can answer for, at one shard.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Memory {
-    /// The whole ledger's, by its charter.
-    pub(crate) declared: i64,
-    /// The same by the stores' own word. It differs after a rollback that only an edge has noticed.
-    pub(crate) identity: i64,
-    /// Nothing that the key may be among has been lost since the charter was written.
-    pub(crate) is_intact: bool,
-    /// The latest of the shards' times.
-    pub(crate) now: i64,
-    /// Dated keys that were settled before this may be gone.
-    pub(crate) horizon: i64,
-    /// Commits that an undated key may be among were lost, and no operator has accepted that.
-    pub(crate) is_lost: bool,
-    /// Another machine may have made a ledger of its own.
-    pub(crate) is_unnamed: bool,
-}
 
 /// A [`Status`], and with a doubt the means to take it over.
 pub(crate) enum Finding {
@@ -38,24 +20,12 @@ pub(crate) enum Finding {
 }
 
 /// A missing key is new only if the ledger would still remember every attempt at it.
-pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory) -> Status {
-    let is_of = |identity: i64| stamp.is_none_or(|stamp| stamp.ledger == identity.cast_unsigned());
-    if let Some(stamp) = stamp {
-        if !is_of(memory.identity) && !is_of(memory.declared) && Safeguard::Identity.holds() {
-            return Status::WrongLedger;
-        }
-        if stamp.millis() > memory.now + MAX_LEAD {
-            return Status::WrongLedger;
-        }
-        if stamp.millis() < memory.horizon && Safeguard::Horizon.holds() {
-            return Status::TooOld;
-        }
+pub(crate) fn judge_absence(is_dated: bool, memory: Memory) -> Status {
+    if let Some(loss) = judge_loss(is_dated, memory) {
+        return loss;
     }
-    if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
-        return Status::MayBeLost;
-    }
-    if !memory.is_intact && !is_of(memory.identity) && Safeguard::Intact.holds() {
-        return Status::WrongLedger;
+    if memory.standing == Some(Standing::Expired) {
+        return Status::TooOld;
     }
     if memory.is_unnamed && !is_dated {
         return Status::Unnamed;
@@ -64,11 +34,11 @@ pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory
 }
 
 /// Why the ledger may lack a commit about the attempt's key, other than by expiry.
-pub(crate) fn judge_loss(stamp: Option<Stamp>, is_dated: bool, memory: Memory) -> Option<Status> {
-    match judge_absence(stamp, is_dated, Memory { horizon: i64::MIN, ..memory }) {
-        loss @ (Status::WrongLedger | Status::MayBeLost) => Some(loss),
-        _ => None,
+pub(crate) fn judge_loss(is_dated: bool, memory: Memory) -> Option<Status> {
+    if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
+        return Some(Status::MayBeLost);
     }
+    (memory.standing == Some(Standing::Lost)).then_some(Status::WrongLedger)
 }
 
 /// The earliest date for a result. It then expires only once the horizon has passed its stamp.
@@ -77,11 +47,6 @@ pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
         true => stamp.map_or(now, |stamp| stamp.millis().clamp(now, now + MAX_LEAD)),
         false => 0,
     }
-}
-
-/// Whether a SQLite ledger gave out `stamp`, given when it last heard from the run that the stamp names.
-pub(crate) fn was_given_out(stamp: Stamp, last_heard: Option<i64>) -> bool {
-    last_heard.is_some_and(|heard| stamp.millis() <= heard || !Safeguard::Heartbeat.holds())
 }
 
 /// The row at the attempt's own address. Without `payment`, the attempt is only a question. `loss` is from [`judge_loss`].

@@ -7,6 +7,10 @@ pub(crate) enum Safeguard {
     Identity,
     /// Nor under the charter's, at a shard that has lost commits since.
     Intact,
+    /// Nor under a former identity, in a slot that was lost with it.
+    LostSlots,
+    /// Nor in one that was lost later.
+    LaterLoss,
     /// Nor under a stamp from before the horizon.
     Horizon,
     /// Nor with no date, after lost commits.

@@ -8,7 +8,6 @@ pub struct Start {
     /// Where it finds what earlier edges have seen committed, and keeps the same for later ones.
     pub witnesses: Option<WitnessFolder>,
     /// The [testimony](crate::Ledger::testimony) of the edge that it is taking over from, if there is one.
-    /// That of 0.4.0 is empty, and the stores must then show that an edge is at work on them.
     pub elder: Option<Vec<Vec<u8>>>,
     /// Its settings name no ledger, so another machine may have one of its own. See [`Unnamed`](crate::Status::Unnamed).
     pub is_unnamed: bool,

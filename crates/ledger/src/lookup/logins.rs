@@ -46,15 +46,6 @@ pub(super) enum Tie {
     Matched([u8; 16]),
 }
 
-/// How far the stamp of a freeing stands in for a handle's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Excuse {
-    Nothing,
-    /// The handle still grows too old before any row that it has under another user expires.
-    Identity,
-    IdentityAndTime,
-}
-
 impl Lookup<'_> {
     /// For an attempt that has written its claim. It may run only if this gives [`Status::Absent`].
     pub(super) async fn tie_to_login(&self) -> Result<Status, Halt> {
@@ -86,37 +77,6 @@ impl Lookup<'_> {
             }
         }
         Ok(Ok(()))
-    }
-
-    /// For an attempt whose stamp is too old or `is_void`. The operator spoke of one user's row, and a handle with such a
-    /// stamp may have run for another user and lost its note.
-    pub(super) async fn excuse_by(&self, note: FreeingOf, is_void: bool) -> Result<Excuse, Halt> {
-        let (Some(trail), Some(stamp)) = (self.trail(), self.attempt.stamp) else {
-            return Ok(Excuse::IdentityAndTime);
-        };
-        let was_alone = note.alone_since.is_some_and(|since| stamp.millis() >= since);
-        if let Trail::Text = trail {
-            return Ok(if was_alone { Excuse::IdentityAndTime } else { Excuse::Identity });
-        }
-        let mut is_own = false;
-        if let Some((id, lock)) = note.lock {
-            is_own = lock.is_of_handle(id, &self.attempt.caller);
-            if is_own && was_alone || self.has_noted(Tie::Matched(lock.serial())).await? {
-                return Ok(Excuse::IdentityAndTime);
-            }
-        }
-        if (is_own || !is_void) && !self.has_text_for_others().await? {
-            return Ok(Excuse::IdentityAndTime);
-        }
-        Ok(if is_own { Excuse::Identity } else { Excuse::Nothing })
-    }
-
-    /// Expiry keeps the address of an app's own key, so this needs no note.
-    async fn has_text_for_others(&self) -> Result<bool, Halt> {
-        let text = KeyId::in_any_scope(self.key.bare().text());
-        let pages = Table::ALL.map(|table| Page { rows: 2, ..Page::new(table, text.clone()) });
-        let (rows, _) = self.read_pages(pages.into()).await?;
-        Ok(rows.iter().any(|(id, _)| *id != self.id))
     }
 
     /// The same for a row of format 1.
@@ -172,7 +132,7 @@ impl Lookup<'_> {
     async fn note_login(&self, tie: Tie) -> Result<(), Halt> {
         if let Some(id) = self.own_note() {
             // It expires only once the handle's stamp is too old to run.
-            let at = rules::earliest_date(self.stamp, self.layout.now());
+            let at = rules::earliest_date(self.attempt.stamp, self.layout.now());
             let note = Settled { record: record::write(&tie), at, is_kept: false, is_old: false };
             self.ask(self.route.home, Op::Key(id, KeyOp::Put(note))).await?;
         }
@@ -296,7 +256,7 @@ impl Lookup<'_> {
                     try_join_all(pages.iter().map(|page| self.ask(shard, Op::Read(page.clone())))).await?;
                 for (page, (view, outcome)) in std::mem::take(&mut pages).iter().zip(answers) {
                     // A handle is no older than its stamp, even if its key is.
-                    match rules::judge_absence(self.stamp, true, self.layout.memory(shard, &view)) {
+                    match rules::judge_absence(true, self.past.memory(self.layout, shard, &view)) {
                         Status::Absent => {}
                         status => return Ok(Err(status)),
                     }

@@ -6,20 +6,17 @@ mod search;
 use futures_util::future::{try_join, try_join_all};
 use larkwire_runtime::payment::drawn_at;
 
-use self::logins::Excuse;
 use crate::charter::{Scope, Slot};
 use crate::claim::{Bid, Draft};
 use crate::clock::View;
 use crate::driver::IfLate;
 use crate::format1::{self, Asker, Places};
 use crate::key::KeyId;
-use crate::record::{Freeing, FreeingOf};
 use crate::rules::{self, Finding};
 use crate::safeguard::Safeguard;
-use crate::shards::readings::Judged;
-use crate::shards::{Halt, Layout, Shards};
-use crate::store::{KeyOp, Op, Outcome, Page, Row, Table};
-use crate::{Attempt, Decision, Error, Key, Payment, Reclaim, Stamp, Status, record};
+use crate::shards::{Halt, Layout, Past, Shards};
+use crate::store::{KeyOp, Op, Outcome, Page, Row};
+use crate::{Attempt, Decision, Error, Key, Payment, Reclaim, Stamp, Status};
 
 /// One attempt, under one layout.
 pub(crate) struct Lookup<'a> {
@@ -31,12 +28,7 @@ pub(crate) struct Lookup<'a> {
     key: Key,
     id: KeyId,
     route: Slot,
-    /// The attempt's, under the ledger's own identity if a run of this SQLite ledger gave it out.
-    stamp: Option<Stamp>,
-    /// Its reading is from after this copy of the ledger was made, so it is a stamp of no ledger.
-    is_refuted: bool,
-    /// Its reading is from before this copy was made, so the original may run a key that is absent here.
-    predates_copy: bool,
+    past: Past,
     /// The time in the key's own text, unless the stamp dates it.
     drawn_at: Option<u64>,
 }
@@ -56,7 +48,8 @@ impl<'a> Lookup<'a> {
     pub(crate) async fn new(
         shards: &'a Shards,
         layout: &'a Layout,
-        &Judged { attempt, is_refuted, predates_copy }: &Judged<'a>,
+        attempt: &'a Attempt,
+        past: Past,
     ) -> Result<Self, Halt> {
         let claim = attempt.key.named_user().map(|user| user.claim);
         let scope = match layout.charter().scope(attempt.key.host(), claim) {
@@ -72,27 +65,10 @@ impl<'a> Lookup<'a> {
         let id = key.bare().id();
         let route = layout.route(id.slot());
         let drawn_at = if attempt.is_dated() { None } else { drawn_at(key.bare().text()) };
-        let mut lookup = Self {
-            shards,
-            layout,
-            attempt,
-            scope,
-            key,
-            id,
-            route,
-            stamp: None,
-            is_refuted,
-            predates_copy,
-            drawn_at,
-        };
-        if let Some(stamp) = attempt.stamp {
-            lookup.stamp =
-                Some(if is_refuted { Stamp { ledger: 0, ..stamp } } else { lookup.vouch_for(stamp).await? });
-        }
-        Ok(lookup)
+        Ok(Self { shards, layout, attempt, scope, key, id, route, past, drawn_at })
     }
 
-    pub(crate) async fn status(mut self) -> Result<Status, Halt> {
+    pub(crate) async fn status(self) -> Result<Status, Halt> {
         let look = match self.early_look(None).await? {
             Some(look) => look,
             None => self.look().await?,
@@ -108,7 +84,7 @@ impl<'a> Lookup<'a> {
         })
     }
 
-    pub(crate) async fn claim(mut self, payment: &Payment, reclaim: Reclaim) -> Result<Decision, Halt> {
+    pub(crate) async fn claim(self, payment: &Payment, reclaim: Reclaim) -> Result<Decision, Halt> {
         match self.early_look(Some(payment)).await? {
             Some(Look::Row { shard, view, row }) => {
                 return self.meet(shard, view, row, payment, reclaim).await;
@@ -126,7 +102,6 @@ impl<'a> Lookup<'a> {
         };
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in doubt by a crash.
         if self.route.from.is_some()
-            || self.predates_copy
             || self.judge_absence(shard, &known) != Status::Absent
             || self.shards.drivers[shard].check_takes_payments().is_err()
         {
@@ -199,7 +174,7 @@ impl<'a> Lookup<'a> {
     }
 
     fn bid<'b>(&'b self, payment: &'b Payment, reclaim: Reclaim) -> Bid<'b> {
-        let not_before = rules::earliest_date(self.stamp, self.layout.now());
+        let not_before = rules::earliest_date(self.attempt.stamp, self.layout.now());
         let is_deduplicated = reclaim == Reclaim::InDoubt;
         Bid {
             attempt: self.attempt,
@@ -208,7 +183,7 @@ impl<'a> Lookup<'a> {
             key: &self.key,
             id: self.id,
             not_before,
-            stamp: self.stamp,
+            stamp: self.attempt.stamp,
         }
     }
 
@@ -233,34 +208,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// Reads the address on the shard that its slot is leaving, if any, and then at its home.
-    async fn look(&mut self) -> Result<Look, Halt> {
-        let look = self.look_once().await?;
-        if let Look::Empty(status @ (Status::TooOld | Status::DrawnTooLongAgo | Status::WrongLedger)) = &look
-            && self.take_stamp_of_freeing(status == &Status::WrongLedger).await?
-        {
-            return self.look_once().await;
-        }
-        if matches!(look, Look::Empty(Status::Absent)) && self.predates_copy && !self.was_text_freed().await?
-        {
-            return Ok(Look::Empty(Status::WrongLedger));
-        }
-        Ok(look)
-    }
-
-    /// Whether an operator has freed the key's text in any scope. A handle may come back under another login.
-    async fn was_text_freed(&self) -> Result<bool, Halt> {
-        let text = KeyId::in_any_scope(self.key.bare().text());
-        let notes = text.start().of_freeing()..=text.end().of_freeing();
-        let page = Page { rows: 1, ..Page::new(Table::Results, notes) };
-        for shard in self.holders(self.route) {
-            if !self.ask(shard, Op::Read(page.clone())).await?.1.into_rows()?.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    async fn look_once(&self) -> Result<Look, Halt> {
+    async fn look(&self) -> Result<Look, Halt> {
         let mut status = Status::Absent;
         for shard in self.holders(self.route) {
             match self.read(shard).await? {
@@ -270,40 +218,6 @@ impl<'a> Lookup<'a> {
             }
         }
         Ok(Look::Empty(status))
-    }
-
-    /// An operator who frees a key states that it had not run by then, and notes a stamp of that moment. That stands in for
-    /// an earlier one, even if that `is_void`. Returns whether anything has changed.
-    async fn take_stamp_of_freeing(&mut self, is_void: bool) -> Result<bool, Halt> {
-        let before = (self.stamp, self.drawn_at);
-        for shard in self.holders(self.route) {
-            let (_, outcome) = self.ask(shard, Op::Key(self.id.of_freeing(), KeyOp::Read)).await?;
-            let Some(Row::Settled(note)) = outcome.into_row() else { continue };
-            let Freeing { time, ledger } = record::read(&note.record)?;
-            self.drawn_at = self.drawn_at.map(|own| time.max(own));
-            match Box::pin(self.excuse_by(record::read(&note.record)?, is_void)).await? {
-                Excuse::Nothing => continue,
-                Excuse::Identity => {}
-                Excuse::IdentityAndTime => {
-                    self.stamp = self.stamp.map(|own| Stamp { time: time.max(own.time), ..own });
-                }
-            }
-            // A later stamp shows a loss that may have come after the note. Shards' clocks differ, so a reading knows best.
-            let is_earlier = match self.attempt.reading.iter().any(|&number| number != 0) {
-                true => !self.is_refuted,
-                // Within the note's second, only the handle that made the freed row is known to have come first.
-                false => {
-                    let FreeingOf { lock, .. } = record::read(&note.record)?;
-                    let is_own = lock.is_some_and(|(id, lock)| lock.is_of_handle(id, &self.attempt.caller));
-                    self.attempt.stamp.is_some_and(|own| own.time < time || own.time == time && is_own)
-                }
-            };
-            if is_void && is_earlier {
-                let Stamp { ledger, .. } = self.vouch_for(Stamp { ledger, time }).await?;
-                self.stamp = self.stamp.map(|own| Stamp { ledger, ..own });
-            }
-        }
-        Ok((self.stamp, self.drawn_at) != before)
     }
 
     /// What keeps the attempt from its address: a row of format 1, or a key that is too short to share.
@@ -324,7 +238,7 @@ impl<'a> Lookup<'a> {
             let asker = Asker { attempt, payment, places, crowded: &self.shards.crowded };
             if let Some(status) = asker.judge(|pages| self.read_pages(pages)).await? {
                 // A stranger's row bars the text only once it has expired, and the key may have run before that.
-                return Ok(Some(match self.look_once().await? {
+                return Ok(Some(match self.look().await? {
                     Look::Row { shard, view, row } if !format1::is_old(&row) => {
                         Look::Row { shard, view, row }
                     }
@@ -369,27 +283,6 @@ impl<'a> Lookup<'a> {
         Ok((all, next))
     }
 
-    /// A SQLite ledger honours the stamps that its own runs have given out, as far as it has their heartbeats.
-    async fn vouch_for(&self, stamp: Stamp) -> Result<Stamp, Halt> {
-        if !self.shards.drivers[0].is_file {
-            return Ok(stamp);
-        }
-        let (view, last_heard) = match self.layout.stamp_of_run().zip(self.layout.view(0)) {
-            Some((own, view)) if own.ledger == stamp.ledger && own.time >= stamp.time => {
-                (view, Some(view.clock.now))
-            }
-            _ => {
-                let (view, outcome) = self.ask(0, Op::LastHeard(stamp.ledger.cast_signed())).await?;
-                (view, outcome.into_numbers()?.pop())
-            }
-        };
-        Ok(match rules::was_given_out(stamp, last_heard) {
-            true => Stamp { ledger: self.layout.memory(0, &view).identity.cast_unsigned(), ..stamp },
-            // No ledger has this identity.
-            false => Stamp { ledger: 0, ..stamp },
-        })
-    }
-
     fn holders(&self, route: Slot) -> impl Iterator<Item = usize> + use<> {
         let route = if Safeguard::LookBack.holds() { route } else { Slot { from: None, ..route } };
         route.holders()
@@ -402,13 +295,13 @@ impl<'a> Lookup<'a> {
         row: Row,
         payment: Option<&Payment>,
     ) -> Result<Finding, Error> {
-        let loss = rules::judge_loss(self.stamp, self.attempt.is_dated(), self.layout.memory(shard, view));
+        let loss = rules::judge_loss(self.attempt.is_dated(), self.past.memory(self.layout, shard, view));
         rules::judge_row(view, self.id, self.scope, row, self.attempt, payment, loss)
     }
 
     fn judge_absence(&self, shard: usize, view: &View) -> Status {
-        let memory = self.layout.memory(shard, view);
-        match rules::judge_absence(self.stamp, self.attempt.is_dated(), memory) {
+        let memory = self.past.memory(self.layout, shard, view);
+        match rules::judge_absence(self.attempt.is_dated(), memory) {
             Status::Absent
                 if self.drawn_at.is_some_and(|time| Stamp { ledger: 0, time }.millis() < memory.horizon) =>
             {
@@ -423,14 +316,7 @@ impl<'a> Lookup<'a> {
         Ok((view, outcome.into_row()))
     }
 
-    /// Fails at once for a shard that is known to be down. An answer counts only under the charter that the layout knows.
     async fn ask(&self, shard: usize, op: Op) -> Result<(View, Outcome), Halt> {
-        self.shards.drivers[shard].check()?;
-        let (view, outcome) = self.shards.drivers[shard].submit(op, IfLate::Drop).await?;
-        if !self.layout.covers(shard, &view) {
-            return Err(Halt::Outdated);
-        }
-        self.layout.check_place(shard)?;
-        Ok((view, outcome))
+        self.shards.ask(self.layout, shard, op).await
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use crate::charter::{Charter, Membership, Slot};
 use crate::clock::{MAX_LEAD, Mark, View};
-use crate::rules::Memory;
 use crate::safeguard::Safeguard;
 use crate::store::{Batches, Seen};
 use crate::{Error, Stamp};
@@ -134,20 +133,10 @@ impl Layout {
         Some(Stamp::new(seen.run?, seen.view.clock.now))
     }
 
-    /// What a shard that has just given `view` can answer for.
-    pub(crate) fn memory(&self, shard: usize, view: &View) -> Memory {
-        let identity = |other| if other == shard { Some(view.identity) } else { self.identity_of(other) };
-        // What rolled one shard back unannounced may have done the same to this one, and slots may have moved since.
-        let is_suspect = self.noticed_losses().any(|other| other != shard);
-        Memory {
-            declared: self.charter().declared_identity(),
-            identity: self.charter().identity(identity),
-            is_intact: self.charter().seats(shard, view.identity) && (self.is_for_a_new_key || !is_suspect),
-            now: self.now().max(view.clock.now),
-            horizon: view.clock.horizon.max(self.charter().horizon),
-            is_lost: view.is_lost || is_suspect,
-            is_unnamed: self.lacks_a_name(),
-        }
+    /// The ledger's identity by the stores' own word, once a shard has given `view`. It differs from the charter's after
+    /// a loss that no command has seen yet.
+    pub(super) fn identity_with(&self, shard: usize, view: &View) -> i64 {
+        self.charter().identity(|other| if other == shard { Some(view.identity) } else { self.identity_of(other) })
     }
 
     /// A store's identity, unless the charter has been written since it was seen, and so knows better.
@@ -240,7 +229,7 @@ mod tests {
                 caller: Caller::new([], None),
                 key_may_be_older: false,
             };
-            assert!(readings::judge(&[], &layout, &attempt).await.unwrap().predates_copy);
+            assert_eq!(readings::judge(&[], &layout, &attempt).await, Ok(readings::Judged::Refuted));
         }
     }
 
@@ -260,7 +249,7 @@ mod tests {
         };
         let near = seen(0, 1, &newest);
         let layout = Layout::new(vec![Some(near.clone()), Some(seen(1, 2, &former))]).unwrap().unwrap();
-        assert_eq!(layout.memory(0, &near.view).identity, 1 ^ 4);
+        assert_eq!(layout.identity_with(0, &near.view), 1 ^ 4);
         assert_eq!(layout.stamp(|_| false).ledger, 1 ^ 4);
     }
 }

@@ -10,6 +10,7 @@ pub(crate) mod readings;
 pub(crate) mod searches;
 mod steering;
 mod stores;
+mod vouching;
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -23,11 +24,13 @@ pub(crate) use self::layout::Layout;
 use self::searches::Searches;
 pub(crate) use self::steering::Steering;
 pub(crate) use self::stores::Stores;
+pub(crate) use self::vouching::{Memory, Past, Standing};
+use crate::clock::View;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::memo::Memo;
-use crate::store::{Day, KeyOp, Op, Session, Site, shard_locations};
-use crate::witness::{Keeper, check_in_use};
+use crate::store::{Day, KeyOp, Op, Outcome, Session, Site, shard_locations};
+use crate::witness::Keeper;
 use crate::{Error, Options, Start};
 
 /// How often one call starts again. Each time, a charter or the key's row has changed under it.
@@ -63,9 +66,6 @@ impl From<Error> for Halt {
 
 impl Shards {
     pub(crate) async fn open(location: &str, options: Options, start: &Start) -> Result<Self, Error> {
-        if start.elder.as_ref().is_some_and(Vec::is_empty) {
-            check_in_use(location).await?;
-        }
         let drive = async |(shard, location)| {
             let keeper = Keeper::new(location, shard, start.witnesses.clone(), start.elder.as_deref())?;
             Driver::start(Session::for_edge(location)?, keeper, options).await
@@ -166,6 +166,17 @@ impl Shards {
             }
         }
         Err(Error::Unavailable("the key or its shard keeps changing".into()))
+    }
+
+    /// Fails at once for a shard that is known to be down. An answer counts only under the charter that the layout knows.
+    pub(crate) async fn ask(&self, layout: &Layout, shard: usize, op: Op) -> Result<(View, Outcome), Halt> {
+        self.drivers[shard].check()?;
+        let (view, outcome) = self.drivers[shard].submit(op, IfLate::Drop).await?;
+        if !layout.covers(shard, &view) {
+            return Err(Halt::Outdated);
+        }
+        layout.check_place(shard)?;
+        Ok((view, outcome))
     }
 
     /// A later charter than a lost shard has shown may be the one that accepted its loss.

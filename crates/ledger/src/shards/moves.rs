@@ -160,5 +160,6 @@ async fn end_moves(stores: &mut Stores, slots: &[usize]) -> Result<(), Error> {
         }
     }
     check_no_loss(stores).await?;
+    charter.history.moved_at = stores.layout()?.now();
     stores.change(charter).await
 }

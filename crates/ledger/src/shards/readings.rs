@@ -9,12 +9,13 @@ use crate::driver::{Driver, IfLate};
 use crate::store::{Batches, Op};
 use crate::{Attempt, Error};
 
-pub(crate) struct Judged<'a> {
-    pub(crate) attempt: &'a Attempt,
-    /// A shard that may have held its key lacks the batch that its reading names.
-    pub(crate) is_refuted: bool,
-    /// Such a shard came from a dump that may be later than the reading, so its original honours that too.
-    pub(crate) predates_copy: bool,
+/// What the shards that may have held a key say of its reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Judged {
+    Sound,
+    /// One lacks the batch that it names. Or 0.5.0 took one for a dump that may be later than the reading, and left its
+    /// identity alone, so the original honours that too.
+    Refuted,
 }
 
 pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
@@ -26,20 +27,17 @@ pub(crate) fn take(layout: &Layout, shards: usize) -> Vec<u64> {
     marks.flat_map(|mark| [mark.run, mark.sequence]).map(i64::cast_unsigned).collect()
 }
 
-pub(crate) async fn judge<'a>(
-    drivers: &[Driver],
-    layout: &Layout,
-    attempt: &'a Attempt,
-) -> Result<Judged<'a>, Error> {
+pub(super) async fn judge(drivers: &[Driver], layout: &Layout, attempt: &Attempt) -> Result<Judged, Error> {
     let judges = match needs_other_shards(layout, attempt) {
         true => Vec::from_iter(0..attempt.reading.len() / 2),
         false => Vec::from_iter(holders(layout, attempt)),
     };
-    let mut predates_copy =
-        holders(layout, attempt).any(|shard| may_predate_unread_copy(layout, attempt, shard));
+    if holders(layout, attempt).any(|shard| may_predate_unread_copy(layout, attempt, shard)) {
+        return Ok(Judged::Refuted);
+    }
     for shard in judges {
         let Some(mark) = mark_of(attempt, shard) else { continue };
-        // So old a stamp runs only a key that has been freed.
+        // So old a stamp has expired, and its run's row may have too.
         let is_outdated = attempt
             .stamp
             .zip(layout.view(shard))
@@ -48,21 +46,15 @@ pub(crate) async fn judge<'a>(
             continue;
         }
         match batches_with(drivers, layout, shard, mark).await? {
-            Some(batches) => predates_copy |= (1..=batches.copied).contains(&mark.sequence),
-            None => return Ok(Judged { attempt, is_refuted: true, predates_copy }),
+            Some(batches) if !(1..=batches.copied).contains(&mark.sequence) => {}
+            _ => return Ok(Judged::Refuted),
         }
     }
-    Ok(Judged { attempt, is_refuted: false, predates_copy })
-}
-
-/// The worst verdict, for an attempt whose true one needs other shards than its key's. Any answer under it but
-/// [`WrongLedger`](crate::Status::WrongLedger) stands without them.
-pub(crate) fn presume<'a>(layout: &Layout, attempt: &'a Attempt) -> Option<Judged<'a>> {
-    needs_other_shards(layout, attempt).then_some(Judged { attempt, is_refuted: true, predates_copy: false })
+    Ok(Judged::Sound)
 }
 
 /// If a reading says nothing of the key's shard, the slot may have been on any shard then.
-fn needs_other_shards(layout: &Layout, attempt: &Attempt) -> bool {
+pub(super) fn needs_other_shards(layout: &Layout, attempt: &Attempt) -> bool {
     !attempt.reading.is_empty() && holders(layout, attempt).any(|shard| mark_of(attempt, shard).is_none())
 }
 

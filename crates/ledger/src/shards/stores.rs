@@ -3,8 +3,8 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::layout::Layout;
-use crate::charter::{Charter, Membership, PerUser, Seat, host_name};
-use crate::clock::{Clock, View};
+use crate::charter::{Charter, Membership, PerUser, SLOTS, Seat, Slot, host_name};
+use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
@@ -181,15 +181,13 @@ impl Stores {
 
     async fn change_to(&mut self, version: i64, mut charter: Charter) -> Result<(), Error> {
         charter.check_all_listed(self.sessions.len())?;
+        self.note_lost_slots(&mut charter);
         for (seat, seen) in charter.shards.iter_mut().zip(&self.seen) {
             seat.identity = seen.view.identity;
         }
         let mut open_losses = Vec::new();
         for shard in self.shards() {
             let view = self.view(shard);
-            if view.is_lost && charter.has_announced_undated(shard, view.identity, 0) {
-                self.note_known_loss(shard, charter.version).await?;
-            }
             if view.is_lost && charter.has_announced(shard, view.identity) {
                 open_losses.push(view.identity);
             }
@@ -198,6 +196,27 @@ impl Stores {
         charter.version = version;
         self.charter = Some(charter);
         self.publish().await
+    }
+
+    /// If a store has changed its identity since `charter`, that notes the slots which its loss may concern.
+    fn note_lost_slots(&self, charter: &mut Charter) {
+        let changed = Vec::from_iter(self.shards().filter(|&shard| !charter.seats(shard, self.view(shard).identity)));
+        if changed.is_empty() {
+            return;
+        }
+        // A store that was rolled back may have been spread before anyone knew. Slots move only to later shards.
+        let retention = self.shards().map(|shard| self.view(shard).retention).max().unwrap_or(0);
+        let moved_at = charter.history.moved_at.max(charter.horizon.saturating_add(retention));
+        let may_be_spread = self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
+        let has_moved = charter.history.moved_at > 0 || charter.horizon > 0;
+        let is_lost = |slot: Slot, shard: usize| {
+            let was_rolled_back = self.is_member(shard);
+            let may_have_left = has_moved && may_be_spread && was_rolled_back && slot.home > shard;
+            may_have_left || slot.holders().any(|holder| holder == shard)
+        };
+        let lost = (0..SLOTS).filter(|&slot| changed.iter().any(|&shard| is_lost(charter.slots[slot], shard)));
+        let lost = Vec::from_iter(lost);
+        charter.history.note_loss(charter.declared_identity(), lost);
     }
 
     /// Gives the newest charter to each shard that lacks it. The first shard has it first, so of two operators who

@@ -41,6 +41,7 @@ impl Keeper {
         let place = store::name(location)?;
         let mut inherited = None;
         if let Some(records) = elder {
+            // With no witness, 0.5.0 sends one empty record.
             let all: Vec<Witness> = records
                 .iter()
                 .filter(|it| !it.is_empty())
@@ -226,13 +227,8 @@ impl Keeper {
 }
 
 impl Testimony {
-    /// With no witness it is one empty record, since an edge of 0.4.0 is known by giving none.
     pub(crate) fn records(&self) -> Vec<Vec<u8>> {
-        let witnesses = self.witnesses.lock();
-        if witnesses.is_empty() {
-            return vec![Vec::new()];
-        }
-        witnesses.iter().map(|witness| record::write(witness).into()).collect()
+        self.witnesses.lock().iter().map(|witness| record::write(witness).into()).collect()
     }
 
     /// Whether an edge had found a loss at `shard`, and no command has been run since.

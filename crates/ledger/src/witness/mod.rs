@@ -5,14 +5,12 @@
 
 mod folder;
 mod keeper;
-mod pulse;
 mod verdict;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::folder::{WitnessFolder, Witnessed};
 pub(crate) use self::keeper::{Keeper, Testimony};
-pub(crate) use self::pulse::check_in_use;
 use crate::charter::Charter;
 use crate::clock::Mark;
 use crate::store::Seen;

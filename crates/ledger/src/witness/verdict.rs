@@ -66,7 +66,6 @@ impl<'a> Hearing<'a> {
         }
         // Until it is accepted, a loss also takes in what edges go on to commit at the former store.
         charter.has_announced_since(witness.shard, witness.version)
-            || charter.has_announced_undated(witness.shard, self.view.identity, last_commit)
     }
 
     /// Whether a witness that holds shows that the store has given up that one's identity already.

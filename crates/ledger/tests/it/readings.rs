@@ -11,7 +11,6 @@ use crate::support::*;
 
 on_new_stores!(
     among_crowds_of_users_each_key_has_one_reading,
-    a_freed_doubt_of_a_former_user_runs_however_old_it_is,
     an_old_doubt_that_was_taken_over_is_freed_once_its_edges_are_dead,
 );
 
@@ -158,20 +157,6 @@ async fn an_old_doubt_that_was_taken_over_is_freed_once_its_edges_are_dead(store
     operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap_err();
     operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: Some(doubt.claimant.id()) }).await.unwrap();
     pay(&open(&store.location()).await, &attempt("doubt")).await;
-}
-
-async fn a_freed_doubt_of_a_former_user_runs_however_old_it_is(store: fn() -> Store) {
-    let (store, anns) = with_an_old_doubt(store, false).await;
-    let edge = open(&store.location()).await;
-    let retry = Attempt { key: anns.named_by("sub"), key_may_be_older: true, ..stamped("", &edge) };
-    store.age(2 * DAY).await;
-    edge.flush().await.unwrap();
-
-    let mut operator = Operator::open(&store.location()).await.unwrap();
-    let doubt = operator.list().await.unwrap().remove(0);
-    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
-    assert!(operator.was_freed(&doubt.key).await.unwrap());
-    pay(&edge, &retry).await;
 }
 
 async fn only_the_shards_that_hold_a_key_speak_for_it(store: fn() -> Store) {

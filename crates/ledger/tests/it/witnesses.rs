@@ -20,8 +20,6 @@ on_new_stores!(
     an_announced_restore_raises_no_alarm_on_a_machine_that_was_off,
     an_heir_refuses_a_store_that_is_behind_and_declares_nothing,
     an_heir_refuses_another_ledger,
-    an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on,
-    nor_does_it_take_an_idle_store_with_an_open_loss,
     a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off,
     restarts_siblings_and_heirs_raise_no_alarm,
     a_witness_that_a_power_cut_left_behind_or_damaged_raises_no_alarm,
@@ -243,52 +241,6 @@ async fn an_heir_refuses_a_store_that_is_behind_and_declares_nothing(store: fn()
     assert!(operator.lost_shards().await.unwrap().is_empty());
     operator.change_identity().await.unwrap();
     until_status(&heir, &attempt("any"), Status::MayBeLost).await;
-}
-
-async fn an_heir_with_no_testimony_refuses_a_store_that_no_edge_is_at_work_on(store: fn() -> Store) {
-    let store = store();
-    let (machine, location) = ledger_on(&store).await;
-    machine.pay(&location, "early").await;
-    let start = Start { elder: Some(Vec::new()), ..Start::default() };
-    assert!(matches!(Ledger::open_with(&location, options(), &start).await, Err(Error::Refuted(_))));
-
-    let unready = Simulated::new(1);
-    let with_no_ledger = Ledger::open(&unready.location(), options()).await.unwrap();
-    let _elder = machine.take_over(&with_no_ledger, &location).await;
-    pay(&machine.start_after(start.elder, &location).await, &attempt("new")).await;
-}
-
-async fn is_refused_with_no_testimony(machine: &Machine, location: &str) -> bool {
-    let start = Start { witnesses: Some(machine.folder()), elder: Some(Vec::new()), ..Start::default() };
-    matches!(Ledger::open_with(location, options(), &start).await, Err(Error::Refuted(_)))
-}
-
-async fn nor_does_it_take_an_idle_store_with_an_open_loss(store: fn() -> Store) {
-    let store = store();
-    let (machine, location) = ledger_on(&store).await;
-    Operator::open(&location).await.unwrap().change_identity().await.unwrap();
-    assert!(is_refused_with_no_testimony(&machine, &location).await);
-    let _elder = open(&location).await;
-    assert!(!is_refused_with_no_testimony(&machine, &location).await);
-}
-
-#[tokio::test]
-async fn an_heir_with_no_testimony_creates_no_ledger_and_no_witness() {
-    let machine = Machine::new();
-    let file = machine.0.path().join("named.db");
-    assert!(is_refused_with_no_testimony(&machine, file.to_str().unwrap()).await);
-    assert_eq!(fs::read_dir(machine.0.path()).unwrap().count(), 0);
-}
-
-#[tokio::test]
-async fn an_heir_with_no_testimony_must_reach_each_shard_that_has_slots() {
-    let stores = Simulated::new(3);
-    init(&stores.location_of([0, 1])).await;
-    let _elder = open(&stores.location_of([0, 1])).await;
-    let machine = Machine::new();
-    assert!(!is_refused_with_no_testimony(&machine, &stores.location()).await);
-    let _home = stores.stall(1).await;
-    assert!(is_refused_with_no_testimony(&machine, &stores.location()).await);
 }
 
 async fn an_heir_refuses_another_ledger(store: fn() -> Store) {
@@ -613,31 +565,3 @@ async fn a_handle_from_before_a_spread_gets_its_receipt_while_another_shard_is_d
     assert!(edge.claim(&unused, &payment(), Reclaim::Never).await.is_err());
 }
 
-fn run_0_4_0(location: &str, words: &str) {
-    let mut old = std::process::Command::new(std::env::var("LARKWIRE_0_4_0").expect("LARKWIRE_0_4_0"));
-    assert!(old.args(["ledger", "--ledger", location]).args(words.split(' ')).status().unwrap().success());
-}
-
-#[tokio::test]
-#[ignore = "needs the program of 0.4.0"]
-async fn a_command_of_one_release_keeps_what_the_other_has_said_of_a_loss() {
-    for is_announced_by_0_4_0 in [true, false] {
-        let store = Store::sqlite();
-        let (machine, location) = ledger_on(&store).await;
-        let other = Machine::new();
-        store.back_up();
-        machine.pay(&location, "lost").await;
-        other.pay(&location, "also lost").await;
-        store.restore();
-        if is_announced_by_0_4_0 {
-            run_0_4_0(&location, "identity --change");
-            Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
-        } else {
-            assert!(other.start(&location).await.has_lost_commits());
-            accept_loss(&location).await;
-            run_0_4_0(&location, "scope --per-user users.example=sub");
-        }
-        let since = stamped("since", &open(&location).await);
-        pay(&machine.start(&location).await, &since).await;
-    }
-}
