@@ -9,17 +9,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures_util::TryFutureExt;
 use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
-use tokio_postgres::config::Host;
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::types::{ToSql, Type};
@@ -27,8 +23,9 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
-use super::target::{Server, Target};
-use super::timeout::{SERVER_TIMEOUT, with_timeout};
+use super::dial::{Socket, dial};
+use super::target::Target;
+use super::timeout::with_timeout;
 use super::{LOCK_SCHEMA, SCHEMA, failovers, home, senders};
 use crate::store::{Batches, Dump, FORMAT, IfMissing, Site, check_format};
 use crate::{Error, random};
@@ -53,9 +50,6 @@ const SESSION_SETTINGS: &str = "
     SET jit = off;
     SET plan_cache_mode = force_generic_plan;
 ";
-
-/// A login may wait for long, and only a probe shows that its address has passed to another machine.
-const PROBE_PERIOD: Duration = Duration::from_secs(3);
 
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
@@ -123,12 +117,13 @@ pub(super) struct Connection {
 impl Login {
     pub(super) async fn new(target: &Target, server: usize) -> Result<Self, Error> {
         let address = &target.servers[server];
-        let socket = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let (socket, trial) = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
         let dialled =
             if let Either::Left(tcp) = &socket { tcp.peer_addr().ok().map(|peer| peer.ip()) } else { None };
         let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls()?, address.tls_name())
             .map_err(|error| Error::Unusable(error.to_string()))?;
         let (client, mut socket) = target.config.connect_raw(socket, tls).await.map_err(login_error)?;
+        trial.passed();
 
         let warning = Arc::new(Mutex::new(None));
         let mut socket_task = JoinSet::new();
@@ -383,23 +378,6 @@ async fn check_streams(client: &Client) -> Result<String, Error> {
 
 async fn ask(client: &Client, sql: &str) -> Result<Row, Error> {
     client.query_typed_one(sql, &[]).await.map_err(query_error)
-}
-
-type Socket = Either<TcpStream, UnixStream>;
-
-async fn dial(server: &Server) -> io::Result<Socket> {
-    Ok(match &server.host {
-        Host::Tcp(name) => {
-            let socket = timeout(SERVER_TIMEOUT, TcpStream::connect((name.as_str(), server.port))).await??;
-            let probes = TcpKeepalive::new().with_time(PROBE_PERIOD).with_interval(PROBE_PERIOD);
-            SockRef::from(&socket).set_tcp_keepalive(&probes)?;
-            socket.set_nodelay(true)?;
-            Either::Left(socket)
-        }
-        Host::Unix(folder) => {
-            Either::Right(UnixStream::connect(folder.join(format!(".s.PGSQL.{}", server.port))).await?)
-        }
-    })
 }
 
 /// The `synchronous_commit` for a session. Setting it there keeps a reload from lowering it.

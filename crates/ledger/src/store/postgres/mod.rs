@@ -3,6 +3,7 @@
 mod activity;
 mod columns;
 mod connection;
+mod dial;
 mod failovers;
 mod gather;
 mod home;
@@ -11,6 +12,7 @@ mod servers;
 mod standby;
 mod target;
 mod timeout;
+mod url;
 
 use std::sync::Arc;
 

@@ -16,6 +16,8 @@ use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::dial::Turn;
+use super::url::{Settings, Url};
 use crate::Error;
 
 pub(super) struct Target {
@@ -27,6 +29,7 @@ pub(super) struct Target {
 pub(super) struct Server {
     pub(super) host: Host,
     pub(super) port: u16,
+    pub(super) turn: Turn,
 }
 
 impl Target {
@@ -35,12 +38,14 @@ impl Target {
     }
 
     fn try_parse(url: &str) -> Result<Self, String> {
-        let (url, tls) = TlsOptions::split_from(url)?;
-        let mut config: Config = url.parse().map_err(|error: tokio_postgres::Error| {
+        let mut settings = Url::split(url).settings()?;
+        let tls = TlsOptions::take_from(&mut settings)?;
+        let servers = servers(&mut settings)?;
+        let password = settings.take_bytes("password");
+        let mut config: Config = settings.into_keywords()?.parse().map_err(|error: tokio_postgres::Error| {
             error.source().map_or(error.to_string(), ToString::to_string)
         })?;
-        let servers = servers(&config)?;
-        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+        if let Some(password) = password.or_else(|| Some(std::env::var("PGPASSWORD").ok()?.into())) {
             config.password(password);
         }
         if config.get_application_name().is_none() {
@@ -97,30 +102,27 @@ pub(crate) fn url_in(folder: &str, url: &str) -> String {
         }
         _ => parameter.into(),
     };
-    let (base, query) = split_query(url);
-    base.to_owned() + &query.split('&').map(place).collect::<Vec<_>>().join("&")
+    let Url { start, query, .. } = Url::split(url);
+    start.to_owned() + &query.split('&').map(place).collect::<Vec<_>>().join("&")
 }
 
-/// Splits a URL after its question mark. A password may hold one too.
-fn split_query(url: &str) -> (&str, &str) {
-    let login_end = url.find('@').unwrap_or(0);
-    url.split_at(url[login_end..].find('?').map_or(url.len(), |offset| login_end + offset + 1))
-}
-
-fn servers(config: &Config) -> Result<Vec<Server>, String> {
-    let (hosts, ports) = (config.get_hosts(), config.get_ports());
-    if hosts.is_empty() || !config.get_hostaddrs().is_empty() {
+fn servers(settings: &mut Settings) -> Result<Vec<Server>, String> {
+    let hosts = settings.take("host")?.unwrap_or_default();
+    let hosts = Vec::from_iter(hosts.split(','));
+    if hosts.contains(&"") || settings.take("hostaddr")?.is_some() {
         return Err("name the servers as in postgres://USER@HOST:PORT,HOST:PORT/DATABASE".into());
     }
+    let port = |port: &str| if port.is_empty() { Ok(5432) } else { port.parse::<u16>() };
+    let ports = settings.take("port")?.unwrap_or_default().split(',').map(port).collect::<Result<Vec<_>, _>>();
+    let ports = ports.map_err(|_| "a port is not a number up to 65535")?;
     if ports.len() > 1 && ports.len() != hosts.len() {
         return Err(format!("it has {} hosts but {} ports", hosts.len(), ports.len()));
     }
-    let port = |index| ports.get(index).or(ports.first()).copied().unwrap_or(5432);
-    Ok(hosts
-        .iter()
-        .enumerate()
-        .map(|(index, host)| Server { host: host.clone(), port: port(index) })
-        .collect())
+    let server = |(host, &port): (&str, &u16)| {
+        let host = if host.starts_with('/') { Host::Unix(host.into()) } else { Host::Tcp(host.into()) };
+        Server { host, port, turn: Turn::default() }
+    };
+    Ok(hosts.into_iter().zip(ports.iter().cycle()).map(server).collect())
 }
 
 impl Server {
@@ -147,7 +149,6 @@ impl fmt::Display for Server {
 }
 
 /// libpq's TLS parameters, which tokio-postgres does not read.
-#[derive(Default)]
 struct TlsOptions {
     mode: Option<String>,
     roots: Option<String>,
@@ -156,25 +157,13 @@ struct TlsOptions {
 }
 
 impl TlsOptions {
-    /// Returns the URL without them.
-    fn split_from(url: &str) -> Result<(String, Self), String> {
-        let mut options = Self::default();
-        let (base, query) = split_query(url);
-        let mut rest = Vec::new();
-        for parameter in query.split('&') {
-            let (slot, value) = match parameter.split_once('=') {
-                Some(("sslmode", value)) => (&mut options.mode, value),
-                Some(("sslrootcert", value)) => (&mut options.roots, value),
-                Some(("sslcert", value)) => (&mut options.certificate, value),
-                Some(("sslkey", value)) => (&mut options.key, value),
-                _ => {
-                    rest.push(parameter);
-                    continue;
-                }
-            };
-            *slot = Some(percent_decode_str(value).decode_utf8().map_err(|error| error.to_string())?.into());
-        }
-        Ok((format!("{base}{}", rest.join("&")), options))
+    fn take_from(settings: &mut Settings) -> Result<Self, String> {
+        Ok(Self {
+            mode: settings.take("sslmode")?,
+            roots: settings.take("sslrootcert")?,
+            certificate: settings.take("sslcert")?,
+            key: settings.take("sslkey")?,
+        })
     }
 
     fn trust(&self) -> Result<ClientTls, String> {
@@ -230,6 +219,15 @@ mod tests {
         assert_eq!(config.get_password(), Some(&b"a?b"[..]));
         assert_eq!(config.get_application_name(), Some("edge 1"));
         assert_eq!(config.get_ssl_mode(), SslMode::Disable);
+    }
+
+    #[test]
+    fn an_at_sign_in_the_query_stays_there() {
+        let url = "postgres://localhost:6432/pay?user=edge@project.test&password=a@b&sslrootcert=ca@eu.pem";
+        assert!(url_in("/etc", url).ends_with("password=a@b&sslrootcert=%2Fetc/ca@eu.pem"));
+        let url = url.split("&sslrootcert").next().unwrap();
+        assert_eq!(name(url).unwrap(), "postgres://localhost:6432/pay");
+        assert_eq!(Target::parse(url).unwrap().config.get_user(), Some("edge@project.test"));
     }
 
     #[test]
