@@ -42,7 +42,9 @@ impl History {
     /// Whether `identity` is a former one, and `slot` has lost nothing since the ledger took it.
     pub(crate) fn honours(&self, identity: i64, slot: usize) -> bool {
         // An identity comes back with a backup, and its first entry knows every loss since.
-        let Some(former) = self.former.iter().find(|former| former.identity == identity) else { return false };
+        let Some(former) = self.former.iter().find(|former| former.identity == identity) else {
+            return false;
+        };
         !former.lost.contains(slot) || !Safeguard::LostSlots.holds()
     }
 }

@@ -200,7 +200,8 @@ impl Ledger {
         let claim = self.shards.by_layout(|mut layout| async move {
             layout.is_for_a_new_key = origin != Origin::Caller;
             if let Some(past) = Past::presume(&layout, attempt) {
-                match Lookup::new(&self.shards, &layout, attempt, past).await?.claim(payment, reclaim).await? {
+                match Lookup::new(&self.shards, &layout, attempt, past).await?.claim(payment, reclaim).await?
+                {
                     Decision::Refused(Status::WrongLedger) => {}
                     decision => return Ok(decision),
                 }

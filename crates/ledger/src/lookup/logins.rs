@@ -16,7 +16,7 @@ use crate::charter::Scope;
 use crate::clock::{MAX_LEAD, SILENCE};
 use crate::format1::{self, OldClaim, OldResult};
 use crate::key::KeyId;
-use crate::record::{ClaimRecord, FreeingOf, SettledRecord};
+use crate::record::{ClaimRecord, SettledRecord};
 use crate::seal::Lock;
 use crate::shards::Halt;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};

@@ -136,7 +136,8 @@ impl Layout {
     /// The ledger's identity by the stores' own word, once a shard has given `view`. It differs from the charter's after
     /// a loss that no command has seen yet.
     pub(super) fn identity_with(&self, shard: usize, view: &View) -> i64 {
-        self.charter().identity(|other| if other == shard { Some(view.identity) } else { self.identity_of(other) })
+        self.charter()
+            .identity(|other| if other == shard { Some(view.identity) } else { self.identity_of(other) })
     }
 
     /// A store's identity, unless the charter has been written since it was seen, and so knows better.

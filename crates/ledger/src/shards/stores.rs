@@ -200,21 +200,24 @@ impl Stores {
 
     /// If a store has changed its identity since `charter`, that notes the slots which its loss may concern.
     fn note_lost_slots(&self, charter: &mut Charter) {
-        let changed = Vec::from_iter(self.shards().filter(|&shard| !charter.seats(shard, self.view(shard).identity)));
+        let changed =
+            Vec::from_iter(self.shards().filter(|&shard| !charter.seats(shard, self.view(shard).identity)));
         if changed.is_empty() {
             return;
         }
         // A store that was rolled back may have been spread before anyone knew. Slots move only to later shards.
         let retention = self.shards().map(|shard| self.view(shard).retention).max().unwrap_or(0);
         let moved_at = charter.history.moved_at.max(charter.horizon.saturating_add(retention));
-        let may_be_spread = self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
+        let may_be_spread =
+            self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
         let has_moved = charter.history.moved_at > 0 || charter.horizon > 0;
         let is_lost = |slot: Slot, shard: usize| {
             let was_rolled_back = self.is_member(shard);
             let may_have_left = has_moved && may_be_spread && was_rolled_back && slot.home > shard;
             may_have_left || slot.holders().any(|holder| holder == shard)
         };
-        let lost = (0..SLOTS).filter(|&slot| changed.iter().any(|&shard| is_lost(charter.slots[slot], shard)));
+        let lost =
+            (0..SLOTS).filter(|&slot| changed.iter().any(|&shard| is_lost(charter.slots[slot], shard)));
         let lost = Vec::from_iter(lost);
         charter.history.note_loss(charter.declared_identity(), lost);
     }

@@ -47,7 +47,10 @@ enum Evidence {
     /// The stamp comes from commits that this ledger lacks, or that another copy has too.
     Refuted,
     /// The stamp was given out under this identity of the ledger, at this time.
-    Given { identity: i64, millis: i64 },
+    Given {
+        identity: i64,
+        millis: i64,
+    },
 }
 
 impl Past {
@@ -105,7 +108,9 @@ impl Past {
 /// A SQLite ledger's stamps name runs. It honours those that its own runs have given out, as far as it has their heartbeats.
 async fn hear_run(shards: &Shards, layout: &Layout, stamp: Stamp) -> Result<Evidence, Halt> {
     let (view, last_heard) = match layout.stamp_of_run().zip(layout.view(0)) {
-        Some((own, view)) if own.ledger == stamp.ledger && own.time >= stamp.time => (view, Some(view.clock.now)),
+        Some((own, view)) if own.ledger == stamp.ledger && own.time >= stamp.time => {
+            (view, Some(view.clock.now))
+        }
         _ => {
             let (view, outcome) = shards.ask(layout, 0, Op::LastHeard(stamp.ledger.cast_signed())).await?;
             (view, outcome.into_numbers()?.pop())

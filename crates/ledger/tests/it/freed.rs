@@ -101,4 +101,3 @@ async fn freeing_excuses_no_stamp_from_after_the_backup() {
         assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
     }
 }
-

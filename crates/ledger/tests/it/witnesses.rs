@@ -564,4 +564,3 @@ async fn a_handle_from_before_a_spread_gets_its_receipt_while_another_shard_is_d
     assert!(edge.status(&unused).await.is_err());
     assert!(edge.claim(&unused, &payment(), Reclaim::Never).await.is_err());
 }
-

@@ -68,7 +68,9 @@ async fn race(addresses: &[SocketAddr], first: usize) -> io::Result<(TcpStream, 
     let mut tries = FuturesUnordered::new();
     let mut failure = io::Error::other("its name has no address");
     loop {
-        tries.extend(untried.next().map(async |index| Ok((TcpStream::connect(addresses[index]).await?, index))));
+        tries.extend(
+            untried.next().map(async |index| Ok((TcpStream::connect(addresses[index]).await?, index))),
+        );
         tokio::select! {
             biased;
             ended = tries.next() => match ended {

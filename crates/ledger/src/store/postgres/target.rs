@@ -42,9 +42,10 @@ impl Target {
         let tls = TlsOptions::take_from(&mut settings)?;
         let servers = servers(&mut settings)?;
         let password = settings.take_bytes("password");
-        let mut config: Config = settings.into_keywords()?.parse().map_err(|error: tokio_postgres::Error| {
-            error.source().map_or(error.to_string(), ToString::to_string)
-        })?;
+        let mut config: Config =
+            settings.into_keywords()?.parse().map_err(|error: tokio_postgres::Error| {
+                error.source().map_or(error.to_string(), ToString::to_string)
+            })?;
         if let Some(password) = password.or_else(|| Some(std::env::var("PGPASSWORD").ok()?.into())) {
             config.password(password);
         }
@@ -113,7 +114,8 @@ fn servers(settings: &mut Settings) -> Result<Vec<Server>, String> {
         return Err("name the servers as in postgres://USER@HOST:PORT,HOST:PORT/DATABASE".into());
     }
     let port = |port: &str| if port.is_empty() { Ok(5432) } else { port.parse::<u16>() };
-    let ports = settings.take("port")?.unwrap_or_default().split(',').map(port).collect::<Result<Vec<_>, _>>();
+    let ports =
+        settings.take("port")?.unwrap_or_default().split(',').map(port).collect::<Result<Vec<_>, _>>();
     let ports = ports.map_err(|_| "a port is not a number up to 65535")?;
     if ports.len() > 1 && ports.len() != hosts.len() {
         return Err(format!("it has {} hosts but {} ports", hosts.len(), ports.len()));

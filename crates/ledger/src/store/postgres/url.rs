@@ -54,7 +54,9 @@ impl<'a> Url<'a> {
         }
         for parameter in self.query.split('&').filter(|parameter| !parameter.is_empty()) {
             let Some((name, value)) = parameter.split_once('=') else {
-                return Err("a parameter has no value; write NAME=VALUE, and in a value write & as %26".into());
+                return Err(
+                    "a parameter has no value; write NAME=VALUE, and in a value write & as %26".into()
+                );
             };
             match (&*percent_decode_str(name).decode_utf8_lossy(), value) {
                 // JDBC's spelling.
@@ -176,9 +178,13 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         let signs = Vec::from_iter("@/?:&=,[]%'\\ 7aé".chars());
         for _ in 0..20_000 {
-            let noise = String::from_iter((0..random.random_range(1..8)).map(|_| signs[random.random_range(..signs.len())]));
+            let noise = String::from_iter(
+                (0..random.random_range(1..8)).map(|_| signs[random.random_range(..signs.len())]),
+            );
             let escaped = utf8_percent_encode(&noise, NON_ALPHANUMERIC);
-            for url in [format!("postgres://app:{escaped}@db/pay"), format!("postgres://db/pay?password={escaped}")] {
+            for url in
+                [format!("postgres://app:{escaped}@db/pay"), format!("postgres://db/pay?password={escaped}")]
+            {
                 let mut settings = Url::split(&url).settings().unwrap();
                 assert_eq!(settings.take("password"), Ok(Some(noise.clone())), "{url}");
                 assert_eq!(settings.take("host"), Ok(Some("db".into())), "{url}");
