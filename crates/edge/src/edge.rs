@@ -309,6 +309,11 @@ impl Edge {
         self.running.server.local_addr()
     }
 
+    /// The totals of its server, which `/metrics` shows too.
+    pub fn stats(&self) -> larkwire::server::Stats {
+        self.running.server.stats()
+    }
+
     /// The address of `/metrics`, `/health` and `/ready`.
     pub fn admin_addr(&self) -> SocketAddr {
         self.admin_addr
@@ -425,6 +430,9 @@ fn configure_server(
     }
     if let Some(id) = settings.edge_id {
         builder = builder.edge_id(id);
+    }
+    if let Some(network) = &config.network {
+        builder = builder.on_network(network.clone(), config.listen);
     }
     builder
 }

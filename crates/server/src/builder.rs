@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http::{Request, Response};
 use larkwire_h3::Config;
 use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore};
-use larkwire_runtime::net::Socket;
+use larkwire_runtime::net::{Network, Socket};
 use larkwire_runtime::tls::ServerTls;
 use larkwire_runtime::{Body, BoxError};
 use parking_lot::Mutex;
@@ -55,6 +55,7 @@ pub struct Builder {
     connection_memory: usize,
     mapped: Mapped,
     edge_id: Option<u16>,
+    network: Option<(Arc<dyn Network>, SocketAddr)>,
 }
 
 /// A server that holds its port, and has yet to be given a service.
@@ -80,6 +81,7 @@ impl Builder {
             connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
             mapped: |_| true,
             edge_id: None,
+            network: None,
         }
     }
 
@@ -153,9 +155,21 @@ impl Builder {
         Self { edge_id: Some(id), ..self }
     }
 
+    /// Serves HTTP/3 alone, at `addr` of a simulated `network`, on which each worker opens a socket for that address.
+    ///
+    /// The server then takes no port and starts no thread. Its workers are local tasks of the current runtime.
+    #[doc(hidden)]
+    pub fn on_network(self, network: Arc<dyn Network>, addr: SocketAddr) -> Self {
+        Self { network: Some((network, addr)), tcp: false, ..self }
+    }
+
     /// Takes the port. With port 0 the system picks one that is free for both UDP and TCP.
     pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
         let steering = Steering::new(self.workers.get());
+        if self.network.is_some() {
+            let estate = Estate { steering_key: steering.key(), ..Estate::default() };
+            return Ok(Listener { builder: self, steering, addr, estate });
+        }
         let estate = sockets::bind(addr, self.tcp, &steering)?;
         Ok(Listener { builder: self, steering, addr: estate.udp[0].local_addr()?, estate })
     }
@@ -165,6 +179,10 @@ impl Builder {
     /// The new server does nothing until it is told to [take charge](Server::take_charge).
     pub fn inherit(self, mut estate: Estate) -> io::Result<Listener> {
         let workers = self.workers.get();
+        if let Some((_, addr)) = self.network {
+            let steering = Steering::with_key(estate.steering_key, workers);
+            return Ok(Listener { builder: self, steering, addr, estate });
+        }
         if estate.udp.len() < workers || estate.feeds.is_empty() || estate.feeds.iter().any(Vec::is_empty) {
             return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
         }
@@ -238,6 +256,7 @@ impl Builder {
             }),
             estate: Mutex::new(estate),
             serves_tcp: self.tcp,
+            is_simulated: self.network.is_some(),
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),
@@ -305,7 +324,21 @@ impl Listener {
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
     {
         let elders = Elders::new(&self.estate, self.steering);
+        let network = self.builder.network.clone();
         let (mut server, parts) = self.builder.assemble(self.addr, self.steering, self.estate)?;
+        if let Some((network, addr)) = network {
+            for parts in parts {
+                let batch_bytes = parts.resources.budget.batch_bytes();
+                let inlet = Inlet::new(&parts.common.estate.lock(), &elders, parts.index, batch_bytes)?;
+                let inlet = inlet.on_socket(network.open(addr)?);
+                let service = make(parts.index);
+                let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
+                let start =
+                    move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+                tokio::task::spawn_local(Worker::new(parts, Box::new(inlet), None, start).run());
+            }
+            return Ok(server);
+        }
         let make = Arc::new(make);
         for parts in parts {
             let elders = elders.clone();

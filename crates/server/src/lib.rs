@@ -115,6 +115,8 @@ struct Common {
     estate: Mutex<Estate>,
     /// If not, any listeners in the estate are only kept for an heir.
     serves_tcp: bool,
+    /// It is [on a simulated network](Builder::on_network), so its estate has no port.
+    is_simulated: bool,
     tenure: watch::Sender<Tenure>,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.

@@ -21,14 +21,16 @@ impl Server {
     /// This server goes on as before, until it is told to [retire](Self::retire). It works on Linux.
     pub fn offer(&self, workers: usize) -> io::Result<(Estate, Feeds)> {
         let mut own = self.common.estate.lock();
-        if own.udp.is_empty() {
+        if own.udp.is_empty() && !self.common.is_simulated {
             return Err(io::Error::other("the server holds no port"));
         }
         // The kernel knows a socket by its place in the group. If an heir bound more and then hung, they would have
         // places that the next heir counts on.
         let readers = own.feeds.last().map_or(self.workers.len(), Vec::len);
         let steering = Steering::with_key(own.steering_key, readers);
-        sockets::grow(&mut own.udp, workers, &steering)?;
+        if !self.common.is_simulated {
+            sockets::grow(&mut own.udp, workers, &steering)?;
+        }
 
         let pairs = self.workers.iter().map(|_| feed()).collect::<io::Result<Vec<_>>>()?;
         let (writers, readers) = pairs.into_iter().unzip();

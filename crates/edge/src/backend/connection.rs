@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use http::Response;
 use http::uri::Scheme;
 use http_body::Frame;
+use larkwire::net::Network;
 use larkwire::{Body, BoxError};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -39,6 +40,8 @@ const QUEUE_PAUSE: Duration = Duration::from_millis(10);
 pub(super) struct Dialer {
     pub(super) endpoint: Endpoint,
     manner: Mutex<Manner>,
+    /// What stands in for TCP. It carries no TLS.
+    network: Option<Arc<dyn Network>>,
     /// Whether a backend of its pool has ended a connection over fewer resets than any may see. Tomcat does at about four.
     pub(super) minds_resets: Arc<AtomicBool>,
 }
@@ -87,7 +90,8 @@ impl Manner {
 
 impl Dialer {
     pub(super) fn new(endpoint: Endpoint, pool: &PoolConfig, minds_resets: Arc<AtomicBool>) -> Self {
-        Self { manner: Manner::new(&endpoint, pool).into(), endpoint, minds_resets }
+        let manner = Manner::new(&endpoint, pool).into();
+        Self { manner, network: pool.network.clone(), endpoint, minds_resets }
     }
 
     pub(super) fn configure(&self, pool: &PoolConfig) {
@@ -144,7 +148,10 @@ impl Dialer {
 
     async fn open_io(&self) -> io::Result<Io> {
         let tcp = match &self.endpoint.address {
-            Address::Tcp(address) => TcpStream::connect(address).await?,
+            Address::Tcp(address) => match &self.network {
+                None => TcpStream::connect(address).await?,
+                Some(network) => return network.connect(*address).await.map(Io::Simulated),
+            },
             Address::Unix(path) => loop {
                 match UnixStream::connect(path).await {
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => sleep(QUEUE_PAUSE).await,

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use larkwire::BoxError;
+use larkwire::net::Stream;
 use larkwire::server::Allowance;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
@@ -23,6 +24,7 @@ pub(super) enum Io {
     Tcp(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
     Unix(UnixStream),
+    Simulated(Box<dyn Stream>),
 }
 
 impl Io {
@@ -30,7 +32,7 @@ impl Io {
         match self {
             Self::Tcp(tcp) => Some(tcp),
             Self::Tls(tls) => Some(tls.get_ref().0),
-            Self::Unix(_) => None,
+            Self::Unix(_) | Self::Simulated(_) => None,
         }
     }
 }
@@ -42,6 +44,7 @@ macro_rules! on_stream {
             Io::Tcp(stream) => Pin::new(stream).$($call)*,
             Io::Tls(stream) => Pin::new(stream).$($call)*,
             Io::Unix(stream) => Pin::new(stream).$($call)*,
+            Io::Simulated(stream) => Pin::new(stream).$($call)*,
         }
     };
 }

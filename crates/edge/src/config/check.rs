@@ -59,6 +59,7 @@ impl Source<'_> {
             .map(|text| text.as_ref().parse().map_err(|cause| self.error(Some(text.span()), cause)));
         Ok(Config {
             listen,
+            network: None,
             tls: self.tls(&file)?,
             ledger: self.ledger(&file)?,
             names_ledger: self.ledger.is_some() || file.ledger.is_some(),
@@ -184,7 +185,7 @@ impl Source<'_> {
             None if file.is_some() => ClientTls::platform().ok(),
             None => None,
         };
-        Ok(PoolConfig { settings, tls, roots, file, is_essential: false })
+        Ok(PoolConfig { settings, tls, roots, file, is_essential: false, network: None })
     }
 
     fn check_canaries(&self, route: &RouteSettings, own_pool: &str, file: &File) -> Result<(), ConfigError> {

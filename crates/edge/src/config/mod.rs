@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
+use larkwire::net::Network;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
@@ -53,6 +54,8 @@ pub struct Config {
     pub(crate) purgers: Purgers,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
     pub(crate) routes: Vec<RouteConfig>,
+    /// What stands in for the real network.
+    pub(crate) network: Option<Arc<dyn Network>>,
     /// The settings that need no more work.
     pub(crate) settings: File,
 }
@@ -99,6 +102,7 @@ pub(crate) struct PoolConfig {
     pub(crate) file: Option<BackendsFile>,
     /// Whether it is a route's own pool, and not only a canary.
     pub(crate) is_essential: bool,
+    pub(crate) network: Option<Arc<dyn Network>>,
 }
 
 /// A pool's `backends_file`, as it was when the config was read.
@@ -191,6 +195,18 @@ impl Config {
     #[must_use]
     pub fn in_region(mut self, region: Option<String>) -> Self {
         self.settings.region = region.or(self.settings.region);
+        self
+    }
+
+    /// Has the edge serve, and dial its backends, on a simulated network. It then starts no worker thread, and must
+    /// run on a local runtime.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn on_network(mut self, network: Arc<dyn Network>) -> Self {
+        for pool in self.pools.values_mut() {
+            pool.network = Some(network.clone());
+        }
+        self.network = Some(network);
         self
     }
 

@@ -33,11 +33,11 @@ pub(crate) struct Elders {
 pub(crate) struct Inlet {
     worker: usize,
     /// It sends on the first. It has more if an elder had more workers.
-    udp: Vec<UdpSocket>,
+    udp: Vec<Box<dyn Socket>>,
     /// Each with the number of its elder.
     feeds: Vec<(usize, tokio::net::UdpSocket)>,
     /// Until all have gone, with a socket by which to steer the port then.
-    elders: Option<(Arc<Elders>, std::net::UdpSocket)>,
+    elders: Option<(Arc<Elders>, Option<std::net::UdpSocket>)>,
 }
 
 impl Elders {
@@ -64,7 +64,8 @@ impl Inlet {
         let mut inlet = Self::default();
         let sockets = estate.udp.iter().skip(worker).step_by(workers);
         for socket in sockets.clone() {
-            inlet.udp.push(UdpSocket::new(socket.try_clone()?)?.with_batches_of(batch_bytes / sockets.len()));
+            let socket = UdpSocket::new(socket.try_clone()?)?.with_batches_of(batch_bytes / sockets.len());
+            inlet.udp.push(Box::new(socket));
         }
         for (elder, feeds) in estate.feeds.iter().enumerate() {
             for feed in feeds.iter().skip(worker).step_by(workers) {
@@ -72,10 +73,16 @@ impl Inlet {
             }
         }
         if elders.count > 0 {
-            inlet.elders = Some((elders.clone(), estate.udp[0].try_clone()?));
+            let port = estate.udp.first().map(std::net::UdpSocket::try_clone).transpose()?;
+            inlet.elders = Some((elders.clone(), port));
         }
         inlet.worker = worker;
         Ok(inlet)
+    }
+
+    /// Gives a server with no real port the socket that stands in for one.
+    pub(crate) fn on_socket(self, socket: Box<dyn Socket>) -> Self {
+        Self { udp: vec![socket], ..self }
     }
 
     /// The eldest elder whose feeds are this server's to read. Those of older ones are for that one.
@@ -84,7 +91,7 @@ impl Inlet {
         elders.workers[self.worker].register(cx.waker());
         let gone = elders.gone.load(SeqCst);
         if gone == elders.count {
-            elders.steering.attach_or_warn(port);
+            port.iter().for_each(|port| elders.steering.attach_or_warn(port));
             self.elders = None;
         }
         gone
@@ -143,6 +150,6 @@ impl Socket for Inlet {
     }
 
     fn max_segments(&self) -> NonZeroUsize {
-        self.udp.first().map_or(NonZeroUsize::MIN, Socket::max_segments)
+        self.udp.first().map_or(NonZeroUsize::MIN, |socket| socket.max_segments())
     }
 }
