@@ -13,7 +13,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{ForeignHost, Keyed, SavedState, Status};
+use larkwire::client::{ForeignHost, Keyed, NoIndexing, SavedState, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
@@ -71,6 +71,9 @@ pub(crate) struct Args {
     /// Send it as a payment, under a new idempotency key
     #[arg(long, conflicts_with = "handle")]
     keyed: bool,
+    /// Spell out the path and every header, so that their size reveals nothing. For text from a stranger
+    #[arg(long)]
+    no_indexing: bool,
     /// How long to wait for the response's head, and for a stalled body [default: 75]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
@@ -183,6 +186,9 @@ impl Args {
         }
         if self.keyed {
             request.extensions_mut().insert(Keyed);
+        }
+        if self.no_indexing {
+            request.extensions_mut().insert(NoIndexing);
         }
         Ok(request)
     }

@@ -19,6 +19,13 @@ use crate::BoxError;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HeaderList(pub Vec<Field>);
 
+/// A request extension for a head that holds text from a stranger, such as a link that the user was sent.
+///
+/// All of its values, the path too, are spelled out and never indexed (RFC 9204 section 7.1.3). Its size then cannot
+/// confirm a guess at what other requests have carried, and no other request's size depends on its values.
+#[derive(Clone, Copy, Debug)]
+pub struct NoIndexing;
+
 /// The fields of a request whose body has `length` bytes, if that is known.
 pub fn request_fields(head: &request::Parts, length: Option<u64>) -> Result<Vec<Field>, BoxError> {
     let authority = (head.headers.get(header::HOST).map(HeaderValue::as_bytes))
@@ -36,7 +43,12 @@ pub fn request_fields(head: &request::Parts, length: Option<u64>) -> Result<Vec<
     ];
     // RFC 9114 section 4.4
     let pseudo = if head.method == Method::CONNECT { &[pseudo[0], pseudo[2]][..] } else { &pseudo };
-    Ok(fields(pseudo, &head.headers, head.extensions.get(), length.filter(|&length| length > 0)))
+    let mut fields =
+        fields(pseudo, &head.headers, head.extensions.get(), length.filter(|&length| length > 0));
+    if head.extensions.get::<NoIndexing>().is_some() {
+        fields.iter_mut().for_each(|field| field.sensitivity = Sensitivity::NeverIndex);
+    }
+    Ok(fields)
 }
 
 pub fn trailer_fields(trailers: &HeaderMap) -> Vec<Field> {

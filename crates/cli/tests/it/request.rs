@@ -149,3 +149,20 @@ async fn a_closed_output_is_no_success_while_it_can_cut_an_upload() {
         assert_eq!(command.status().await.unwrap().code(), Some(code), "{path} {body:?}");
     }
 }
+
+#[tokio::test]
+async fn no_indexing_has_every_field_come_never_indexed() {
+    let (_folder, stage) = stage();
+    let tls = ServerTls::from_pem_files(stage.certificate(), stage.key()).unwrap();
+    let service = tower::service_fn(async |request: Request<Body>| {
+        let larkwire::HeaderList(fields) = request.extensions().get().unwrap();
+        let is_spelled = fields.iter().all(|field| field.sensitivity == larkwire::Sensitivity::NeverIndex);
+        Ok::<_, std::convert::Infallible>(Response::new(Body::from(is_spelled.to_string())))
+    });
+    let server =
+        Server::builder(tls).workers(1).bind(ANY_PORT.parse().unwrap()).unwrap().serve(service).unwrap();
+    for (flag, printed) in [("--silent", "false"), ("--no-indexing", "true")] {
+        let args = ["--http3-only", "-H", "x-shop: 7", flag];
+        assert_eq!(request(&stage, server.local_addr(), "/links/7", &args).await.1, printed);
+    }
+}

@@ -85,6 +85,7 @@ use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::success::Streaming;
 pub use self::upload::{REPLAY_LIMIT, ReplayLimit};
+pub use crate::message::NoIndexing;
 use crate::networks::Change;
 pub use crate::networks::{DeviceNetwork, Metering};
 use crate::payment::{self, Handle};

@@ -5,6 +5,7 @@ mod authority;
 #[cfg(target_os = "linux")]
 mod evidence;
 mod http2;
+mod no_indexing;
 mod other_servers;
 mod oversight;
 mod policing;

@@ -70,14 +70,49 @@ fn part_of_a_token_in_an_ordinary_field_costs_the_same_as_none_of_it() {
     }
 }
 
+/// A limit. An app that repeats its path and a stranger who guesses it give the encoder the same fields, and the first
+/// must be cheap.
 #[test]
-#[should_panic(expected = "known bug J82")]
-fn a_right_guess_at_a_short_token_in_an_ordinary_field_costs_the_same_as_a_wrong_one() {
-    let path = |user: &str, page: u32| Field::new("x-any", format!("/api/v2/users/{user}/trips/{page}"));
-    let beside =
-        |compact, user| size(compact, &[10, 11, 12, 13].map(|page| path(user, page)), &path("margaret", 7));
-    assert_eq!(beside(false, "margaret"), beside(false, "tergaram"));
-    assert_eq!(beside(true, "margaret"), beside(true, "tergaram"), "known bug J82");
+fn a_right_guess_that_is_not_marked_is_as_cheap_as_the_apps_own_repeat() {
+    let path = |user: &str| Field::new(":path", format!("/api/v2/users/{user}/trips"));
+    for compact in [false, true] {
+        let beside = |user| size(compact, &[path(user), path(user), path(user)], &path("margaret"));
+        assert!(beside("margaret") < 8 && beside("tergaram") > beside("margaret"));
+    }
+}
+
+/// Two connections differ only in what is guessed, rightly or not. No size may differ, of a guess or of any later list.
+#[test]
+fn never_indexed_guesses_change_no_size_whether_they_are_right_or_wrong() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let list = |secret: &str, page: usize| {
+        [
+            Field::new(":path", format!("/api/v2/users/{secret}/trips/{page}")),
+            Field::new("x-any", secret.to_owned()),
+            Field::new("cookie", format!("sid={secret}{secret}")),
+        ]
+    };
+    for (seed, compact) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let secret = match seed % 4 {
+            0 => text(rng, HEX, 32),
+            1 => text(rng, BASE64, 22),
+            2 => text(rng, "abcdefghijklmnopqrstuvwxyz", 8),
+            _ => (NOW_MS + seed).to_string(),
+        };
+        let sizes = |guess: &str| {
+            let mut pair = Pair::new(limits(compact));
+            pair.encoder.set_time(std::time::Duration::from_millis(NOW_MS));
+            let round = |page| {
+                let guess = list(guess, page).map(|field| field.with_sensitivity(Sensitivity::NeverIndex));
+                [pair.send(&guess), pair.send(&list(&secret, page))]
+            };
+            Vec::from_iter((10..40).map(round))
+        };
+        // The same characters are as long when they are spelled out.
+        let wrong = String::from_iter(secret.chars().rev());
+        assert_eq!(sizes(&secret), sizes(&wrong), "{secret}");
+    }
 }
 
 #[test]
