@@ -1,6 +1,6 @@
 //! A payment's handle, as an app stores it.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use http::Extensions;
@@ -33,6 +33,14 @@ struct Origin {
 fn origins() -> MutexGuard<'static, Vec<Weak<Origin>>> {
     static ORIGINS: PerProcess<Mutex<Vec<Weak<Origin>>>> = PerProcess::new();
     ORIGINS.get_or_default().lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+static HAS_HAD_HANDLE: AtomicBool = AtomicBool::new(false);
+
+/// For the bindings' own use: whether this process has ever had a handle.
+#[uniffi::export]
+fn has_had_handle() -> bool {
+    HAS_HAD_HANDLE.load(Ordering::SeqCst)
 }
 
 #[uniffi::export]
@@ -99,10 +107,11 @@ impl Handle {
         let mut origins = origins();
         origins.retain(|origin| origin.strong_count() > 0);
         origins.push(Arc::downgrade(&origin));
-        Self { inner, origin: Some(origin), redirect: None }
+        Self { origin: Some(origin), ..Self::sent(inner) }
     }
 
     pub(crate) fn sent(inner: payment::Handle) -> Self {
+        HAS_HAD_HANDLE.store(true, Ordering::SeqCst);
         Self { inner, origin: None, redirect: None }
     }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{EdgeHost, HandleUnused, Keyed, SafeToRunLate, Status, Streaming};
+use larkwire::client::{EdgeHost, HandleUnused, Keyed, NoIndexing, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
@@ -60,6 +60,10 @@ pub struct Request {
     /// Asks for gzip, in place of any `accept-encoding`, and unpacks the response.
     #[uniffi(default = false)]
     pub gzip: bool,
+    /// For a URL or header with text from a stranger. Every value is spelled out, so that the request's size cannot
+    /// confirm a guess at what other requests have carried.
+    #[uniffi(default = false)]
+    pub no_indexing: bool,
 }
 
 /// For the bindings' own use: a request's place in the order of its name, for one that is started some time later.
@@ -236,6 +240,9 @@ impl Request {
         }
         if self.streaming {
             request.extensions_mut().insert(Streaming);
+        }
+        if self.no_indexing {
+            request.extensions_mut().insert(NoIndexing);
         }
         if self.is_for_edges {
             request.extensions_mut().insert(EdgeHost);

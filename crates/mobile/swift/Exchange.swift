@@ -14,9 +14,9 @@ final class Exchange {
     private let configuration: URLSessionConfiguration
     private let delivery: Delivery
     private var request: URLRequest
+    private var cookies: TaskCookies
     private var hasWritten = false
 
-    private var cookies: HTTPCookieStorage? { request.httpShouldHandleCookies ? configuration.httpCookieStorage : nil }
     private var timeoutMs: Int64 {
         let limit = request.hasOwnTimeout ? request.timeoutInterval : configuration.timeoutIntervalForRequest
         return Int64(exactly: (max(limit, 0) * 1000).rounded(.up)) ?? 0
@@ -26,10 +26,18 @@ final class Exchange {
         self.installation = installation
         self.configuration = configuration
         self.delivery = delivery
-        self.request = request
+        var request = request
         for (name, value) in delivery.followsRedirect ? [:] : configuration.httpAdditionalHeaders ?? [:] {
-            if let name = name as? String { self.request.setDefault("\(value)", for: name) }
+            if let name = name as? String { request.setDefault("\(value)", for: name) }
         }
+        if let earlier = RedirectedCookies.of(delivery.task) {
+            cookies = earlier
+            cookies.fill(&request)
+        } else {
+            let isSent = request.httpShouldHandleCookies && configuration.httpShouldSetCookies
+            cookies = TaskCookies(from: isSent ? configuration.httpCookieStorage : nil, for: &request)
+        }
+        self.request = request
     }
 
     func run(onCall: (Call) -> Void) async {
@@ -38,14 +46,13 @@ final class Exchange {
             var failures = 0
             for _ in 0...Self.mostFollowUps {
                 try Task.checkCancellation()
-                let own = ownCookies
                 let source = source()
                 // Once the call has started, a failure can no longer say that nothing left.
                 // A declared stream's writer may wait for the response, and a pipe opens only once it has a writer.
                 if let source, !request.isStream { try await timed(source, source.open) }
                 let call = try start()
                 onCall(call)
-                let next = try await whileUploading(source, to: call) { try await answer(call, source, own, &failures) }
+                let next = try await whileUploading(source, to: call) { try await answer(call, source, &failures) }
                 guard let next else { return }
                 request = next
             }
@@ -74,18 +81,6 @@ final class Exchange {
         return request.httpBodyStream.map { StreamPieces($0, keeping: isKept ? length : nil) }
     }
 
-    private func storedCookies(for url: URL?) -> [String] {
-        guard configuration.httpShouldSetCookies, let url, let stored = cookies?.cookies(for: url) else { return [] }
-        return cookiePairs(HTTPCookie.requestHeaderFields(with: stored)["Cookie"])
-    }
-
-    /// The cookies that the app has put on the request. Linux's Foundation, and a redirect, put the storage's there too.
-    private var ownCookies: [String] {
-        let stored = storedCookies(for: request.url)
-        // One that the storage has since replaced looks like the app's own. Keeping both keeps a task with one user.
-        return cookiePairs(request.value(forHTTPHeaderField: "Cookie")).filter { !stored.contains($0) }
-    }
-
     private func start() throws -> Call {
         guard let url = request.url else { throw refusal("the request has no URL") }
         // A session starts its tasks in any order, so an older value could replace a newer.
@@ -93,13 +88,13 @@ final class Exchange {
             throw refusal("a session keeps no order: send a latest value with Client.start and Request.latest")
         }
         var sent = request
-        sent.setDefault(cookieHeader(storedCookies(for: url)), for: "Cookie")
         sent.addSystemHeaders()
-        let headers = (sent.allHTTPHeaderFields ?? [:]).filter { $0.key.lowercased() != URLRequest.handleHeader }
+        let headers = (sent.allHTTPHeaderFields ?? [:]).filter { !URLRequest.ownHeaders.contains($0.key.lowercased()) }
         var own = Request(
             url: url.absoluteString, method: request.httpMethod ?? "GET",
             headers: headers.sorted(by: <).map { Header(name: $0.key, value: $0.value) }, body: request.httpBody,
-            timeoutMs: timeoutMs, handle: request.payment, isForEdges: installation.lists(url), gzip: true)
+            timeoutMs: timeoutMs, handle: request.payment, isForEdges: installation.lists(url), gzip: true,
+            noIndexing: request.noIndexing)
         if let priority = delivery.task?.priority, priority != URLSessionTask.defaultPriority, (0...1).contains(priority),
            request.value(forHTTPHeaderField: "Priority") == nil {
             own.urgency = Int32(((1 - priority) * 7).rounded())
@@ -128,49 +123,45 @@ final class Exchange {
     }
 
     /// Hands the response to the app, or gives the request that is to follow it.
-    private func answer(_ call: Call, _ source: StreamPieces?, _ own: [String], _ failures: inout Int) async throws -> URLRequest? {
+    private func answer(_ call: Call, _ source: StreamPieces?, _ failures: inout Int) async throws -> URLRequest? {
         let head = try await call.head()
         hasWritten = hasWritten || !request.isRead
         guard let url = request.url, let response = HTTPURLResponse(head, from: url) else { throw refusal("the request has no URL") }
-        var own = own
-        var fresh: [String] = []
-        // One at a time, since a cookie's date has a comma.
-        for header in head.headers where header.name == "set-cookie" && configuration.httpCookieAcceptPolicy != .never {
-            guard let cookies else { break }
-            let new = HTTPCookie.cookies(withResponseHeaderFields: ["Set-Cookie": header.value], for: url)
-            cookies.setCookies(new, for: url, mainDocumentURL: request.mainDocumentURL)
-            fresh += cookiePairs(HTTPCookie.requestHeaderFields(with: new)["Cookie"])
-            if configuration.httpShouldSetCookies { own.removeAll { new.map(\.name).contains(cookieName($0)) } }
-        }
+        let new = storeCookies(of: head, from: url)
         if var next = request.following(response), next.httpBodyStream == nil || source?.isKept == true {
             if let source, next.httpBodyStream != nil {
                 next.httpBodyStream = nil
                 // A redirect can come before its request's body has been read.
                 next.httpBody = try await timed(source, source.whole)
             }
-            if !next.hasOrigin(of: request) { own = [] }
-            let stored = storedCookies(for: next.url).filter { !own.map(cookieName).contains(cookieName($0)) }
-            next.setValue(cookieHeader(own + stored), forHTTPHeaderField: "Cookie")
+            cookies.follow(request, whoseResponseSet: new, with: &next)
             if isAppleFoundation {
+                RedirectedCookies.keep(cookies, of: delivery.task)
                 delivery.propose(next, after: response)
-            } else if let next = await delivery.approve(next, after: response), installation.lists(next.url) {
+            } else if var next = await delivery.approve(next, after: response), installation.lists(next.url) {
+                cookies.fill(&next)
                 return next
             }
         } else if var next = await withPassword(for: head, response, failures: failures) {
-            // Only the 401's own cookies change it. The storage's others may be another user's by now.
-            if let sent = next.value(forHTTPHeaderField: "Cookie") {
-                let stored = storedCookies(for: url)
-                let names = stored.filter(fresh.contains).map(cookieName)
-                // A name may have a cookie for each path, and their order counts.
-                let set = stored.filter { names.contains(cookieName($0)) && (fresh + cookiePairs(sent)).contains($0) }
-                let kept = cookiePairs(sent).filter { !set.map(cookieName).contains(cookieName($0)) }
-                if !set.isEmpty { next.setValue(cookieHeader(kept + set), forHTTPHeaderField: "Cookie") }
-            }
+            cookies.follow(request, whoseResponseSet: new, with: &next)
             failures += 1
             return next
         }
         try await deliver(response, call.body())
         return nil
+    }
+
+    /// Gives the session's storage the cookies that a response sets, and returns those that the task may send on.
+    private func storeCookies(of head: Head, from url: URL) -> [HTTPCookie] {
+        guard request.httpShouldHandleCookies, configuration.httpCookieAcceptPolicy != .never,
+              let storage = configuration.httpCookieStorage
+        else { return [] }
+        // One at a time, since a cookie's date has a comma.
+        let new = head.headers.filter { $0.name == "set-cookie" }.flatMap {
+            HTTPCookie.cookies(withResponseHeaderFields: ["Set-Cookie": $0.value], for: url)
+        }
+        for cookie in new { storage.setCookies([cookie], for: url, mainDocumentURL: request.mainDocumentURL) }
+        return configuration.httpShouldSetCookies && storage.cookieAcceptPolicy != .never ? new : []
     }
 
     /// Waits for a source while no call is open to time it.
@@ -223,14 +214,6 @@ final class Exchange {
     }
 }
 
-private func cookiePairs(_ header: String?) -> [String] {
-    (header ?? "").split(separator: ";").map { $0.trimmingCharacters(in: .whitespaces) }.filter { !$0.isEmpty }
-}
-
-private func cookieHeader(_ pairs: [String]) -> String? { pairs.isEmpty ? nil : pairs.joined(separator: "; ") }
-
-private func cookieName(_ pair: String) -> String { String(pair.prefix { $0 != "=" }) }
-
 private extension Header {
     var asksForPassword: Bool {
         name == "www-authenticate" && value.range(of: #"(?i)(^|,)\s*basic(\s|,|$)"#, options: .regularExpression) != nil
@@ -265,10 +248,6 @@ private extension URLRequest {
         if httpMethod == "POST", httpBody?.isEmpty == false || httpBodyStream != nil {
             setDefault("application/x-www-form-urlencoded", for: "Content-Type")
         }
-    }
-
-    func hasOrigin(of other: URLRequest) -> Bool {
-        (url?.scheme, url?.host, url?.port) == (other.url?.scheme, other.url?.host, other.url?.port)
     }
 
     /// The request that a redirect asks for (RFC 9110 section 15.4). A payment's redirect is its result.

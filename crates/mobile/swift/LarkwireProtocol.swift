@@ -69,8 +69,9 @@ public class LarkwireProtocol: URLProtocol {
 
     override public class func canInit(with task: URLSessionTask) -> Bool {
         guard let request = task.currentRequest, canInit(with: request) else { return false }
-        // The system would send a payment as a plain write, and knows no pins. What neither can send is taken, and refused.
-        return request.declaresHandle || request.isPayment || hasPins || (try? session(toCarry: task)) != nil
+        // The system would send a payment as a plain write, indexes headers, and knows no pins. What neither can send is
+        // taken, and refused.
+        return request.declaresHandle || request.isPayment || request.noIndexing || hasPins || (try? session(toCarry: task)) != nil
     }
 
     override public class func canonicalRequest(for request: URLRequest) -> URLRequest { request }
@@ -154,6 +155,9 @@ private extension URLSessionConfiguration {
 
 extension URLRequest {
     static let handleHeader = "larkwire-handle"
+    static let noIndexingHeader = "larkwire-no-indexing"
+    /// They are for Larkwire, and never sent.
+    static let ownHeaders = [handleHeader, noIndexingHeader]
 
     /// Declares the request a payment, with a handle from `Client.prepare`. It can then be sent any number of times,
     /// through a session that has ``LarkwireProtocol`` installed.
@@ -162,6 +166,17 @@ extension URLRequest {
     public var payment: Handle? {
         get { value(forHTTPHeaderField: Self.handleHeader).flatMap { try? Handle.parse(stored: $0) } }
         set { setValue(newValue?.stored(), forHTTPHeaderField: Self.handleHeader) }
+    }
+
+    /// For a URL or header with text from a stranger. Every value is spelled out, so that the request's size cannot confirm
+    /// a guess at what other requests have carried. It is kept in the header `larkwire-no-indexing`.
+    public var noIndexing: Bool {
+        get { value(forHTTPHeaderField: Self.noIndexingHeader) != nil }
+        set { setValue(newValue ? "?1" : nil, forHTTPHeaderField: Self.noIndexingHeader) }
+    }
+
+    func hasOrigin(of other: URLRequest) -> Bool {
+        (url?.scheme, url?.host, url?.port) == (other.url?.scheme, other.url?.host, other.url?.port)
     }
 
     var declaresHandle: Bool { value(forHTTPHeaderField: Self.handleHeader) != nil }

@@ -32,21 +32,6 @@ private func both(_ behaviour: String, give wanted: [String], _ app: (() -> URLS
     }
 }
 
-private func cookie(_ name: String, _ value: String) -> HTTPCookie {
-    HTTPCookie(properties: [.name: name, .value: value, .domain: "127.0.0.1", .path: "/"])!
-}
-
-/// The cookies that follow a redirect, if the storage changes between making the task and resuming it.
-private func redirectedCookie(_ session: URLSession, _ headers: [String: String] = [:], change: (HTTPCookieStorage) -> Void) async -> String {
-    let (ends, end) = AsyncStream<String>.makeStream()
-    let task = session.dataTask(with: direct(get("/go/on?_header_cookie", headers))) { body, _, _ in
-        end.yield(String(decoding: body ?? Data(), as: UTF8.self))
-    }
-    change(session.configuration.httpCookieStorage!)
-    task.resume()
-    return await ends.first { _ in true } ?? ""
-}
-
 /// Gathers one task's body, and notes where it is asked.
 private final class Gatherer: NSObject, URLSessionDataDelegate, @unchecked Sendable {
     let body = Locked("")
@@ -181,18 +166,6 @@ func testBesideStock() async throws {
             session(client).ending(post("/open/login/\(name)", ["Cookie": "session=0"])),
         ]
         return same(endings, ["200 ", "200 ", "200 "])
-    }
-    try await test("an app's own cookie follows a redirect although the storage has got one of its name") { client, _ in
-        await same(redirectedCookie(session(client), ["Cookie": "session=bob"]) { $0.setCookie(cookie("session", "alice")) }, "session=bob")
-    }
-    try await test("known bug F1154, expected to show: a redirect sends a cookie that was replaced before `resume`") { client, _ in
-        let scoped = session(client) { $0.httpCookieStorage!.setCookie(cookie("session", "old")) }
-        return await same(redirectedCookie(scoped) { $0.setCookie(cookie("session", "new")) }, "session=old")
-    }
-    try await both("known bug F1446, expected to show: a redirect sends a cookie that was deleted before `resume`", give: ["session=old"]) { configuration, _, _ in
-        let settings = configuration()
-        settings.httpCookieStorage!.setCookie(cookie("session", "old"))
-        return await [redirectedCookie(session(settings)) { $0.deleteCookie(cookie("session", "old")) }]
     }
     try await both("a delegate is asked on its queue, and given its session", give: ["200 ", "true", "true"]) { configuration, _, name in
         let delegate = Gatherer()

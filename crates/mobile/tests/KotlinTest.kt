@@ -57,6 +57,7 @@ fun payment(path: String): okhttp3.Request.Builder =
 fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().body()!!.string()
 
 private val suites = listOf(
+    ::beforeAnyPayment,
     ::binding,
     ::interceptor,
     ::besidePlainOkHttp,
@@ -73,6 +74,8 @@ private val suites = listOf(
     ::installationInOkHttp,
     ::exitsToOkHttp,
     ::endingsThroughOkHttp,
+    ::outcomesThroughOkHttp,
+    ::noIndexing,
     ::limitsThroughOkHttp,
     ::streams,
     ::latestValuesThroughOkHttp,
@@ -175,14 +178,14 @@ suspend fun interceptor() {
     }
     test("an OkHttp payment in doubt gives its handle, and is not run again") { name ->
         val failure = assertFailsWith<LarkwireException> { payment("/crash/$name").text() }
-        val handle = assertIs<RequestException.OutcomeUnknown>(failure.outcome).handle
+        val handle = assertIs<RequestException.OutcomeUnknown>(failure.own).handle
         assertFailsWith<LarkwireException> { payment("/crash/$name").tag(Handle::class.java, handle).text() }
         assertEquals(1, count(name))
     }
     test("an OkHttp call can be cancelled from another thread") {
         val call = okHttp.newCall(request("/hang/on").build())
         thread { Thread.sleep(300).also { call.cancel() } }
-        assertIs<RequestException.Cancelled>(assertFailsWith<LarkwireException> { call.execute() }.outcome)
+        assertIs<RequestException.Cancelled>(assertFailsWith<LarkwireException> { call.execute() }.outcomeOf(call))
     }
     test("closing an OkHttp response ends its stream at the backend") { name ->
         okHttp.newCall(request("/events/$name").build()).execute().use {

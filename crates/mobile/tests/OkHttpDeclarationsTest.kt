@@ -4,6 +4,7 @@ import java.util.concurrent.CyclicBarrier
 import java.util.concurrent.FutureTask
 import kotlin.test.assertContains
 import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNotNull
 import kotlin.test.assertNull
@@ -11,6 +12,7 @@ import kotlinx.coroutines.runBlocking
 import larkwire.Cause
 import larkwire.Client
 import larkwire.Handle
+import larkwire.LarkwireException
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
 import larkwire.PaymentStatus
@@ -198,7 +200,8 @@ suspend fun declarationsThroughOkHttp() {
                 FutureTask { runCatching { tokens.newCall(inner.build()).execute() } }.also { Thread(it).start() }.get().getOrThrow()
             }
             val http = behind(earlier).newBuilder().apply { if (isShared) dispatcher(tokens.dispatcher()) }.build()
-            assertIs<RequestException.OutcomeUnknown>(outcomeOf { http.fetch(post("/guarded/$name").resuming(Handle.parse(handle.stored()))) })
+            val call = http.newCall(post("/guarded/$name").resuming(Handle.parse(handle.stored())).build())
+            assertIs<RequestException.OutcomeUnknown>(assertFailsWith<LarkwireException> { call.execute() }.outcomeOf(call))
             assertIs<RequestException.NotProcessed>(outcomeOf { tokens.fetch(post("/open/token/valid")) })
         }
     }

@@ -1,15 +1,12 @@
 // A call ends with its own answer, or with a failure that is true of it.
 import java.io.IOException
-import java.util.concurrent.CompletableFuture
 import kotlin.test.assertContains
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNotNull
-import larkwire.Client
 import larkwire.Handle
 import larkwire.LarkwireException
-import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
 import larkwire.RequestException
 import okhttp3.*
@@ -40,7 +37,7 @@ suspend fun endingsThroughOkHttp() {
         val http = ours(settings = again { it.newBuilder().header("Authorization", "second account").build() })
         for ((action, status) in listOf("pay" to 200, "fail" to 500)) {
             val failure = assertFailsWith<LarkwireException> { http.fetch(post("/open/$action/$name")) }
-            assertContains(assertIs<RequestException.OutcomeUnknown>(failure.outcome).reason, "was not sent")
+            assertContains(assertIs<RequestException.OutcomeUnknown>(failure.own).reason, "was not sent")
             assertEquals(status, failure.status)
         }
         assertEquals(2, count(name))
@@ -66,7 +63,7 @@ suspend fun endingsThroughOkHttp() {
         val handle = prepared("/declining/$name")
         assertEquals("402 declined", http.fetch(post("/declining/$name").tag(handle)))
         val failure = assertFailsWith<LarkwireException> { http.fetch(post("/declining/$name").resuming(handle)) }
-        assertIs<RequestException.OutcomeUnknown>(failure.outcome)
+        assertIs<RequestException.OutcomeUnknown>(failure.own)
         assertEquals(402, failure.status)
         assertNotNull(doubtOf { http.fetch(post("/declining/$name").tag(handle)) })
     }
@@ -156,32 +153,5 @@ suspend fun endingsThroughOkHttp() {
         assertEquals("200 paid 12.50", http.fetch(post("/open/pay/$name").marked(Kind.REPEATABLE)))
         // OkHttp 3 follows no POST's 307.
         if (!isOkHttp3) assertEquals("200 paid 12.50", behind(tracing).fetch(post("/open/moved/$name").marked(Kind.REPEATABLE)))
-    }
-    val untrusted = ours(LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))))
-    test("no call that such an interceptor makes denies a payment that has yet to reach Larkwire") { name ->
-        val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
-        for (inner in listOf(post("/open/token/valid"), pay("/pay/other-$name"))) {
-            doubtOf { behind(Interceptor { untrusted.newCall(inner.build()).execute() }).fetch(resumed) }
-        }
-    }
-    test("known bug F999, expected to show: one that it makes on another thread does") { name ->
-        val onAnotherThread = Interceptor {
-            CompletableFuture.supplyAsync { runCatching { untrusted.newCall(post("/open/token/valid").build()).execute() } }.get().getOrThrow()
-        }
-        val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
-        assertIs<RequestException.NotProcessed>(outcomeOf { behind(onAnotherThread).fetch(resumed) })
-    }
-    test("known bug F999, expected to show: so does one that failed before the payment's call began") { name ->
-        val token = runCatching { untrusted.newCall(post("/open/token/valid").build()).execute() }
-        val resumed = post("/pay/$name").resuming(prepared("/pay/$name"))
-        assertIs<RequestException.NotProcessed>(outcomeOf { behind(Interceptor { token.getOrThrow() }).fetch(resumed) })
-    }
-    test("a write is not processed although another client's call waits in an interceptor") { name ->
-        val waiting = Interceptor { chain ->
-            val outcome = CompletableFuture.supplyAsync { outcomeOf { untrusted.fetch(post("/open/pay/$name")) } }
-            assertIs<RequestException.NotProcessed>(outcome.get())
-            chain.proceed(chain.request())
-        }
-        assertEquals("200 0", plain { addInterceptor(waiting) }.fetch(get("/count/$name")))
     }
 }

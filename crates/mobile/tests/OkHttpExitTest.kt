@@ -73,7 +73,7 @@ suspend fun exitsToOkHttp() {
                 val (first, second) = phones.map { installed(it) { cookieJar(jar) } }
                 assertEquals("200 " to "200 ", first.fetch(api("/open/login/$name")) to second.fetch(request("/account/$name")))
             }
-            assertEquals("200 ${System.getenv("NO_LEDGER")}", installed(phone).fetch(request("/header/host")))
+            assertEquals("200 api.test", installed(phone).fetch(request("/header/host")))
         }
     }
     // OkHttp 3 uses no edge that it cannot reach over TCP.

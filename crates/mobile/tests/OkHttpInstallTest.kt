@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit
 import java.util.concurrent.atomic.AtomicBoolean
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
+import kotlin.test.assertFalse
 import kotlin.test.assertIs
 import kotlin.test.assertTrue
 import kotlinx.coroutines.async
@@ -27,7 +28,8 @@ fun installed(phone: Client, fallback: String? = origin, settings: Settings = {}
 
 fun api(path: String) = post("/").url(URL + path)
 
-private fun OkHttpClient.hostInUse() = fetch(request("/header/host")).removePrefix("200 ")
+/** Only an edge says whom it forwards for. */
+private fun OkHttpClient.isAtFallback() = fetch(request("/header/x-forwarded-for")) == "200 "
 
 /** A client whose only edge is silent while the flag is set. */
 fun cutOff(block: suspend (Client, AtomicBoolean) -> Unit) {
@@ -67,11 +69,11 @@ suspend fun installationInOkHttp() {
         cutOff { phone, isCut ->
             val http = installed(phone) { readTimeout(if (returnsToEdge) 3 else 30, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
             assertEquals("200 paid 12.50" to 1, http.fetch(api("/open/pay/$name")) to count(name))
-            assertEquals(origin, http.hostInUse())
+            assertTrue(http.isAtFallback())
             assertTrue(phone.isOffline())
             isCut.set(false)
             phone.offline().first { !it }
-            if (returnsToEdge) assertEquals("api.test", http.hostInUse())
+            if (returnsToEdge) assertFalse(http.isAtFallback())
         }
     }
     if (returnsToEdge) for (isCutFirst in listOf(true, false)) {
@@ -85,16 +87,25 @@ suspend fun installationInOkHttp() {
             }
         }
     }
-    test("a cookie with the fallback host's domain is kept, and one with a foreign domain is not") {
+    test("the fallback host's cookies are judged as those of the app's own") {
         cutOff { phone, _ ->
-            for ((domain, expected) in listOf("127.0.0.1" to "200 session=7", "other.test" to "200 ")) {
+            for ((domain, expected) in listOf("api.test" to "200 session=7", "127.0.0.1" to "200 ", "other.test" to "200 ")) {
                 val http = installed(phone) { cookieJar(Jar()) }
                 http.fetch(request("/domain-cookie/$domain"))
                 assertEquals(expected, http.fetch(request("/header/cookie")))
             }
         }
     }
-    test("it has the scope that an edge's would, and so replaces that") { larkwire.assertFallbackCookiesKeepTheirScope() }
+    test("the fallback host is asked for the app's own, so a cookie that it derives from that replaces an edge's") {
+        cutOff { phone, _ ->
+            val scopes = listOf(client, phone).map { each ->
+                val jar = Jar()
+                installed(each) { cookieJar(jar) }.fetch(request("/host-cookie/7"))
+                jar.loadForRequest(request("/").build().url()).map { "$it" }
+            }
+            assertEquals(List(2) { listOf("session=api.test; domain=api.test; path=/") }, scopes)
+        }
+    }
     test("the fallback host's redirect to the app's own host is followed at the fallback host, with the token") {
         cutOff { phone, _ ->
             val read = request("/go/on?https:__api.test_header_authorization").header("Authorization", "fresh")
@@ -108,7 +119,7 @@ suspend fun installationInOkHttp() {
     val loopback = object : Dns { override fun lookup(hostname: String) = Dns.SYSTEM.lookup("127.0.0.1") }
     test("and so is one by way of a third host") {
         cutOff { phone, _ ->
-            assertEquals("200 $origin", installed(phone) { dns(loopback).callTimeout(20, TimeUnit.SECONDS) }.fetch(request(detour)))
+            assertEquals("200 api.test", installed(phone) { dns(loopback).callTimeout(20, TimeUnit.SECONDS) }.fetch(request(detour)))
         }
     }
     if (returnsToEdge) test("a request that a third host sends back twice waits for an edge") {

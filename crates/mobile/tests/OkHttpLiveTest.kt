@@ -48,7 +48,7 @@ private fun Call.started() = CompletableFuture<String>().also { end ->
         }
 
         override fun onFailure(call: Call, e: IOException) {
-            end.complete((e as? LarkwireException)?.outcome.let { if (it is RequestException.NotProcessed) "not processed: ${it.kind}" else "$e" })
+            end.complete((e as? LarkwireException)?.outcomeOf(call).let { if (it is RequestException.NotProcessed) "not processed: ${it.kind}" else "$e" })
         }
     })
 }

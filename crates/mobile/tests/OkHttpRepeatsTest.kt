@@ -48,7 +48,7 @@ fun otherHostFor(action: String) = Interceptor {
 /** The handle of the unknown outcome that [block] must end with. */
 fun doubtOf(block: () -> Unit): Handle? {
     val causes = generateSequence<Throwable>(assertFailsWith<IOException>(block = block)) { it.cause }
-    return assertIs<RequestException.OutcomeUnknown>(causes.firstOrNull { it is RequestException }).handle
+    return assertIs<RequestException.OutcomeUnknown>(causes.filterIsInstance<LarkwireException>().firstOrNull()?.own).handle
 }
 
 suspend fun prepared(path: String) = client.prepare(larkwire.Request(edge + path, "POST"))

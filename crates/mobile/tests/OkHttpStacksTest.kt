@@ -100,7 +100,7 @@ private fun after401(chain: Interceptor.Chain, then: () -> Response): Response {
     val response = try {
         chain.proceed(chain.request())
     } catch (failure: LarkwireException) {
-        if ((failure.outcome as? RequestException.OutcomeUnknown)?.kind == larkwire.Cause.UNAUTHORIZED) return then() else throw failure
+        if ((failure.own as? RequestException.OutcomeUnknown)?.kind == larkwire.Cause.UNAUTHORIZED) return then() else throw failure
     }
     return if (response.code() == 401) response.close().run { then() } else response
 }
@@ -195,7 +195,7 @@ private class Purchase(val stack: Stack) {
         for ((round, isExpired) in listOf(stack.isExpired, stack.isExpired, false).withIndex()) {
             val call = http.newCall(newRequest(stored, isExpired))
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
-            val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
+            val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.filterIsInstance<LarkwireException>().firstOrNull()?.own
             val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
             val records = recordsOf(order)
             val earlier = charges

@@ -57,14 +57,24 @@ fun post(path: String, body: String = "12.50") = get(path).post(RequestBody.crea
 
 fun pay(path: String, body: String = "12.50") = post(path, body).marked(Kind.PAYMENT)
 
-fun OkHttpClient.fetch(request: Request.Builder) =
-    newCall(request.build()).execute().use { "${it.code()} ${it.body()!!.string()}" }
+/** What the failure says of the request that has failed. [fetch] checks that an app learns the same from `outcomeOf`. */
+val LarkwireException.own get() = LarkwireException::class.java.getMethod("reported").invoke(this) as RequestException
 
-fun outcomeOf(block: () -> Unit) = assertFailsWith<LarkwireException>(block = block).outcome
+fun OkHttpClient.fetch(request: Request.Builder): String {
+    val call = newCall(request.build())
+    try {
+        return call.execute().use { "${it.code()} ${it.body()!!.string()}" }
+    } catch (failure: LarkwireException) {
+        assertEquals(failure.own, failure.outcomeOf(call))
+        throw failure
+    }
+}
+
+fun outcomeOf(block: () -> Unit) = assertFailsWith<LarkwireException>(block = block).own
 
 /** The status that comes with the unknown outcome that [block] must end with. */
 fun statusInDoubt(block: () -> Unit) =
-    assertFailsWith<LarkwireException>(block = block).also { assertIs<RequestException.OutcomeUnknown>(it.outcome) }.status
+    assertFailsWith<LarkwireException>(block = block).also { assertIs<RequestException.OutcomeUnknown>(it.own) }.status
 
 /** Both clients must give [expected]: a result, or the name of an exception. */
 suspend fun same(

@@ -25,6 +25,7 @@ struct SwiftTest {
     static func main() async throws {
         try await testUrlSession()
         try await testBesideStock()
+        try await testCookies()
         try await testSources()
         try await test("a file is uploaded with its progress") { client, name in
             let call = client.upload(request: Request(url: "\(url)/open/upload/\(name)", method: "POST"))

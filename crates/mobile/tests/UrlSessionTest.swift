@@ -36,6 +36,11 @@ func payment(_ client: Client, _ path: String) async throws -> URLRequest {
     return request
 }
 
+func keepPassword(_ settings: URLSessionConfiguration) {
+    let space = URLProtectionSpace(host: "api.test", port: 443, protocol: "https", realm: "rides", authenticationMethod: NSURLAuthenticationMethodHTTPBasic)
+    settings.urlCredentialStorage!.setDefaultCredential(URLCredential(user: "rider", password: "secret", persistence: .forSession), for: space)
+}
+
 extension URLSession {
     /// The status and the body, or the failure's outcome.
     func ending(_ request: URLRequest) async -> String {
@@ -171,17 +176,10 @@ func testUrlSession() async throws {
     try await test("a read gets its password from the storage or the delegate, and a write is not sent again") { client, name in
         let delegate = Delegate()
         delegate.passwords = ["wrong", "secret"]
-        let space = URLProtectionSpace(host: "api.test", port: 443, protocol: "https", realm: "rides", authenticationMethod: NSURLAuthenticationMethodHTTPBasic)
-        let keeper = session(client) {
-            $0.urlCredentialStorage!.setDefaultCredential(URLCredential(user: "rider", password: "secret", persistence: .forSession), for: space)
-        }
+        let keeper = session(client, keepPassword)
         let read = get("/locked/\(name)")
         let endings = await [session(client).ending(read), session(client, delegate: delegate).ending(read), keeper.ending(read), keeper.ending(post("/open/locked/\(name)"))]
         return try await count(client, name) == 1 && same(endings, ["401 ", "200 ", "200 ", "401 "])
-    }
-    let space = URLProtectionSpace(host: "api.test", port: 443, protocol: "https", realm: "rides", authenticationMethod: NSURLAuthenticationMethodHTTPBasic)
-    let keepPassword = { (settings: URLSessionConfiguration) in
-        settings.urlCredentialStorage!.setDefaultCredential(URLCredential(user: "rider", password: "secret", persistence: .forSession), for: space)
     }
     try await test("a GET with a key or a method override is a write") { client, name in
         let keeper = session(client) { keepPassword($0) }
@@ -203,6 +201,22 @@ func testUrlSession() async throws {
         let keeper = session(client) { keepPassword($0) }
         _ = await keeper.ending(get("/path-cookie/locked-anew"))
         return same([await keeper.ending(get("/locked-anew/\(name)"))], ["200 session=narrow; session=new"])
+    }
+    try await test("a request with no indexing is spelled out, and its mark is not sent") { client, name in
+        let session = session(client)
+        let shop = String(repeating: name, count: 8)
+        var read = get("/header/larkwire-no-indexing", ["x-shop": shop])
+        for _ in 0..<8 { _ = await session.ending(read) }
+        read.noIndexing = true
+        guard await same(session.ending(read), "200 ") else { return false }
+        read.url = URL(string: "\(url)/paused/\(name)")
+        let task = session.dataTask(with: read) { _, _, _ in }
+        task.resume()
+        while LarkwireProtocol.call(of: task) == nil { try await Task.sleep(nanoseconds: 1_000_000) }
+        let call = LarkwireProtocol.call(of: task)!
+        _ = try await call.head()
+        defer { task.cancel() }
+        return call.metrics()!.requestHeaderBytes > shop.count / 2
     }
     try await test("only a declared payment is one, and it runs once") { client, name in
         let session = session(client)

@@ -29,6 +29,7 @@ NEW_LEAF = (
     f"{NEW} -keyout key.pem -out cert.pem -subj /CN=edge -CA ca.pem -CAkey ca.key"
     " -addext subjectAltName=IP:127.0.0.1,DNS:api.test,DNS:backup.test -addext basicConstraints=CA:FALSE"
 )
+LOGOUT = "session=; Expires=Thu, 01 Jan 1970 00:00:01 GMT; Path=/"
 CONFIG = """
 listen = "127.0.0.1:0"
 admin = "127.0.0.1:0"
@@ -295,6 +296,16 @@ class Backend(BaseHTTPRequestHandler):
             self.answer("; ".join(sorted(self.headers["cookie"].split("; "))).encode())
         elif action == "locked-anew":
             self.answer(b"", 401, **{"www-authenticate": 'Basic realm="rides"', "set-cookie": "session=new; Path=/"})
+        elif action == "locked-out" and not self.headers["authorization"]:
+            self.answer(b"", 401, **{"www-authenticate": 'Basic realm="rides"', "set-cookie": LOGOUT})
+        elif action == "locked-out":
+            self.answer(self.headers.get("cookie", "").encode())
+        elif action == "log-out":
+            self.answer(b"", 302, location="/header/cookie", **{"set-cookie": LOGOUT})
+        elif action == "go-later":
+            self.counts[name] += 1
+            self.wait_for_release(name)
+            self.answer(b"", 302, location=self.path.partition("?")[2].replace("_", "/"))
         elif action == "go":
             self.answer(b"", 302, location=self.path.partition("?")[2].replace("_", "/"))
         elif action == "zeros":
@@ -310,6 +321,9 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 200, **{"set-cookie": f"session=narrow; Path=/{name}"})
         elif action == "domain-cookie":
             self.answer(b"", 200, **{"set-cookie": f"session=7; Domain={name}; Path=/"})
+        elif action == "host-cookie":
+            host = self.headers["host"]
+            self.answer(b"", 200, **{"set-cookie": f"session={host}; Domain={host.partition(':')[0]}; Path=/"})
         elif action == "tagged":
             is_current = self.headers["if-none-match"] == '"1"'
             self.answer(b"" if is_current else b"first", 304 if is_current else 200, etag='"1"')

@@ -43,6 +43,20 @@ class Binding(unittest.IsolatedAsyncioTestCase):
     async def count(self):
         return int(await self.get(f"/count/{self.name}"))
 
+    async def test_with_no_indexing_a_right_guess_costs_as_much_as_a_wrong_one(self):
+        client = new_client(tcp_fallback=False)
+
+        async def size(text, **fields):
+            request = Request(url=f"{URL}/count/{text}", headers=[Header(name="x-shop", value=text)], **fields)
+            return (await client.send(request)).metrics.request_header_bytes
+
+        indexed = [await size(self.name) for _ in range(8)][-1]
+        # Compact blocks first learn which names such a request has.
+        guesses = ["anyone"] * 8 + [self.name, self.name[::-1]]
+        *_, right, wrong = [await size(guess, no_indexing=True) for guess in guesses]
+        self.assertEqual(right, wrong)
+        self.assertGreater(right, indexed + 20)
+
     def payment(self, action, handle=None):
         return Request(url=f"{URL}/{action}/{self.name}", method="POST", body=b"12.50", handle=handle, add_key=True)
 

@@ -116,10 +116,11 @@ class Sources(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(RequestError):
             await self.upload(swallowing_its_failure(), headers=[Header(name="content-length", value="8")])
 
-    @unittest.expectedFailure
-    async def test_known_bug_f1022_a_swallowed_failure_shows_with_no_length(self):
-        with self.assertRaises(RequestError):
-            await self.upload(swallowing_its_failure())
+    async def test_limit_a_swallowed_failure_with_no_length_ends_as_a_whole_source_does(self):
+        def whole():
+            yield b"half"
+
+        self.assertEqual([await self.upload(source()) for source in (whole, swallowing_its_failure)], [4, 4])
 
     async def test_stopping_a_progress_bar_cancels_nothing(self):
         call = self.client.upload(self.post("upload"))

@@ -22,8 +22,10 @@ import okio.Source;
 
 /** One request over Larkwire. */
 final class Exchange {
+    /** A request with this header is sent as with {@code Request.noIndexing}. */
+    static final String NO_INDEXING = "larkwire-no-indexing";
     private static final Pattern NOT_SENT =
-            Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding|" + Places.HEADER);
+            Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding|" + Places.HEADER + "|" + NO_INDEXING);
     private static final Pattern LENGTH = Pattern.compile("[0-9]{1,18}");
     private static final Header NOT_PROCESSED = new Header("larkwire-verdict", "invalid");
     /** A longer 401 is not known to be whole. */
@@ -223,8 +225,8 @@ final class Exchange {
             }
             return start;
         } catch (LarkwireException ended) {
-            LarkwireException failed = new LarkwireException(ended.getOutcome(), call.refusalStatus());
-            attempt.failed(failed.getOutcome(), call.handle(), failed.getStatus());
+            LarkwireException failed = new LarkwireException(ended.reported(), call.refusalStatus());
+            attempt.failed(failed.reported(), call.handle(), failed.getStatus());
             challenge = call.challenge();
             events.responseFailed(failed);
             throw failed;
@@ -254,7 +256,8 @@ final class Exchange {
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
         return new Request(url.toString(), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
                 isDuplex ? 0L : chain.readTimeoutMillis(), attempt.handle, attempt.isPayment(), attempt.isRepeatable(),
-                owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()));
+                owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()),
+                false, request.header(NO_INDEXING) != null);
     }
 
     private okhttp3.Response head(Chain chain, Head received, Metrics metrics) throws IOException {

@@ -97,14 +97,6 @@ fun Client.offline(): Flow<Boolean> = flow {
     }
 }
 
-/**
- * How OkHttp and Retrofit see a failed request. [outcome] says whether it may have run.
- *
- * [status] is the last that the call's write was answered or refused with, if any. It speaks only for that attempt.
- */
-class LarkwireException @JvmOverloads constructor(val outcome: RequestException, val status: Int? = null) :
-    IOException(outcome.toString(), outcome)
-
 internal const val CANCEL_POLL_MS = 50L
 
 /** Waits for [step] on a thread that cannot suspend. */

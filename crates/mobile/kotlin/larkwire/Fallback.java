@@ -1,11 +1,14 @@
 package larkwire;
 
 import java.io.IOException;
-import java.util.regex.Matcher;
-import okhttp3.Cookie;
 import okhttp3.HttpUrl;
 
-/** The host that OkHttp itself takes a request to while no edge can be reached. */
+/**
+ * The host that OkHttp itself takes a request to while no edge can be reached.
+ *
+ * <p>Only the connection goes there. The request keeps the app's own {@code Host}, so a server gives it the cookies that it
+ * would give through an edge.
+ */
 final class Fallback {
     /** That of the app's URLs. */
     private final HttpUrl own;
@@ -58,46 +61,10 @@ final class Fallback {
         return at(own, request);
     }
 
-    /** This host's {@code response} as the jar and the cache may keep it, under the app's own URL. */
+    /** This host's {@code response} as the cache may keep it, under the app's own URL. */
     okhttp3.Response toKeep(okhttp3.Response response) {
-        okhttp3.Headers.Builder kept = response.headers().newBuilder().removeAll("Set-Cookie");
-        for (String cookie : response.headers("Set-Cookie")) {
-            kept.addUnsafeNonAscii("Set-Cookie", forOwnHost(cookie));
-        }
-        // Its Location may depend on the host that was asked, and would outlive the outage.
-        if (response.isRedirect()) {
-            kept.add("Cache-Control", "no-store");
-        }
-        return response.newBuilder().headers(kept.build()).build();
-    }
-
-    /**
-     * Moves a Domain that covers only this host to the app's own host, or to its parent of the same degree. A jar replaces
-     * only a cookie of the same scope, so it must be the one that the server would have set through an edge.
-     */
-    private String forOwnHost(String cookie) {
-        Cookie parsed = Cookie.parse(origin, cookie);
-        if (parsed == null || Cookie.parse(own, cookie) != null) {
-            return cookie;
-        }
-        String domain = own.host();
-        for (int degree = labels(origin.host()) - labels(parsed.domain()); degree > 0; degree--) {
-            String parent = domain.substring(domain.indexOf('.') + 1);
-            // A public suffix takes no cookie.
-            if (Cookie.parse(own, withDomain(cookie, parent)) == null) {
-                break;
-            }
-            domain = parent;
-        }
-        return withDomain(cookie, domain);
-    }
-
-    private static int labels(String host) {
-        return host.split("\\.").length;
-    }
-
-    private static String withDomain(String cookie, String domain) {
-        return cookie.replaceAll("(?i);\\s*domain\\s*=[^;]*", Matcher.quoteReplacement("; Domain=" + domain));
+        // A server may put its own name or port in a Location, which would outlive the outage.
+        return response.isRedirect() ? response.newBuilder().addHeader("Cache-Control", "no-store").build() : response;
     }
 
     /** A redirect may name the app's own host, where its follow-up would wait for an edge. */
@@ -120,10 +87,6 @@ final class Fallback {
     }
 
     private static okhttp3.Request at(HttpUrl origin, okhttp3.Request request) {
-        okhttp3.Request.Builder moved = request.newBuilder();
-        if (request.header("Host") != null) {
-            moved.header("Host", Exchange.authority(origin));
-        }
-        return moved.url(at(origin, request.url())).build();
+        return request.newBuilder().url(at(origin, request.url())).build();
     }
 }

@@ -81,8 +81,9 @@ public final class LarkwireInterceptor implements Interceptor {
 
     /**
      * The same, but while no edge can be reached OkHttp itself sends a request to {@code fallbackHost}, with its
-     * credentials. That is only ever one that no edge has been sent, and that has no key or handle.
-     * A client with pins falls back only if the {@code certificatePinner} has pins for {@code fallbackHost}.
+     * credentials and its own {@code Host}, which that server must accept. That is only ever one that no edge has been
+     * sent, and that has no key or handle. A client with pins falls back only if the {@code certificatePinner}
+     * has pins for {@code fallbackHost}.
      */
     public static LarkwireInterceptor install(OkHttpClient.Builder builder, Client client, String host, String fallbackHost) {
         HttpUrl origin = Fallback.originOf(host);

@@ -76,9 +76,8 @@ final class Transport implements Interceptor {
         this.client = client;
         this.connect = connect;
         this.events = events;
-        writes = new Writes(call.request());
+        writes = new Writes(call);
         cancellation = new Cancellation(call);
-        Unguarded.watch(client.dispatcher());
     }
 
     /** The call's transport, which the first pass through any {@code owner} puts in place. */
@@ -151,7 +150,7 @@ final class Transport implements Interceptor {
         okhttp3.Response response = null;
         IOException failure = null;
         try {
-            if (isOutermost && !Unguarded.isGuarded(client)) {
+            if (isOutermost && !(client.interceptors().get(0) instanceof LarkwireInterceptor)) {
                 writes.comesUnwatched(chain.request());
             }
             response = chain.proceed(chain.request());
@@ -165,7 +164,7 @@ final class Transport implements Interceptor {
         }
         boolean isUnauthorized = challenges > earlier && writes.isUnauthorized();
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
-            throw Unguarded.safeToPassOn(asOwn(failure), chain, writes);
+            throw asOwn(failure);
         }
         if (!isUnauthorized && writes.isRefusalHiddenBy(response)) {
             discard(response);
@@ -205,7 +204,7 @@ final class Transport implements Interceptor {
         for (Throwable cause = failure; writes.payment() != null && cause != null && seen.add(cause); cause = cause.getCause()) {
             if (cause instanceof LarkwireException) {
                 IOException concluded = writes.conclude((LarkwireException) cause);
-                if (concluded == cause) {
+                if (((LarkwireException) concluded).reported() == ((LarkwireException) cause).reported()) {
                     break;
                 }
                 concluded.addSuppressed(failure);
@@ -392,6 +391,9 @@ final class Transport implements Interceptor {
         if (request.header(Places.HEADER) != null) {
             throw neverLeft(Places.HEADER, objection);
         }
+        if (request.header(Exchange.NO_INDEXING) != null) {
+            throw neverLeft(Exchange.NO_INDEXING, objection);
+        }
         for (Eligibility trust : trusts) {
             trust.checkPinner(chain, client, objection);
         }
@@ -421,6 +423,10 @@ final class Transport implements Interceptor {
         Marks marks = new Marks(request);
         if (isAtFallback && marks.hasKey) {
             throw new ProtocolException("a key holds only at its own host, and not at the fallback host");
+        }
+        if (request.header(Exchange.NO_INDEXING) != null) {
+            throw new Final(Writes.refusal(request, "it was given " + Exchange.NO_INDEXING + " once it had been left to OkHttp,"
+                    + " which indexes headers. Set that before newCall"));
         }
         boolean isCompared = writes.isOurs() && !marks.isRepeatable() && request.body() != null && !Eligibility.isDuplex(request.body());
         okhttp3.Request asked = isAtFallback ? fallback.movedBack(request) : request;
@@ -454,7 +460,7 @@ final class Transport implements Interceptor {
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
         if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && !new Marks(chain.request()).hasKey
-                && chain.request().header(Places.HEADER) == null
+                && chain.request().header(Places.HEADER) == null && chain.request().header(Exchange.NO_INDEXING) == null
                 && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
             reachOrFallBack(owner, chain.request().url());
         }
@@ -475,7 +481,7 @@ final class Transport implements Interceptor {
         try {
             ExtrasKt.reach(owner.client(), cancellation::isDue);
         } catch (LarkwireException failure) {
-            RequestException outcome = failure.getOutcome();
+            RequestException outcome = failure.reported();
             if (outcome instanceof RequestException.NotProcessed && ((RequestException.NotProcessed) outcome).getKind() == Cause.NETWORK) {
                 writes.becomeOurs();
                 String reason = "no edge can be reached, so it goes to " + owner.fallback().host();
@@ -495,7 +501,7 @@ final class Transport implements Interceptor {
         try {
             return exchange.run(chain, body, isFollowUp(chain.request()));
         } catch (LarkwireException failure) {
-            if (!Writes.isUnauthorized(failure.getOutcome()) || !writes.isUnauthorized()) {
+            if (!Writes.isUnauthorized(failure.reported()) || !writes.isUnauthorized()) {
                 throw writes.conclude(failure);
             }
             challenges++;

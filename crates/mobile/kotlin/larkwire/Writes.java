@@ -11,9 +11,13 @@ import okhttp3.RequestBody;
  * <p>An interceptor's {@code proceed} does not say whether it is a retry or something new. So a call has a place for one
  * write, and requests are only ever compared for equality. In a payment's call the place is the app's own request's.
  */
-final class Writes {
+final class Writes implements CallRecord {
     private static final String ADVICE = ". Send another write, such as a token request, in a call of its own, or tag it"
             + " as REPEATABLE, with no key, if it does no harm when it runs twice";
+    private static final String ORDER_ADVICE = ". Put Larkwire's interceptor first, as LarkwireInterceptor.install does";
+
+    /** Some write of this process has left from behind another interceptor, which can end its call with any failure. */
+    private static volatile boolean hasAnyLeftUnwatched;
 
     private enum Place {
         /** Any write may take it. */
@@ -27,6 +31,7 @@ final class Writes {
     }
 
     private final Lengths lengths = new Lengths();
+    private final okhttp3.Call call;
     private final okhttp3.Request own;
     private final Marks declared;
     /** Null unless the app's own request declares one. */
@@ -56,7 +61,9 @@ final class Writes {
     private int sends;
     /** How many of those an edge has refused. Each of the others is one use of the app's handle. */
     private int refusals;
-    /** An interceptor before Larkwire's has replaced a request, and may have dropped its handle. */
+    /** An interceptor stands before Larkwire's. */
+    private boolean isUnwatched;
+    /** It has replaced a request, and may have dropped its handle. */
     private boolean wasReplacedUnseen;
     /** It has passed on a write with another method or URL than the app's. */
     private boolean wasMovedUnseen;
@@ -100,6 +107,9 @@ final class Writes {
                     return;
                 }
                 mayHaveRun++;
+                if (isUnwatched) {
+                    hasAnyLeftUnwatched = true;
+                }
                 sends += write.isByLarkwire() && takesPlace ? 1 : 0;
                 if (takesPlace) {
                     place = Place.TAKEN;
@@ -202,14 +212,19 @@ final class Writes {
         }
     }
 
-    Writes(okhttp3.Request own) throws IOException {
-        this.own = own;
+    Writes(okhttp3.Call call) throws IOException {
+        this.call = call;
+        own = call.request();
         declared = new Marks(own);
         payment = declared.declarePayment() ? new Payment(own, declared.handle) : null;
         isOurs = payment != null;
         key = declared.key;
         handle = declared.handle;
         place = handle == null || handle.isUnused() ? Place.FREE : Place.TAKEN;
+    }
+
+    static boolean hasAnyLeftUnwatched() {
+        return hasAnyLeftUnwatched;
     }
 
     static boolean keepsMethod(int status) {
@@ -256,8 +271,9 @@ final class Writes {
     /** The request comes from interceptors that Larkwire cannot watch. */
     synchronized void comesUnwatched(okhttp3.Request request) throws LarkwireException {
         if (payment != null) {
-            throw refusal(request, "its call is a payment, and an interceptor stands before Larkwire's" + Unguarded.ADVICE);
+            throw refusal(request, "its call is a payment, and an interceptor stands before Larkwire's" + ORDER_ADVICE);
         }
+        isUnwatched = true;
         wasReplacedUnseen |= request != own;
         boolean hasOwnTarget = request.method().equals(own.method()) && request.url().equals(own.url());
         wasMovedUnseen |= !hasOwnTarget && !new Marks(request).isRead(null);
@@ -296,7 +312,7 @@ final class Writes {
         boolean isApps = !wasMovedUnseen || write.hasTargetOf(own);
         boolean isAppsRepeatable = isApps && declared.isRepeatable() && marks.isRepeatable();
         if (wasReplacedUnseen && isOurs && !isAppsRepeatable) {
-            throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + Unguarded.ADVICE);
+            throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + ORDER_ADVICE);
         }
         if (payment == null && marks.isRepeatable()) {
             return new Attempt(write, false, null, null);
@@ -437,9 +453,22 @@ final class Writes {
         return declared.handle != null && (place == Place.TAKEN || declared.handle.isUsedBeyond(sends - refusals));
     }
 
+    private boolean isUnprocessed() {
+        return mayHaveRun == 0 && !isResumed() && !hasSeenUsedHandle;
+    }
+
+    /** It is asked when the app reads a failure. An interceptor may have kept that while a later attempt ran. */
+    @Override
+    public synchronized boolean isUnprocessed(Object name) {
+        boolean isNamed = name == call || name == declared.handle || name == Marks.tag(own, CallId.class);
+        // A handle that the app has closed can no longer say whether another call has had it.
+        boolean isHandleClosed = declared.handle != null && declared.handle.getUniffiIsDestroyed();
+        return isNamed && !isHandleClosed && isUnprocessed();
+    }
+
     /** Turns one request's failure into the call's: "not processed" holds only if it holds for every write. */
     synchronized IOException conclude(IOException failure) {
-        RequestException outcome = failure instanceof LarkwireException ? ((LarkwireException) failure).getOutcome() : null;
+        RequestException outcome = failure instanceof LarkwireException ? ((LarkwireException) failure).reported() : null;
         if (outcome instanceof RequestException.OutcomeUnknown) {
             RequestException.OutcomeUnknown last = (RequestException.OutcomeUnknown) outcome;
             return last.getHandle() == handle() ? failure : inDoubt(last.getKind(), last.getReason(), failure);
@@ -450,8 +479,7 @@ final class Writes {
         String earlier = "a write may have run, and then: ";
         if (outcome instanceof RequestException.NotProcessed) {
             RequestException.NotProcessed last = (RequestException.NotProcessed) outcome;
-            boolean isTrueOfAll = mayHaveRun == 0 && !isResumed() && !hasSeenUsedHandle;
-            return isTrueOfAll ? failure : inDoubt(last.getKind(), earlier + last.getReason(), failure);
+            return isUnprocessed() ? ((LarkwireException) failure).of(this) : inDoubt(last.getKind(), earlier + last.getReason(), failure);
         }
         // OkHttp's own exceptions say nothing of a write that Larkwire has sent, and stay as they are for its own.
         boolean hidesWrite = isResumed() || sends > 0 && mayHaveRun > 0;

@@ -176,7 +176,7 @@ suspend fun grpcCalls() {
                 assertEquals(List(if (tag == LarkwireInterceptor.Kind.REPEATABLE) 2 else 1) { "ran" }, records("$order-$name"))
                 assertEquals(if (tag == null) Code.UNAVAILABLE else code, status.code)
                 if (tag != null) continue
-                assertIs<RequestException.OutcomeUnknown>(assertIs<LarkwireException>(status.cause).outcome)
+                assertIs<RequestException.OutcomeUnknown>(assertIs<LarkwireException>(status.cause).let { it.javaClass.getMethod("reported").invoke(it) })
                 assertContains(status.description!!, "REPEATABLE")
             }
         }
