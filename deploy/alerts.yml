@@ -119,6 +119,23 @@ groups:
             ledger list --ledger /var/lib/larkwire/ledger.db`, or give your PostgreSQL URL. Then settle each key
             (docs/doubts.md).
 
+      - alert: LarkwireVoidsBarred
+        expr: max by (route) (larkwire_voids_barred) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "A payment on {{ $labels.route }} succeeded with no larkwire-result, so no edge believes its voids"
+          description: >-
+            A handler keeps no row of its attempts, and payments with no result stay in doubt. Mend it, resolve its
+            open claims, and run `larkwire ledger voids --allow {{ $labels.route }}` (docs/settling.md).
+
+      - alert: LarkwireSettlePathIgnored
+        expr: max by (route) (larkwire_settle_path_ignored) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Doubts on {{ $labels.route }} wait for an operator, although it has a settle_path"
+          description: The ledger is in format 2. Run `larkwire ledger migrate` once every edge has been upgraded.
+
       - alert: LarkwireLedgerDown
         expr: larkwire_ledger_up == 0
         for: 1m

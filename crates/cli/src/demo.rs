@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::ValueEnum;
+use larkwire_lab::backend::SETTLE_PATH;
 use larkwire_lab::history::{self, Findings, millis};
 use larkwire_lab::link::{LinkSpec, Preset, Radio, RelayStats};
 use larkwire_lab::report::{Marker, Report, grouped, wait_text};
@@ -287,7 +288,7 @@ async fn start_servers(args: &Args, run: &Run, history: &Path, cast: &mut Cast) 
     anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr).trim());
     for number in 1..=EDGES {
         let mut command = stage.edge(ANY_PORT, backend, ledger);
-        command.args(["--refused-statuses", "none", "--hedge"]);
+        command.args(["--refused-statuses", "none", "--hedge", "--settle-path", SETTLE_PATH]);
         let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
         let address = edge.address().to_string();
         cast.edges.push(edge);

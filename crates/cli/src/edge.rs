@@ -21,7 +21,7 @@ use crate::values::address;
 )]
 pub(crate) struct Args {
     /// A TOML file, in place of the flags below
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin", "refused_statuses", "hedge", "cache", "cache_budget"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin", "refused_statuses", "settle_path", "hedge", "cache", "cache_budget"])]
     config: Option<PathBuf>,
     /// The address for HTTP/3, and for HTTP/2 and HTTP/1.1 over TLS
     #[arg(long, value_name = "ADDR", value_parser = address, required_unless_present = "config")]
@@ -64,6 +64,10 @@ pub(crate) struct Args {
     /// and any other is stored as its result [default: none]
     #[arg(long, value_name = "STATUSES", value_parser = statuses)]
     refused_statuses: Option<Statuses>,
+    /// Where the backend is asked about a payment that has no result, such as /settle. Every handler of payments must
+    /// keep the table of attempts that docs/settling.md describes
+    #[arg(long, value_name = "PATH")]
+    settle_path: Option<String>,
     /// States that reads have no effects. A late one may then go to a second backend too, and early data runs at once
     #[arg(long)]
     hedge: bool,
@@ -188,6 +192,7 @@ impl Args {
                 workers: self.workers,
                 admin: self.admin,
                 refused_statuses: self.refused_statuses.clone().map(|statuses| statuses.0),
+                settle_path: self.settle_path.clone(),
                 hedge: self.hedge,
                 cache: self.cache.clone(),
                 cache_budget: self.cache_budget.clone(),

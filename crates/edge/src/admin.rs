@@ -151,13 +151,14 @@ async fn metrics(edge: &Running) -> String {
     if let Some(count) = ledger.latest_count_in_doubt(Duration::from_secs(1)).await {
         snapshot.gauge(
             "larkwire_payments_in_doubt",
-            "Keys in the whole ledger that await an operator",
+            "Keys in the whole ledger that await their backend's word or an operator",
             count as f64,
         );
     }
     snapshot.counter("larkwire_log_lines_dropped_total", "Lines that the log did not take", Log::dropped());
     snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.disk.used() as f64);
     snapshot.gauge("larkwire_spool_budget_bytes", "The most that they may take", edge.disk.budget() as f64);
+    edge.payments.terms.report_settling(&snapshot);
     edge.cache.report(&snapshot);
     edge.directory.report(&snapshot);
     snapshot.add_setup(&edge.setup.lock());

@@ -195,6 +195,12 @@ impl Edge {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
             move |worker: usize| {
                 prepare();
+                if worker == 0 {
+                    let live = workers[worker].clone();
+                    tokio::task::spawn_local(
+                        payments.clone().sweep(move || live.lock().routes.settling().into()),
+                    );
+                }
                 Proxy::new(
                     workers[worker].clone(),
                     cache.for_worker(worker),

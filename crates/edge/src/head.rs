@@ -207,6 +207,12 @@ impl Head {
         }
     }
 
+    /// Gives it one field of the edge's own, whose value must be a valid one.
+    pub(crate) fn set(&mut self, name: &'static str, value: impl Into<Bytes>) {
+        self.fields.retain(|field| field.name != name);
+        self.fields.push(Field::new(name, value.into()));
+    }
+
     /// Names and values in the order in which they came, less `host` and framing. Names are in lower case.
     pub(crate) fn fields(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.fields.iter().map(|field| (&field.name[..], &field.value[..]))

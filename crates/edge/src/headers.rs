@@ -9,21 +9,40 @@ use std::time::SystemTime;
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, DATE, TE, TRANSFER_ENCODING, UPGRADE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
+/// In a backend's response: the attempt that made it.
+pub(crate) const RESULT: HeaderName = HeaderName::from_static("larkwire-result");
+/// In a backend's answer at a `settle_path`: the attempt that will never run.
+pub(crate) const VOID: HeaderName = HeaderName::from_static("larkwire-void");
+
 /// The fields of one message that stop at the edge.
 pub(crate) struct Removed {
     /// Those that the message itself marks as hop-by-hop.
     named: Vec<HeaderName>,
-    is_request: bool,
+    message: Message,
+}
+
+#[derive(Clone, Copy)]
+enum Message {
+    Request,
+    Response,
+    /// It keeps [`RESULT`] and [`VOID`], which its reader takes out.
+    PaymentsResponse,
 }
 
 impl Removed {
     pub(crate) fn from_request(headers: &HeaderMap) -> Self {
-        Self::new(headers, true)
+        Self::new(headers, Message::Request)
     }
 
     pub(crate) fn has(&self, name: &[u8]) -> bool {
         is_hop_by_hop(name)
-            || if self.is_request { is_the_edges_to_say(name) } else { is_the_edges_to_answer(name) }
+            || match self.message {
+                Message::Request => is_the_edges_to_say(name),
+                Message::Response => is_the_edges_to_answer(name),
+                Message::PaymentsResponse => {
+                    is_the_edges_to_answer(name) && !matches!(name, b"larkwire-result" | b"larkwire-void")
+                }
+            }
             || self.named.iter().any(|named| named.as_str().as_bytes() == name)
     }
 
@@ -33,13 +52,13 @@ impl Removed {
         self.strip(trailers);
     }
 
-    fn new(headers: &HeaderMap, is_request: bool) -> Self {
+    fn new(headers: &HeaderMap, message: Message) -> Self {
         let mut named = names(headers, CONNECTION);
         if headers.contains_key(TRANSFER_ENCODING) {
             // RFC 9112 section 6.3
             named.push(CONTENT_LENGTH);
         }
-        Self { named, is_request }
+        Self { named, message }
     }
 
     fn strip(&self, headers: &mut HeaderMap) {
@@ -55,8 +74,17 @@ pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
 
 /// Drops what a backend may not tell a client, and returns the rule for the trailers.
 pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
+    clean(response, Message::Response)
+}
+
+/// The same, but it leaves what the backend says of an attempt.
+pub(crate) fn clean_payments_response(response: &mut Response<()>) -> Removed {
+    clean(response, Message::PaymentsResponse)
+}
+
+fn clean(response: &mut Response<()>, message: Message) -> Removed {
     let (status, headers) = (response.status(), response.headers_mut());
-    let mut removed = Removed::new(headers, false);
+    let mut removed = Removed::new(headers, message);
     // RFC 9110 section 8.6. HTTP/3 clients fail a response that breaks it.
     let length =
         content_length(headers).filter(|_| !status.is_informational() && status != StatusCode::NO_CONTENT);

@@ -45,6 +45,7 @@ refusals! {
     THROUGH_PROXY: Invalid, 501, "through_proxy", "This app's client has come through an HTTP proxy, which can repeat or cut a request. Have the balancer pass TLS through to the edge, for TCP too. This attempt was not processed.";
     STRAY_HANDLE: Invalid, 400, "stray_handle", "This payment has not passed through Larkwire's client, so it has no key. Send it with a URLSession that has `install`.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
+    SETTLE_PATH: Invalid, 404, "settle_path", "Only the edge itself may use this path.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret, larkwire-stamp or larkwire-reading header is malformed, or came without an idempotency-key.";
@@ -62,6 +63,7 @@ refusals! {
     ROUTE_BUSY: Unavailable, 503, "route_busy", "This route has used up its share of the backends. This attempt was not processed.";
     NO_BACKENDS: Unavailable, 503, "no_backends", "This route's pool has no backends: its list, file or DNS names give none. This attempt was not processed.";
     BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
+    NO_RESULT: Unavailable, 503, "backend_down", "The backend gave no result, and has said that this attempt will never run.";
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
     DRAW_AGAIN: Unavailable, 503, "draw_again", "A key from the slots that are named here would be quicker. This attempt was not processed.";
     LEDGER_UNNAMED: Unavailable, 503, "ledger_unnamed", "The edge takes this kind of key only once its `ledger` setting, or --ledger, names a ledger. This attempt was not processed.";
@@ -79,7 +81,7 @@ refusals! {
 
     BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
-    GATEWAY_FAILED: Unknown, 502, "gateway_failed", "A proxy before the backend may have answered in its place, as with 502, 503 or 504. The payment may have run.";
+    GATEWAY_FAILED: Unknown, 502, "gateway_failed", "A proxy before the backend may have answered in its place, as with a 5xx or a 404 that has no larkwire-result. The payment may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UPLOAD_FAILED: Unknown, 502, "upload_failed", "The request body broke off, or passed the route's max_body. The backend has its start, so the request may have run.";
     BODY_UNREAD: Unknown, 504, "body_unread", "The backend answered, but neither read nor declined the rest of the request body. The request may have run.";
@@ -87,11 +89,13 @@ refusals! {
     CLIENT_TOO_OLD: Unknown, 501, "client_too_old", "This app's client is older than 0.5.0, and must be upgraded. Any other client that sends a larkwire-stamp must name itself in larkwire-client. This attempt was not processed, but another may have been.";
     FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
-    NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }
 
 impl Refusal {
+    /// Nothing says that the next attempt will fare no better.
+    pub(crate) const VOIDED: Self = Self { retry_after: 0, ..Self::NO_RESULT };
+
     /// For the payer, whose response with `status` was not kept. An error keeps its status, or it would pass for a success.
     pub(crate) fn unstored(status: u16) -> Self {
         match status {

@@ -14,10 +14,12 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use http::uri::Authority;
 use http::{HeaderName, Method};
+use larkwire::server::Allowance;
 
 use crate::admission::Gate;
 use crate::backend::{Delivery, Pool, Relayed, Upload, Usage};
@@ -30,9 +32,16 @@ use crate::refusal::Refusal;
 use crate::spool::{Share, Spool};
 use crate::users::Users;
 
+/// Stands for the connection of a request that is the edge's own.
+pub(crate) const NO_PEER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
 /// One worker's own copy of the routes, so that no reference count is shared between cores.
 #[derive(Default)]
-pub(crate) struct Routes(Vec<Arc<Route>>);
+pub(crate) struct Routes {
+    all: Vec<Arc<Route>>,
+    /// Those that have a `settle_path`.
+    settling: Vec<Arc<Route>>,
+}
 
 #[repr(align(128))]
 pub(crate) struct Route {
@@ -85,7 +94,8 @@ impl Routes {
         });
         let mut routes: Vec<_> = routes.collect();
         routes.sort_by_key(|route| Reverse((route.rules.host_rank(), route.rules.path.len())));
-        Self(routes)
+        let settling = routes.iter().filter(|route| route.rules.settle_path.is_some()).cloned().collect();
+        Self { all: routes, settling }
     }
 
     /// The longest prefix among the routes of this host, or else of the narrowest wildcard that has one, or else of no host.
@@ -121,6 +131,9 @@ impl Routes {
             let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
             let in_folder = without_script(&loose);
             for meant in after_scripts(&loose).chain(in_folder.as_deref()) {
+                if self.is_for_settling(route, meant) {
+                    return Err(Refusal::SETTLE_PATH);
+                }
                 // With a format dropped, and as it stands.
                 for ends in [&b"/."[..], b"/"] {
                     lookalikes.extend(self.longest(host, meant, ends).filter(|it| !Arc::ptr_eq(it, route)));
@@ -149,7 +162,19 @@ impl Routes {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
-        self.0.iter()
+        self.all.iter()
+    }
+
+    pub(crate) fn settling(&self) -> &[Arc<Route>] {
+        &self.settling
+    }
+
+    /// Whether a backend of `route` may take `path` for a `settle_path`, under any host.
+    fn is_for_settling(&self, route: &Route, path: &[u8]) -> bool {
+        self.settling.iter().any(|other| {
+            let prefix = other.rules.settle_path.as_ref().map_or("", |path| path.prefix());
+            has_prefix(path, prefix, b"/.", <[u8]>::eq_ignore_ascii_case) && other.shares_pool_with(route)
+        })
     }
 
     fn find_loosely(&self, host: &str, path: &str) -> Result<&Arc<Route>, Refusal> {
@@ -161,7 +186,7 @@ impl Routes {
     fn of_narrower_hosts(&self, route: &Route, path: &[u8], ends: &[u8]) -> Vec<&Arc<Route>> {
         let mut hosts = BTreeSet::new();
         let mut found = Vec::new();
-        for other in self.0.iter().take_while(|other| other.rules.host_rank() > route.rules.host_rank()) {
+        for other in self.all.iter().take_while(|other| other.rules.host_rank() > route.rules.host_rank()) {
             if let Some(host) = &other.rules.host
                 && route.rules.takes_host(host)
                 && starts_with(path, other, ends, <[u8]>::eq_ignore_ascii_case)
@@ -176,7 +201,7 @@ impl Routes {
     }
 
     fn longest(&self, host: &str, path: &[u8], ends: &[u8]) -> Option<&Arc<Route>> {
-        self.0.iter().find(|route| {
+        self.all.iter().find(|route| {
             route.rules.takes_host(host) && starts_with(path, route, ends, <[u8]>::eq_ignore_ascii_case)
         })
     }
@@ -195,8 +220,11 @@ impl Route {
 
     /// The memory and disk that a client's request may keep bodies in.
     pub(crate) fn share(&self, head: &Head) -> Share {
-        let peer = head.peer.expect("only clients' requests are routed");
-        Share::new(self.spool.clone(), peer.addr, head.allowance.clone())
+        self.share_of(head.peer.map_or(NO_PEER, |peer| peer.addr), head.allowance.clone())
+    }
+
+    pub(crate) fn share_of(&self, peer: SocketAddr, allowance: Option<Allowance>) -> Share {
+        Share::new(self.spool.clone(), peer, allowance)
     }
 
     /// A canary with no healthy backend gets only the requests that ask for it.
@@ -251,6 +279,9 @@ impl Route {
         rules.hedge &= others.hedge;
         rules.streaming &= others.streaming;
         rules.max_body = rules.max_body.into_iter().chain(others.max_body).min();
+        if rules.settle_path != others.settle_path {
+            rules.settle_path = None;
+        }
         rules.backend_deduplicates &= others.backend_deduplicates;
         rules.backend_reads_body_first &= others.backend_reads_body_first;
         if let Some(statuses) = &mut rules.refused_statuses {
@@ -292,7 +323,11 @@ fn drop_repeats(routes: &mut Vec<&Arc<Route>>) {
 
 /// Whether `path` is the route's prefix, or goes on from it with one of `ends`.
 fn starts_with(path: &[u8], route: &Route, ends: &[u8], is_same: fn(&[u8], &[u8]) -> bool) -> bool {
-    let prefix = route.rules.path.as_bytes();
+    has_prefix(path, &route.rules.path, ends, is_same)
+}
+
+fn has_prefix(path: &[u8], prefix: &str, ends: &[u8], is_same: fn(&[u8], &[u8]) -> bool) -> bool {
+    let prefix = prefix.as_bytes();
     path.split_at_checked(prefix.len()).is_some_and(|(start, rest)| {
         is_same(start, prefix) && rest.first().is_none_or(|end| ends.contains(end))
     })

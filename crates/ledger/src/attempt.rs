@@ -38,6 +38,33 @@ pub struct Response {
     pub body: Bytes,
 }
 
+/// How a payment ended, as far as the ledger keeps that without its response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ending {
+    /// The HTTP status.
+    pub status: u16,
+    /// That of a gRPC call, whose HTTP status is 200 even if it fails.
+    pub grpc_status: Option<u32>,
+}
+
+impl Ending {
+    /// Whether either status tells of a failure.
+    pub fn is_error(self) -> bool {
+        self.status >= 400 || self.grpc_error().is_some()
+    }
+
+    /// The gRPC status, if only that tells of a failure.
+    pub fn grpc_error(self) -> Option<u32> {
+        self.grpc_status.filter(|&code| code != 0 && self.status < 400)
+    }
+}
+
+impl From<u16> for Ending {
+    fn from(status: u16) -> Self {
+        Self { status, grpc_status: None }
+    }
+}
+
 impl Response {
     /// The size that counts against [`Options::max_response_bytes`](crate::Options::max_response_bytes).
     pub fn size(&self) -> usize {

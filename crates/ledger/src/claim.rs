@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -11,12 +10,15 @@ use tokio::time::Instant;
 use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::record::{self, ClaimRecord, Stored, Terms};
+use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Settled};
 use crate::token::Token;
-use crate::{Attempt, Error, Key, Payment, Response, Stamp, clock};
+use crate::{
+    Attempt, AttemptId, Ending, Error, Inquiry, Key, Ledger, Payment, PaymentId, Question, Response, Stamp,
+    clock,
+};
 
 /// Nobody can end a claim until its holder has been [silent](clock::SILENCE), by a clock that may be a step behind.
 const UNCONTESTED: Duration = Duration::from_secs(4);
@@ -41,8 +43,8 @@ pub struct Claim {
     taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
     drafted: Moment,
-    /// A [`Tenure`] has let the request leave.
-    may_have_left: Arc<AtomicBool>,
+    /// The key and the route, if it is made under a `settle_path`.
+    settling: Option<Box<(Key, Arc<str>)>>,
 }
 
 /// Tells whether a claim still stands, at the last moment before its request leaves.
@@ -51,12 +53,22 @@ pub struct Tenure {
     id: KeyId,
     token: Token,
     confirmed: Moment,
-    may_have_left: Arc<AtomicBool>,
 }
 
 /// By two clocks, since one stands still while its machine is suspended, and the other can be set back.
 #[derive(Clone, Copy)]
 struct Moment(Instant, SystemTime);
+
+/// Where a result's response is to be found.
+#[derive(Clone, Copy, Debug)]
+pub enum Kept<'a> {
+    /// In the ledger, if that [would keep](Claim::would_keep) it.
+    Here(&'a Response),
+    /// In the backend's row for this attempt. That counts only for a claim that can be [asked about](Claim::inquiry).
+    AtBackend,
+    /// Nowhere.
+    Nowhere,
+}
 
 /// The write that turns a claim into its result.
 #[must_use = "dropping it leaves its key in doubt"]
@@ -94,35 +106,55 @@ impl Claim {
     ///
     /// A response over the size limit still settles the key, as [`Status::Unstored`](crate::Status::Unstored).
     pub async fn complete(self, response: &Response) -> Result<(), Error> {
-        self.settlement(response.status, Some(response)).store().await
+        self.settlement(response.status.into(), Kept::Here(response)).store().await
     }
 
     /// Records that the request ran and got `status`, without its response.
     pub async fn complete_unstored(self, status: u16) -> Result<(), Error> {
-        self.settlement(status, None).store().await
+        self.settlement(status.into(), Kept::Nowhere).store().await
     }
 
     /// Either of those, as a write that can be tried again.
-    pub fn settlement(self, status: u16, response: Option<&Response>) -> Settlement {
-        let stored = match response {
-            Some(response) if self.would_keep(response) => Stored::Sealed {
+    pub fn settlement(self, ending: Ending, kept: Kept<'_>) -> Settlement {
+        let stored = match kept {
+            Kept::Here(response) if self.would_keep(response) => Stored::Sealed {
                 token: self.token,
                 data: self.key.seal(self.token, record::encode(response)).into(),
             },
-            _ => Stored::Nothing,
+            Kept::AtBackend if self.settling.is_some() => Stored::AtBackend { token: self.token },
+            Kept::Here(_) | Kept::AtBackend | Kept::Nowhere => Stored::Nothing,
         };
-        Settlement { row: Settled::new(&self.terms, status, stored), claim: self }
+        Settlement { row: Settled::new(&self.terms, ending, stored), claim: self }
+    }
+
+    /// The backend's name for the payment.
+    pub fn payment(&self) -> PaymentId {
+        PaymentId::new(self.id)
+    }
+
+    /// The backend's name for this attempt.
+    pub fn attempt(&self) -> AttemptId {
+        AttemptId::new(self.id, self.token)
+    }
+
+    /// The means to ask its backend about it, if it was made [under a `settle_path`](Payment::settled_through).
+    pub fn inquiry(&self, ledger: &Ledger) -> Option<Inquiry> {
+        let (key, route) = self.settling.as_deref()?;
+        debug_assert!(!self.is_reclaimed(), "an earlier attempt may have run, and have no row");
+        Some(Inquiry {
+            driver: self.driver.clone(),
+            bars: ledger.bars.clone(),
+            question: Question::new(key.clone(), self.token),
+            route: route.clone(),
+            terms: (*self.terms).clone(),
+            claimed_at: self.drafted.1.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
+            is_running: true,
+        })
     }
 
     /// For whoever sends the request.
     pub fn tenure(&self) -> Tenure {
-        Tenure {
-            driver: self.driver.clone(),
-            id: self.id,
-            token: self.token,
-            confirmed: self.drafted,
-            may_have_left: self.may_have_left.clone(),
-        }
+        Tenure { driver: self.driver.clone(), id: self.id, token: self.token, confirmed: self.drafted }
     }
 
     /// Whether [`complete`](Self::complete) would keep `response` for retries.
@@ -140,11 +172,6 @@ impl Claim {
     /// A claim that was taken over goes back into doubt instead, since an earlier attempt may have run.
     pub async fn release(mut self) -> Result<(), Error> {
         self.on_drop = None;
-        if self.may_have_left.load(Ordering::SeqCst) {
-            // The backend may have recorded this attempt's failure, which must not pass for a later one's.
-            let note = Settled { record: record::write(&()), at: 0, is_kept: false, is_old: false };
-            self.driver.send(Op::Key(self.id.of_refusal(), KeyOp::Put(note)));
-        }
         self.driver.submit(Op::Key(self.id, self.undo()), IfLate::Persist).await.map(drop)
     }
 
@@ -169,7 +196,6 @@ impl Tenure {
     /// Whether the request may leave now. A claim that has grown old is read again, since an operator may have taken this
     /// process for dead.
     pub async fn holds(&mut self) -> bool {
-        self.may_have_left.store(true, Ordering::SeqCst);
         for _ in 0..READINGS {
             if self.confirmed.is_recent() {
                 break;
@@ -212,6 +238,15 @@ impl Settlement {
             Outcome::Applied => Ok(()),
             // An earlier try committed, and its answer was lost.
             Outcome::Found(Some(Row::Settled(stored))) if stored.record == row.record => Ok(()),
+            // Someone has asked the backend, and stored this attempt's result first.
+            Outcome::Found(Some(Row::Settled(stored)))
+                if matches!(
+                    record::read(&stored.record),
+                    Ok(SettledRecord { response: Stored::AtBackend { token }, .. }) if token == claim.token
+                ) =>
+            {
+                Ok(())
+            }
             _ => Err(Error::Superseded),
         }
     }
@@ -256,6 +291,10 @@ impl Bid<'_> {
 
     fn hold(&self, driver: &Driver, terms: Terms, key: RecordKey, taken_over: Option<Key>) -> (Draft, Bytes) {
         let now = clock::unix_time();
+        // The attempt that is taken over may have gone to a handler that kept no row.
+        let route = if taken_over.is_some() { None } else { self.payment.settle_route.clone() };
+        // The backend would turn a takeover away, and the attempt that it could answer for would be forgotten.
+        let may_be_taken_over = route.is_none() || !Safeguard::NoTakeover.holds();
         let record = record::write(&ClaimRecord {
             terms: terms.clone(),
             key: taken_over.as_ref().unwrap_or(self.key).clone(),
@@ -264,9 +303,9 @@ impl Bid<'_> {
             claimed_at: now.as_secs(),
             nanos: Some(now.subsec_nanos()),
             reclaimed: taken_over.is_some(),
-            is_deduplicated: self.is_deduplicated,
+            is_deduplicated: self.is_deduplicated && may_be_taken_over,
             owner: terms.owner,
-            settle_route: None,
+            settle_route: route.as_deref().map(str::to_owned),
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });
         let token = Token::random();
@@ -281,7 +320,7 @@ impl Bid<'_> {
             taken_over,
             on_drop: None,
             drafted: Moment::now(),
-            may_have_left: Arc::default(),
+            settling: route.map(|route| Box::new((self.key.clone(), route))),
         };
         claim.on_drop = Some(claim.undo());
         (Draft(claim), record)

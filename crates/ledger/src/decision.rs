@@ -1,6 +1,6 @@
 //! The terms on which a key is claimed, and the answer.
 
-use crate::{Claim, Response};
+use crate::{Claim, Ending, Question, Response};
 
 /// The answer to [`Ledger::claim`](crate::Ledger::claim).
 #[derive(Debug)]
@@ -47,6 +47,10 @@ pub enum Status {
         /// That response's HTTP status.
         status: u16,
     },
+    /// The same for a gRPC call that failed.
+    UnstoredGrpcError(Ending),
+    /// It ran, and the caller may have the response, which its backend gives to this question.
+    AtBackend(Box<Question>, Ending),
     /// It ran for another user, who alone may know how it ended.
     RanForAnother,
     /// It ran. The caller asked without the request, and has not shown enough to be given the response.

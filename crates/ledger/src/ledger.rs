@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
+use crate::settling::bars::Bars;
 use crate::shards::{Past, Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};
@@ -22,7 +23,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(90);
 /// A process's handle on the ledger. Clones share one connection to each shard, and work from any Tokio runtime.
 #[derive(Clone)]
 pub struct Ledger {
-    shards: Arc<Shards>,
+    pub(crate) shards: Arc<Shards>,
+    pub(crate) bars: Arc<Mutex<Bars>>,
     here: Site,
     /// The last count of doubts, unless it failed.
     doubts: Arc<Mutex<Option<u64>>>,
@@ -43,6 +45,7 @@ impl Ledger {
         options.check()?;
         Ok(Self {
             shards: Arc::new(Shards::open(location, options, start).await?),
+            bars: Arc::default(),
             here: Site::default(),
             doubts: Arc::default(),
         })

@@ -60,6 +60,7 @@ mod record;
 mod rules;
 mod safeguard;
 mod seal;
+mod settling;
 mod shards;
 #[cfg(any(test, feature = "simulation"))]
 pub mod simulation {
@@ -72,9 +73,9 @@ mod store;
 mod token;
 mod witness;
 
-pub use attempt::{Attempt, Response};
+pub use attempt::{Attempt, Ending, Response};
 pub use charter::SLOTS;
-pub use claim::{Claim, Settlement, Tenure};
+pub use claim::{Claim, Kept, Settlement, Tenure};
 pub use clock::Stamp;
 pub use decision::{Decision, Origin, Reclaim, Status};
 pub use error::Error;
@@ -84,6 +85,7 @@ pub use ledger::Ledger;
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
+pub use settling::{AttemptId, Author, Freed, Inquiry, Marks, PaymentId, Question, Standing, Void, Word};
 pub use shards::{Growth, Share, init};
 pub use start::Start;
 pub use store::{Gatherer, check_location, check_stores, default_path, join_locations, location_in};

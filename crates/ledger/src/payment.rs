@@ -1,6 +1,7 @@
 //! The digest that tells a retry from another request under the same key.
 
 use std::fmt;
+use std::sync::Arc;
 
 use crate::hash::hash;
 
@@ -14,6 +15,7 @@ pub struct Payment {
     pub(crate) operation: Option<[u8; 32]>,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
+    pub(crate) settle_route: Option<Arc<str>>,
 }
 
 impl Payment {
@@ -27,6 +29,7 @@ impl Payment {
             digest,
             meaning: digest,
             operation: None,
+            settle_route: None,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
         }
     }
@@ -35,6 +38,13 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
+    }
+
+    /// States that the backends of the route with this name keep a row for each attempt, and can be asked about it. Such
+    /// a claim is never taken over. The ledger must be one that [can settle](crate::Ledger::can_settle).
+    #[must_use]
+    pub fn settled_through(self, route: impl Into<Arc<str>>) -> Self {
+        Self { settle_route: Some(route.into()), ..self }
     }
 
     /// Adds the names and values of the headers that say what the request does, such as a method override.

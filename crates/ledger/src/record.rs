@@ -121,6 +121,8 @@ pub(crate) enum Stored {
     Sealed { token: Token, data: Bytes },
     /// An operator has no caller's proof to seal a response with.
     ByOperator(Option<Response>),
+    /// The backend keeps it, under the attempt of the claim with this token.
+    AtBackend { token: Token },
 }
 
 /// What is stored behind the [`TAG`].

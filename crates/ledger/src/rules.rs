@@ -11,7 +11,7 @@ use crate::safeguard::Safeguard;
 use crate::seal::{Caller, Fingerprint, Lock, Login, Owner, RecordKey};
 use crate::shards::{Memory, Standing};
 use crate::store::{ClaimRow, Row};
-use crate::{Attempt, Error, Payment, Response, Stamp, Status};
+use crate::{Attempt, Ending, Error, Payment, Question, Response, Stamp, Status};
 
 /// A [`Status`], and with a doubt the means to take it over.
 pub(crate) enum Finding {
@@ -140,12 +140,17 @@ pub(crate) fn replay(
     let is_sure = payment.is_some()
         || attempt.key.user().is_some()
         || record.lock.open(id, &attempt.caller.by_secret()).is_some();
+    let ending = Ending { status: record.status, grpc_status: record.grpc_status };
     Ok(match record.response {
-        Stored::Nothing | Stored::ByOperator(None) if record.status < 400 => {
+        Stored::Nothing | Stored::ByOperator(None) if !ending.is_error() => {
             Status::Unstored { status: record.status }
         }
         _ if !is_sure => Status::Withheld,
+        Stored::Nothing if ending.grpc_error().is_some() => Status::UnstoredGrpcError(ending),
         Stored::Nothing => Status::Unstored { status: record.status },
+        Stored::AtBackend { token } => {
+            Status::AtBackend(Question::at(id, &attempt.key, token).into(), ending)
+        }
         // To be told only that it ran would pass for a success.
         Stored::ByOperator(None) => {
             Status::Completed(Response { status: record.status, headers: Vec::new(), body: Bytes::new() })

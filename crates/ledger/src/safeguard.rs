@@ -53,6 +53,20 @@ pub(crate) enum Safeguard {
     UsedHost,
     /// A host takes no key while its scope is being declared.
     PendingScope,
+    /// A backend is asked only about a claim that was made under `settle_path`.
+    BeganUnder,
+    /// Such a claim is never taken over.
+    NoTakeover,
+    /// No two claims of a key have the same name at the backend.
+    RandomAttempt,
+    /// An answer voids only the attempt that it names.
+    NamedVoid,
+    /// No void is believed on a route where a success has named no attempt.
+    VoidBar,
+    /// Another attempt's response is not given out.
+    OwnReceipt,
+    /// Claims are asked about with no retry.
+    Sweep,
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ mod reconcile;
 mod records;
 mod setup;
 mod upkeep;
+mod voids;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -46,6 +47,8 @@ enum Command {
     Setup(setup::Command),
     #[command(flatten)]
     Upkeep(upkeep::Command),
+    /// Show how many routes' voids are barred, since a handler kept no row of its attempt, or lift a bar
+    Voids(voids::Args),
     /// Commit many edges' work together. Run one beside each PostgreSQL server; the edges find it by themselves
     Gather {
         /// The address at which edges reach this machine, and a port
@@ -83,6 +86,7 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
         }
         Command::Setup(command) => setup::run(command, &location).await?,
         Command::Upkeep(command) => upkeep::run(command, &location).await?,
+        Command::Voids(args) => voids::run(args, &location).await?,
         Command::Gather { listen } => {
             gather(&location, listen).await?;
             Vec::new()

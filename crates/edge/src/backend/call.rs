@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use http::Response;
 use larkwire::semantics;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Unprocessed};
@@ -129,6 +130,7 @@ impl Call<'_> {
                 }
             }
             let (progress, copy) = (upload.progress(), self.copy_for_hedge(&upload));
+            let stall = upload.stall();
             let mut connection = None;
             let waited = {
                 let before = match turned_down {
@@ -139,7 +141,9 @@ impl Call<'_> {
                 let mut exchange = pin!(self.exchange(&attempt, &mut upload, before, &mut connection));
                 match timeout(self.first_look(), &mut exchange).await {
                     Ok(outcome) => Waited::Ended(outcome),
-                    Err(_) => Box::pin(self.wait_long(exchange, &attempt, &progress, copy.as_ref())).await,
+                    Err(_) => {
+                        Box::pin(self.wait_long(exchange, &attempt, &progress, copy.as_ref(), stall)).await
+                    }
                 }
             };
             // Its claim is about to say that the edge will send nothing more, and other streams keep the socket open.
@@ -190,11 +194,9 @@ impl Call<'_> {
                     }
                     slot.failed(&error);
                     tried.failed.push(slot.backend().clone());
-                    let harmless = self.delivery.harmless().filter(|_| !may_have_run);
-                    upload = harmless
-                        .and_then(|harmless| upload.copy(harmless))
-                        .map(Upload::whole)
-                        .ok_or(Refusal::BACKEND_FAILED)?;
+                    if may_have_run || !self.may_repeat(slot.backend()) || !upload.repeat() {
+                        return Err(Refusal::BACKEND_FAILED);
+                    }
                     may_have_run = true;
                 }
                 (Waited::TimedOut, connection) => {
@@ -210,8 +212,14 @@ impl Call<'_> {
         drop(room);
         let Self { head, delivery, rules, .. } = self;
         head.note_backend(&answer.slot.backend().name);
-        let answered =
-            Answered { head, content: upload.content(), progress: upload.progress(), delivery, rules };
+        let answered = Answered {
+            head,
+            content: upload.content(),
+            progress: upload.progress(),
+            delivery,
+            is_repeat: may_have_run,
+            rules,
+        };
         // Its file is freed as soon as it has been written.
         drop(upload);
         answered.relay(answer, share).await
@@ -280,6 +288,15 @@ impl Call<'_> {
         Ok(sent)
     }
 
+    /// Whether it may be sent again after its connection to the `first` backend has broken.
+    fn may_repeat(&self, first: &Arc<Backend>) -> bool {
+        match self.delivery {
+            Delivery::Repeatable(_) => true,
+            Delivery::Keyed => self.rules.backend_deduplicates && self.pool.has_healthy_besides(first),
+            Delivery::AtMostOnce => false,
+        }
+    }
+
     /// Why the backend's protocol cannot carry the request. The pool may have changed since that was first checked.
     fn misfit(&self, backend: &Backend, upload: &Upload) -> Option<Refusal> {
         match backend.is_http2() {
@@ -322,6 +339,7 @@ impl Call<'_> {
         attempt: &Attempt,
         progress: &Progress,
         copy: Option<&Whole>,
+        stall: Option<Arc<Notify>>,
     ) -> Waited {
         let backend = attempt.slot.backend();
         let fields = self.head.header_map();
@@ -393,6 +411,13 @@ impl Call<'_> {
                     (Some(Box::pin(self.hedge(backend, copy.clone()))), now, is_out);
             }
             was_late |= is_late;
+            if let Some(stall) = &stall
+                && is_late
+                && has_peer
+                && backend.is_frozen()
+            {
+                stall.notify_one();
+            }
 
             let hedged = async {
                 match &mut hedge {

@@ -8,8 +8,8 @@ pub(crate) enum Delivery {
     Repeatable(Harmless),
     /// Never.
     AtMostOnce,
-    /// Never, and a failure leaves its key in doubt. So it has a connection to itself while it runs: a backend may
-    /// end an HTTP/2 connection over any request on it, as over too many cancellations.
+    /// Only under `backend_deduplicates`, and a failure leaves its key in doubt. So it has a connection to itself while
+    /// it runs: a backend may end an HTTP/2 connection over any request on it, as over too many cancellations.
     Keyed,
 }
 

@@ -55,6 +55,8 @@ pub(crate) struct Backend {
     ignores_probes: AtomicBool,
     /// It has said nothing to requests either.
     is_mute: AtomicBool,
+    /// It owes answers, and keeps a probe waiting too.
+    is_frozen: AtomicBool,
 }
 
 const NO_TRIAL: u8 = 0;
@@ -95,6 +97,7 @@ impl Backend {
             suspect: AtomicBool::new(false),
             ignores_probes: earlier.is_some_and(Self::ignores_probes).into(),
             is_mute: earlier.is_some_and(Self::is_mute).into(),
+            is_frozen: false.into(),
             habit: Habit::default(),
             probing: Probing::new(),
             closing,
@@ -137,6 +140,17 @@ impl Backend {
         // Every worker reads this for every write, so it is written only when it changes.
         if self.is_mute() != is_mute {
             self.is_mute.store(is_mute, Relaxed);
+        }
+    }
+
+    /// Whether it has stopped answering, as one does that is paused or cut off. One that drains or is slow has not.
+    pub(super) fn is_frozen(&self) -> bool {
+        self.is_frozen.load(Relaxed)
+    }
+
+    pub(super) fn set_frozen(&self, is_frozen: bool) {
+        if self.is_frozen() != is_frozen {
+            self.is_frozen.store(is_frozen, Relaxed);
         }
     }
 

@@ -160,6 +160,7 @@ impl Monitored {
     fn apply(&mut self, now: Instant, standing: Standing, has_peer: bool, sample: &Sample) {
         let probed_at = self.probe.as_ref().map(|probe| probe.1).filter(|_| self.is_probing());
         let is_frozen = probed_at.zip(self.silent_since).is_some_and(|(a, b)| now - a.max(b) >= SLOW_PROBE);
+        self.backend.set_frozen(is_frozen);
         self.backend.set_ejected(match standing {
             Standing::In => (is_frozen && has_peer).then_some("it has stopped answering"),
             Standing::Out(cause) | Standing::Trial(cause) => Some(match cause {

@@ -45,6 +45,7 @@ pub(super) struct Answered<'a> {
     pub(super) content: Content,
     pub(super) progress: Progress,
     pub(super) delivery: Delivery,
+    pub(super) is_repeat: bool,
     pub(super) rules: &'a RouteSettings,
 }
 
@@ -52,6 +53,8 @@ pub(super) struct Answered<'a> {
 pub(crate) struct Relayed {
     pub(crate) response: Response<Body>,
     pub(crate) ending: Ending,
+    /// An earlier copy of the request broke off, and may have run.
+    pub(crate) is_repeat: bool,
 }
 
 struct Relay {
@@ -99,7 +102,10 @@ impl Answered<'_> {
         mut answer: Answer,
         share: impl FnOnce() -> Share,
     ) -> Result<Relayed, Refusal> {
-        let mut removed = headers::clean_response(&mut answer.head);
+        let mut removed = match self.delivery {
+            Delivery::Keyed => headers::clean_payments_response(&mut answer.head),
+            Delivery::Repeatable(_) | Delivery::AtMostOnce => headers::clean_response(&mut answer.head),
+        };
         // Before a payment's response is stored, so that each replay is the same.
         headers::date(answer.head.headers_mut());
         let status = answer.head.status();
@@ -123,7 +129,11 @@ impl Answered<'_> {
             early.trailers.iter_mut().for_each(|trailers| removed.clean_trailers(trailers));
             start = early.bytes.into_body(early.trailers);
         }
-        Ok(Relayed { response: self.response(answer, start, removed, rest), ending })
+        Ok(Relayed {
+            response: self.response(answer, start, removed, rest),
+            ending,
+            is_repeat: self.is_repeat,
+        })
     }
 
     fn rest(&self, status: StatusCode) -> Rest {
@@ -144,7 +154,7 @@ impl Answered<'_> {
         head.headers_mut().extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
         head.extensions_mut().insert(self.timeouts(*self.rules.stream_timeout));
         let response = head.map(|()| tunnel::open(*connection, slot, upgrade.incoming(), self.rules));
-        Ok(Relayed { response, ending: Ending::ByClose })
+        Ok(Relayed { response, ending: Ending::ByClose, is_repeat: self.is_repeat })
     }
 
     fn response(&self, answer: Answer, start: Body, removed: Removed, rest: Rest) -> Response<Body> {

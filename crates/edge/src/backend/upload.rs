@@ -5,6 +5,7 @@ use std::sync::Arc;
 use larkwire::Body;
 use larkwire_ledger::Tenure;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::connection::Unprocessed;
 use super::delivery::Harmless;
@@ -22,6 +23,7 @@ pub(crate) struct Upload {
     departure: Option<Departure>,
     /// That of a payment's claim.
     tenure: Option<Box<Tenure>>,
+    stall: Option<Arc<Notify>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +41,7 @@ pub(super) struct Departure(Arc<Mutex<Option<Progress>>>);
 impl Upload {
     pub(crate) fn whole(whole: Whole) -> Self {
         let (body, progress) = open(&whole);
-        Self { next: Some(body), whole: Some(whole), progress, departure: None, tenure: None }
+        Self { next: Some(body), whole: Some(whole), progress, departure: None, tenure: None, stall: None }
     }
 
     /// A payment's, which leaves only while its claim stands.
@@ -47,10 +49,19 @@ impl Upload {
         Self { tenure: Some(Box::new(tenure)), ..Self::whole(whole) }
     }
 
+    /// Has `stall` told if the request waits at a backend that has stopped answering, while another could.
+    pub(crate) fn reporting_stall(self, stall: Arc<Notify>) -> Self {
+        Self { stall: Some(stall), ..self }
+    }
+
+    pub(super) fn stall(&self) -> Option<Arc<Notify>> {
+        self.stall.clone()
+    }
+
     /// A body that comes from the client as it is sent.
     pub(crate) fn stream(body: Body) -> Self {
         let (body, progress) = Progress::of(body);
-        Self { next: Some(body), whole: None, progress, departure: None, tenure: None }
+        Self { next: Some(body), whole: None, progress, departure: None, tenure: None, stall: None }
     }
 
     pub(super) fn departure(&mut self) -> Departure {
@@ -105,14 +116,18 @@ impl Upload {
 
     /// Returns whether there can be another attempt. A stream must have come back unread.
     pub(super) fn rewind(&mut self, proof: Unprocessed) -> bool {
-        match self.whole.as_ref().map(open) {
-            Some((body, progress)) => {
-                self.next = Some(body);
-                self.progress = progress;
-            }
-            None => self.next = proof.into_body(),
+        if !self.repeat() {
+            self.next = proof.into_body();
         }
         self.next.is_some()
+    }
+
+    /// The same with no proof, for a request that may run twice or whose backend sees to it that it does not.
+    pub(super) fn repeat(&mut self) -> bool {
+        let Some((body, progress)) = self.whole.as_ref().map(open) else { return false };
+        self.next = Some(body);
+        self.progress = progress;
+        true
     }
 }
 

@@ -121,7 +121,7 @@ impl Fetch {
         let _held = self.share.count(self.request.held_bytes());
         let sent = Instant::now();
         let upload = Upload::whole(Whole::default());
-        let Relayed { response, ending } =
+        let Relayed { response, ending, .. } =
             match self.route.send(&self.request, upload, Delivery::of(&self.request)).await {
                 Ok(relayed) => relayed,
                 Err(refusal) => return asker.tell(Err(refusal)),

@@ -200,7 +200,7 @@ impl Source<'_> {
                     format!("name one of the pools besides the route's own: {}", others.join(", ")),
                 ));
             }
-            canary.check(taken, route.backend_deduplicates).map_err(|cause| self.error(place, cause))?;
+            canary.check(taken, route).map_err(|cause| self.error(place, cause))?;
             taken += canary.percent.unwrap_or(0.0);
         }
         Ok(())
@@ -222,6 +222,7 @@ impl Source<'_> {
                 let cause = format!("a route with `require_key` must state {STATE_REFUSALS}");
                 return Err(self.error(Some(route.span()), cause));
             }
+            settings.check_settling().map_err(|cause| self.error(Some(route.span()), cause))?;
             if let Some(limit) = &settings.rate_limit {
                 limit
                     .check(settings.user.is_some())

@@ -14,7 +14,9 @@ use toml::Spanned;
 
 use super::front::{Networks, RateSettings};
 use super::pools::{CanarySettings, PoolSettings};
-use super::values::{CacheBudget, Header, Hosts, Locations, Prefix, RefusedStatus, Span, TableBytes};
+use super::values::{
+    CacheBudget, Header, Hosts, Locations, Prefix, RefusedStatus, SettlePath, Span, TableBytes,
+};
 use crate::users::UserSettings;
 
 #[derive(Clone, Deserialize)]
@@ -171,6 +173,11 @@ pub(crate) struct RouteSettings {
     /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
     /// before a handler acts. See `journal/stated-refusals.md`.
     pub(crate) refused_statuses: Option<Vec<RefusedStatus>>,
+    /// Where the backend is asked about an attempt. It is unset because a handler that keeps no row of its attempts would
+    /// make the answers false. Set it once all keep `docs/settling.md`'s contract. See `journal/settling.md`.
+    pub(crate) settle_path: Option<SettlePath>,
+    /// Asks there by a gRPC call, since a gRPC server turns an empty POST away.
+    pub(crate) settle_is_grpc: bool,
     pub(crate) backend_deduplicates: bool,
     pub(crate) backend_is_direct: bool,
     /// Lets a request whose body was still held go to another backend, so that a graceful restart leaves no payment in
@@ -190,6 +197,24 @@ impl RouteSettings {
     /// Whether the operator has said that the backend gives `status` only before it acts.
     pub(crate) fn refuses_with(&self, status: StatusCode) -> bool {
         self.refused_statuses.iter().flatten().any(|refused| **refused == status)
+    }
+
+    pub(super) fn check_settling(&self) -> Result<(), &'static str> {
+        match &self.settle_path {
+            None if self.settle_is_grpc => {
+                Err("`settle_is_grpc` needs a `settle_path`, such as \"/pay.Payments/Settle\"")
+            }
+            Some(path)
+                if format!("{}/", *self.path)
+                    .to_lowercase()
+                    .starts_with(&format!("{}/", path.prefix()).to_lowercase()) =>
+            {
+                Err(
+                    "no client may reach `settle_path`, so this route would take no request: give settling a path of its own",
+                )
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn takes_host(&self, host: &str) -> bool {
@@ -245,6 +270,8 @@ impl Default for RouteSettings {
             rate_limit: None,
             require_key: false,
             refused_statuses: None,
+            settle_path: None,
+            settle_is_grpc: false,
             backend_deduplicates: false,
             backend_is_direct: false,
             backend_reads_body_first: false,

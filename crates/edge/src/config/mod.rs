@@ -28,7 +28,7 @@ pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::{File, RouteSettings};
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings};
-use self::values::{CacheBudget, Prefix, RefusedStatus};
+use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, host_name};
 use crate::purgers::Purgers;
 use crate::users::Users;
@@ -79,6 +79,8 @@ pub struct Flags {
     pub admin: Option<SocketAddr>,
     /// The statuses that the backend gives only before it acts, if the operator has said. They free a payment's key.
     pub refused_statuses: Option<Vec<u16>>,
+    /// Where the backend is asked what became of a payment's attempt.
+    pub settle_path: Option<String>,
     /// Whether reads have no effects, so that one may go to a second backend or run as early data.
     pub hedge: bool,
     /// The path prefixes under which shareable responses are cached.
@@ -158,6 +160,8 @@ impl Config {
             let statuses = statuses.map_err(|cause| ConfigError(format!("--refused-statuses: {cause}")))?;
             route.refused_statuses = Some(statuses);
         }
+        route.settle_path = (flags.settle_path.map(SettlePath::try_from).transpose())
+            .map_err(|cause| ConfigError(format!("--settle-path: {cause}")))?;
         let mut routes = vec![route];
         for text in flags.cache {
             let path = Prefix::try_from(text).map_err(|cause| ConfigError(format!("--cache: {cause}")))?;

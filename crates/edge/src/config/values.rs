@@ -138,6 +138,23 @@ checked! {
 }
 
 checked! {
+    /// Plain path segments, with or without a slash at the end.
+    SettlePath(PathAndQuery) from "String", |text: String| {
+        match (Prefix::try_from(text.clone()), text.parse()) {
+            (Ok(prefix), Ok(path)) if !prefix.is_empty() => Ok(path),
+            _ => Err(format!("`{text}` is not a plain path such as \"/settle\" (no host, query or escape)")),
+        }
+    }
+}
+
+impl SettlePath {
+    /// The paths that no client may reach start with this.
+    pub(crate) fn prefix(&self) -> &str {
+        self.path().trim_end_matches('/')
+    }
+}
+
+checked! {
     /// A PostgreSQL URL or a file's path.
     Location(String) from "String", |text: String| {
         larkwire_ledger::check_location(&text).map(|()| text).map_err(|error| error.to_string())

@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     payments_at_step: IntGaugeVec,
     pub(crate) payments_executed: IntCounter,
     pub(crate) payments_left_in_doubt: IntCounter,
+    questions: IntCounterVec,
 }
 
 /// Where a keyed request is waiting.
@@ -38,6 +39,15 @@ pub(crate) enum Step {
     Claim,
     Backend,
     Store,
+}
+
+/// What a question at a `settle_path` has brought.
+#[derive(Clone, Copy)]
+pub(crate) enum Settling {
+    Result,
+    Void,
+    BarredVoid,
+    Nothing,
 }
 
 /// Counts a payment at its step until dropped.
@@ -91,11 +101,19 @@ impl Metrics {
                 "larkwire_payments_left_in_doubt_total",
                 "Keys that this edge forwarded and could not settle",
             ),
+            questions: counters(
+                "larkwire_settle_questions_total",
+                "Questions to backends about open claims",
+                &["answer"],
+            ),
             registry,
         };
         // A series that starts at its first event would hide that event from `rate`.
         for refusal in Refusal::ALL {
             metrics.refusal_counter(*refusal);
+        }
+        for answer in [Settling::Result, Settling::Void, Settling::BarredVoid, Settling::Nothing] {
+            metrics.question_counter(answer);
         }
         for step in [Step::Claim, Step::Backend, Step::Store] {
             metrics.at_step(step);
@@ -110,6 +128,10 @@ impl Metrics {
 
     pub(crate) fn refused(&self, refusal: Refusal) {
         self.refusal_counter(refusal).inc();
+    }
+
+    pub(crate) fn asked(&self, answer: Settling) {
+        self.question_counter(answer).inc();
     }
 
     pub(crate) fn at_step(&self, step: Step) -> AtStep {
@@ -127,6 +149,15 @@ impl Metrics {
         self.backends.forget_gone();
         let families = [self.registry.gather(), snapshot.0.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect("gathered families are named and not empty")
+    }
+
+    fn question_counter(&self, answer: Settling) -> IntCounter {
+        self.questions.with_label_values(&[match answer {
+            Settling::Result => "result",
+            Settling::Void => "void",
+            Settling::BarredVoid => "barred_void",
+            Settling::Nothing => "nothing",
+        }])
     }
 
     fn refusal_counter(&self, refusal: Refusal) -> IntCounter {

@@ -4,9 +4,11 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, HeaderValue, Response};
+use larkwire::Body;
 
 use super::coding;
+use crate::headers::{RESULT, VOID};
 
 pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");
 pub(super) const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
@@ -26,9 +28,11 @@ const MAX_FRAMES: usize = 16_384;
 
 pub(super) const OK: u8 = 0;
 pub(super) const DEADLINE_EXCEEDED: u8 = 4;
+pub(super) const INTERNAL: u8 = 13;
 pub(super) const UNAVAILABLE: u8 = 14;
 
 /// How a response says that its call ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Status {
     Code(u8),
     /// It is missing or malformed, or in a body that was not kept.
@@ -41,6 +45,11 @@ impl Status {
     pub(super) fn in_fields(head: &HeaderMap, trailers: Option<&HeaderMap>) -> Option<Self> {
         let code = trailers.into_iter().chain([head]).find_map(|fields| fields.get(STATUS))?;
         Some(Self::parse(code.as_bytes()))
+    }
+
+    /// Whether it is one of the codes that gRPC's own table maps to an HTTP status of 4xx, less `CANCELLED`.
+    pub(super) fn finds_fault_with_request(self) -> bool {
+        matches!(self, Self::Code(3 | 5..=11 | 16))
     }
 
     fn parse(code: &[u8]) -> Self {
@@ -136,13 +145,15 @@ impl LastFrame {
         self.trailers.as_ref().map_or(0, Vec::capacity)
     }
 
-    /// The status of a body that has ended, and came under `headers`.
-    pub(super) fn status(self, headers: &HeaderMap) -> Status {
-        let Some(trailers) = self.into_trailers(headers) else { return Status::Unread };
-        let trailers = String::from_utf8_lossy(&trailers);
-        let mut fields = trailers.lines().filter_map(|line| line.split_once(':'));
-        let status = fields.find(|(name, _)| STATUS == name.trim());
-        status.map_or(Status::Unread, |(_, code)| Status::parse(code.trim().as_bytes()))
+    /// The trailers of a body that has ended, and came under `headers`. There are none if they cannot be read.
+    pub(super) fn fields(self, headers: &HeaderMap) -> HeaderMap {
+        let trailers = self.into_trailers(headers).unwrap_or_default();
+        let field = |line: &str| {
+            let (name, value) = line.split_once(':')?;
+            let name = [STATUS, RESULT, VOID].into_iter().find(|known| known == name.trim())?;
+            Some((name, value.trim().parse::<HeaderValue>().ok()?))
+        };
+        String::from_utf8_lossy(&trailers).lines().filter_map(field).collect()
     }
 
     fn into_trailers(self, headers: &HeaderMap) -> Option<Vec<u8>> {
@@ -158,6 +169,20 @@ impl LastFrame {
             _ => None,
         }
     }
+}
+
+/// Whether the response's end may say more than its HTTP status does.
+pub(super) fn has_status<B>(head: &Response<B>) -> bool {
+    Framing::of(head.headers()).is_some() || head.headers().contains_key(STATUS)
+}
+
+/// A call's failure with no messages, in the form of a `request` with these headers.
+pub(super) fn trailers_only(request: &HeaderMap, code: u32) -> Response<Body> {
+    let kind = Framing::of(request).and(request.get(CONTENT_TYPE).cloned());
+    let mut response = Response::new(Body::empty());
+    response.headers_mut().insert(CONTENT_TYPE, kind.unwrap_or(HeaderValue::from_static("application/grpc")));
+    response.headers_mut().insert(STATUS, code.into());
+    response
 }
 
 /// Whether its body or frames may be compressed.
@@ -240,7 +265,7 @@ mod tests {
     fn is_ok<'a>(is_text: bool, pieces: impl IntoIterator<Item = &'a [u8]>) -> bool {
         let mut last = follower(is_text);
         pieces.into_iter().for_each(|piece| last.follow(piece));
-        matches!(last.status(&HeaderMap::new()), Status::Code(OK))
+        Status::in_fields(&last.fields(&HeaderMap::new()), None) == Some(Status::Code(OK))
     }
 
     #[test]

@@ -2,14 +2,19 @@
 
 mod canonical;
 pub(crate) mod coding;
+mod contract;
 mod credentials;
 mod grpc;
 mod incidental;
 mod keyed;
 mod name;
+mod pursuit;
 mod receipt;
+mod run;
+mod settling;
 mod stored;
 mod streaming;
+mod sweep;
 mod target;
 mod terms;
 mod trip;
@@ -20,35 +25,32 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{HeaderMap, Response, StatusCode};
+use http::{HeaderMap, Response};
 use larkwire::payment::{self, LedgerId, Reading, Slots, Stamp, Verdict};
-use larkwire_ledger::{Claim, Decision, Error, Ledger, Reclaim, Status};
+use larkwire_ledger::{Error, Ledger, Reclaim, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::keyed::{Keyed, Proof};
-use self::receipt::{Bid, Filing, Receipt};
+use self::receipt::Bid;
+use self::run::Run;
 pub(crate) use self::stored::MAX_STORED_BYTES;
-use self::streaming::{Ended, Reply};
+use self::streaming::Reply;
 pub(crate) use self::terms::Terms;
-use self::trip::Trip;
 use self::turns::Turns;
-use self::unfinished::{Unfinished, log_doubt};
 use crate::buffer::Buffer;
 use crate::cache::Write;
-use crate::config::{File, RouteSettings, STATE_REFUSALS};
+use crate::config::File;
 use crate::head::Head;
-use crate::metrics::{Metrics, Step};
+use crate::metrics::Metrics;
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 use crate::whole::Whole;
 
 /// What a payment's task holds besides its head and its bodies.
 const TASK_BYTES: usize = 4096;
-/// The shortest and the longest pause between a retry's looks at a running payment.
-const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
 
 const NAME_A_LEDGER: &str = "a third party's key, or an app's own, could run again at another machine's default ledger; set \
     `ledger`, --ledger or LARKWIRE_LEDGER to the one that all edges share, which for one machine can be its default file";
@@ -132,7 +134,12 @@ impl Payments {
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
         self.terms.admit(keyed.attempt.key.host(), &keyed.route.rules)?;
         let place = self.turns.place(keyed.peer)?;
-        let status = self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error))?;
+        let mut status =
+            self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error))?;
+        // A question to the backend would void an attempt that may be about to run.
+        if status == Status::InDoubt {
+            status = self.open_claim(keyed, &status).await.0.status();
+        }
         drop(place);
         self.answer(status, keyed).await
     }
@@ -144,7 +151,10 @@ impl Payments {
         route: Arc<Route>,
         write: Write,
     ) -> Answer {
-        let payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
+        let mut payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
+        if self.settles(&route) {
+            payment = payment.settled_through(route.rules.name());
+        }
         let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let bid = Bid { payment, reclaim };
         // The task outlives a request that is cancelled, and with that the request's own charge.
@@ -152,127 +162,12 @@ impl Payments {
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
-            match self.claim(&keyed, &bid, &route, &client).await {
-                Ok(Decision::Claimed(claim)) => {
-                    let mut reply = Reply::new(client, route.share(&head));
-                    let unfinished = Unfinished::new(&keyed.attempt.key);
-                    let answer = self.run(claim, &keyed, &bid, (head, body), &route, &mut reply).await;
-                    unfinished.finish();
-                    write.finish(&answer).await;
-                    reply.finish(answer);
-                }
-                Ok(Decision::Refused(status)) => {
-                    _ = client.send(write.end(self.answer(status, &keyed).await).await)
-                }
-                Err(refusal) => _ = client.send(write.end(Err(refusal)).await),
-            }
+            let reply = Reply::new(client, route.share(&head));
+            Run { payments: &self, keyed: &keyed, bid: &bid, route: &route }
+                .carry_out(head, body, reply, write)
+                .await;
         });
         answer.await.unwrap_or(Err(Refusal::IN_DOUBT))
-    }
-
-    /// Claims the key. While an earlier attempt is running and the `client` stays, it waits for that one's result.
-    async fn claim(
-        &self,
-        keyed: &Keyed,
-        bid: &Bid,
-        route: &Route,
-        client: &oneshot::Sender<Answer>,
-    ) -> Result<Decision, Refusal> {
-        self.terms.admit(keyed.attempt.key.host(), &route.rules)?;
-        let place = self.turns.place(keyed.peer)?;
-        let _step = self.metrics.at_step(Step::Claim);
-        let deadline = Instant::now() + *route.rules.running_wait;
-        let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, &bid.payment, bid.reclaim);
-        let mut decision = ask().await;
-        drop(place);
-        let [mut pause, longest] = PAUSES;
-        while matches!(decision, Ok(Decision::Refused(Status::Running)))
-            && Instant::now() < deadline
-            && !client.is_closed()
-        {
-            sleep_until(deadline.min(Instant::now() + pause)).await;
-            pause = (pause * 2).min(longest);
-            let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
-            decision = ask().await;
-        }
-        decision.map_err(|error| self.ledger_failed(&error))
-    }
-
-    /// Forwards the request once, and ends the claim by what is then known.
-    async fn run(
-        &self,
-        claim: Claim,
-        keyed: &Keyed,
-        bid: &Bid,
-        (mut head, body): (Head, Whole),
-        route: &Route,
-        reply: &mut Reply,
-    ) -> Buffered {
-        if let Some(key) = claim.first_spelling() {
-            head.replace(&payment::KEY, key);
-        }
-        let step = self.metrics.at_step(Step::Backend);
-        let lane = self.turns.lane(keyed.peer);
-        // This claim may have been the first to reach the ledger, and to learn its terms.
-        let trip = match self.terms.admit(keyed.attempt.key.host(), &route.rules) {
-            Ok(()) => trip::forward(&claim, (&mut head, body), route, reply, lane).await,
-            Err(refusal) => Trip::NotRun(Err(refusal)),
-        };
-        drop(step);
-
-        let _step = self.metrics.at_step(Step::Store);
-        let answer = match trip {
-            Trip::NotRun(answer) => return trip::release(claim, answer).await,
-            Trip::Answered(ended) => {
-                self.advise(&route.rules, ended.response.status());
-                self.store(claim, ended, keyed, bid).await
-            }
-            Trip::Unknown(refusal) => {
-                claim.abandon();
-                Err(refusal)
-            }
-        };
-        match &answer {
-            Ok(_) | Err(Refusal::NOT_STORED) => self.metrics.payments_executed.inc(),
-            Err(Refusal { reason, .. }) => {
-                self.metrics.payments_left_in_doubt.inc();
-                log_doubt(&keyed.attempt.key, reason);
-            }
-        }
-        answer
-    }
-
-    /// A client gets a response only after the ledger has it, so that every later answer agrees.
-    async fn store(&self, claim: Claim, ended: Ended, keyed: &Keyed, bid: &Bid) -> Buffered {
-        let mut receipt = Receipt::new(claim, &ended, keyed);
-        match receipt.file(&self.ledger, &keyed.attempt, bid).await {
-            Filing::Done => Ok(ended.response),
-            Filing::Displaced => Err(Refusal::IN_DOUBT),
-            Filing::Pending => {
-                let is_replayable = receipt.is_replayable();
-                self.filings.spawn_local(receipt.file_later(
-                    self.ledger.clone(),
-                    keyed.attempt.clone(),
-                    bid.clone(),
-                ));
-                // A response that no retry can get must not be lost to a stall. The claim still bars a second run.
-                if is_replayable { Err(Refusal::NOT_STORED) } else { Ok(ended.response) }
-            }
-        }
-    }
-
-    /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.
-    fn advise(&self, rules: &RouteSettings, stored: StatusCode) {
-        if stored == StatusCode::UNAUTHORIZED
-            && rules.refused_statuses.is_none()
-            && self.advised_routes.lock().insert(rules.name())
-        {
-            tracing::warn!(
-                route = rules.name(),
-                "a 401 was stored as a payment's result, so that key can never pay. State the route's {STATE_REFUSALS}. \
-                 The flag is --refused-statuses"
-            );
-        }
     }
 
     /// The ledger warns of the outages that it knows of. Any other cause must not go unseen either.
@@ -298,6 +193,10 @@ impl Payments {
             Status::Forgotten => Refusal::FORGOTTEN,
             Status::ShortKey => Refusal::BAD_KEY,
             Status::Unstored { status } => Refusal::unstored(status),
+            Status::UnstoredGrpcError(ending) => return stored::unstored(ending, keyed),
+            Status::AtBackend(question, ending) => {
+                return Box::pin(self.fetch(&question, ending, keyed)).await;
+            }
             Status::RanForAnother => Refusal::COMPLETED,
             Status::Withheld => Refusal::WITHHELD,
             Status::Absent => Refusal::ABSENT,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use larkwire_ledger::{
-    Attempt, Claim, Decision, Error, Ledger, Payment, Reclaim, Response, Settlement, Status,
+    Attempt, Claim, Decision, Ending, Error, Kept, Ledger, Payment, Reclaim, Response, Settlement, Status,
 };
 
 use super::keyed::Keyed;
@@ -12,6 +12,8 @@ use super::stored;
 use super::streaming::Ended;
 use super::unfinished::Unfinished;
 
+/// How long a client waits for the ledger once its backend has spoken. The claim alone bars a second run.
+pub(super) const STORE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// The terms on which a key was claimed.
@@ -22,7 +24,7 @@ pub(super) struct Bid {
 }
 
 pub(super) struct Receipt {
-    status: u16,
+    ending: Ending,
     /// `None` if no retry can be given it.
     response: Option<Response>,
     settlement: Settlement,
@@ -38,15 +40,17 @@ pub(super) enum Filing {
 }
 
 impl Receipt {
-    pub(super) fn new(claim: Claim, ended: &Ended, keyed: &Keyed) -> Self {
-        let status = ended.response.status().as_u16();
+    /// A response that `is_named` for its attempt has a row at the backend, from which a replay can fetch it.
+    pub(super) fn new(claim: Claim, ended: &Ended, is_named: bool, keyed: &Keyed) -> Self {
+        let ending = ended.ending();
         let response = ended.is_all.then(|| stored::from_response(&ended.response, keyed));
         let response = response.filter(|response| claim.would_keep(response));
-        Self { settlement: claim.settlement(status, response.as_ref()), status, response }
-    }
-
-    pub(super) fn is_replayable(&self) -> bool {
-        self.response.is_some()
+        let kept = match &response {
+            Some(response) => Kept::Here(response),
+            None if is_named => Kept::AtBackend,
+            None => Kept::Nowhere,
+        };
+        Self { settlement: claim.settlement(ending, kept), ending, response }
     }
 
     pub(super) async fn file(&mut self, ledger: &Ledger, attempt: &Attempt, bid: &Bid) -> Filing {
@@ -58,7 +62,8 @@ impl Receipt {
             }
             match Box::pin(ledger.claim(attempt, &bid.payment, bid.reclaim)).await {
                 Ok(Decision::Claimed(claim)) => {
-                    self.settlement = claim.settlement(self.status, self.response.as_ref())
+                    let kept = self.response.as_ref().map_or(Kept::Nowhere, Kept::Here);
+                    self.settlement = claim.settlement(self.ending, kept);
                 }
                 Ok(Decision::Refused(Status::Running)) | Err(Error::Unavailable(_)) => {
                     return Filing::Pending;
@@ -70,7 +75,7 @@ impl Receipt {
             tracing::error!(
                 host = attempt.key.host(),
                 key = ?String::from_utf8_lossy(attempt.key.text()),
-                status = self.status,
+                status = self.ending.status,
                 "a payment may have run twice: its backend answered after its claim had been settled, freed or lost"
             );
         }

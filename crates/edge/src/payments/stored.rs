@@ -10,6 +10,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
+use larkwire_ledger::Ending;
 
 use super::keyed::Keyed;
 use super::turns::Turns;
@@ -62,6 +63,18 @@ pub(super) async fn replay(stored: larkwire_ledger::Response, keyed: &Keyed, tur
         }
     }
     Ok(head.map(|()| Buffer::whole(stored.body.into(), trailers).into()))
+}
+
+/// For the payer, whose response was not kept. A gRPC call's failure is all that its client needs of it.
+pub(super) fn unstored(ending: Ending, keyed: &Keyed) -> Answer {
+    match ending.grpc_error() {
+        Some(code) => {
+            let mut response = grpc::trailers_only(&keyed.formats, code);
+            response.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+            Ok(response)
+        }
+        None => Err(Refusal::unstored(ending.status)),
+    }
 }
 
 fn head_and_trailers(stored: &larkwire_ledger::Response) -> Option<(Response<()>, Option<HeaderMap>)> {

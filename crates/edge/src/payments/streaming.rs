@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use http::Response;
 use http::header::CONTENT_TYPE;
+use http::{HeaderMap, Response};
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use larkwire::server::Hold;
@@ -17,6 +17,7 @@ use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::contract::Marks;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
 use super::{coding, grpc};
@@ -71,6 +72,18 @@ pub(super) struct Ended {
     /// Otherwise the body was too long to keep, and only what the client still lacks is left.
     pub(super) is_all: bool,
     pub(super) grpc: grpc::Status,
+    /// Those of its trailers, if it is of gRPC.
+    pub(super) marks: Marks,
+}
+
+impl Ended {
+    pub(super) fn ending(&self) -> larkwire_ledger::Ending {
+        let grpc_status = match self.grpc {
+            grpc::Status::Code(code) => Some(code.into()),
+            grpc::Status::Unread | grpc::Status::NotGrpc => None,
+        };
+        larkwire_ledger::Ending { status: self.response.status().as_u16(), grpc_status }
+    }
 }
 
 impl Reply {
@@ -158,7 +171,8 @@ impl Reply {
         // A server's own refusal, such as Node's 400 or 431, is a head that announces no content.
         let is_bare_refusal =
             head.status().is_client_error() && total == 0 && !head.headers().contains_key(CONTENT_TYPE);
-        let mut status = grpc::Status::in_fields(head.headers(), trailers.as_ref());
+        let status = grpc::Status::in_fields(head.headers(), trailers.as_ref());
+        let mut in_body = HeaderMap::new();
         if is_unframed && !is_bare_refusal {
             let json = json.ok_or(Refusal::UNFRAMED)?;
             let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
@@ -168,27 +182,44 @@ impl Reply {
         } else if let (None, Some(mut last)) = (&status, last_frame) {
             let fields = head.headers().clone();
             if !grpc::is_coded(&fields) {
-                status = Some(last.status(&fields));
+                in_body = last.fields(&fields);
             } else if codings.is_empty() {
-                status = lane.await.run(move || last.status(&fields)).await.ok();
+                in_body = lane.await.run(move || last.fields(&fields)).await.unwrap_or_default();
             } else if is_all {
                 // A decoder for each response that passes would take more memory than the budget has.
                 let coded = Bytes::copy_from_slice(&data);
                 let read = move || {
                     last.follow(&coding::decode(&codings, coded, MAX_INSPECTED_BYTES).unwrap_or_default());
-                    last.status(&fields)
+                    last.fields(&fields)
                 };
-                status = lane.await.run(read).await.ok();
+                in_body = lane.await.run(read).await.unwrap_or_default();
             }
         }
+        let status = status.or_else(|| grpc::Status::in_fields(&in_body, None));
         let grpc =
             status.unwrap_or(if framing.is_some() { grpc::Status::Unread } else { grpc::Status::NotGrpc });
-        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all, grpc })
+        let marks = trailers.as_mut().map(Marks::take).unwrap_or_default().or(Marks::take(&mut in_body));
+        let marks = if grpc == grpc::Status::NotGrpc { Marks::default() } else { marks };
+        trailers.take_if(|trailers| trailers.is_empty());
+        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all, grpc, marks })
     }
 
     /// Whether nothing has left yet.
     pub(super) fn is_waiting(&self) -> bool {
         matches!(self.client, Client::Waiting(_))
+    }
+
+    /// Whether nothing has left yet, and the client is still there.
+    pub(super) fn is_awaited(&self) -> bool {
+        matches!(&self.client, Client::Waiting(client) if !client.is_closed())
+    }
+
+    /// Gives the client an answer that is not the one which was collected. Any start of that one breaks off.
+    pub(super) fn replace(self, answer: Answer) {
+        match self.client {
+            Client::Waiting(client) => drop(client.send(answer)),
+            Client::Streaming(_) | Client::Gone { .. } => self.finish(Err(Refusal::IN_DOUBT)),
+        }
     }
 
     /// Gives the client the answer, or what it still lacks of it.

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkwire_ledger::Ledger;
@@ -12,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
 use crate::config::{Config, ConfigError, RouteSettings, STATE_REFUSALS};
+use crate::metrics::Snapshot;
 use crate::refusal::Refusal;
 
 /// How long a cause counts after it was last seen.
@@ -24,6 +27,7 @@ pub(crate) struct Terms {
     causes: Mutex<BTreeMap<String, Instant>>,
     /// When payments were last known to be stopped, for a cause that the ledger itself does not show.
     stopped_at: Mutex<Option<Instant>>,
+    has_warned_of_format: AtomicBool,
 }
 
 impl Terms {
@@ -31,7 +35,13 @@ impl Terms {
     pub(crate) fn new(ledger: Ledger, config: &Config) -> Result<Self, ConfigError> {
         let routes = routes_of(config);
         routes.iter().try_for_each(|route| check_stated(&ledger, route)).map_err(ConfigError)?;
-        Ok(Self { ledger, routes: routes.into(), causes: Mutex::default(), stopped_at: Mutex::default() })
+        Ok(Self {
+            ledger,
+            routes: routes.into(),
+            causes: Mutex::default(),
+            stopped_at: Mutex::default(),
+            has_warned_of_format: false.into(),
+        })
     }
 
     /// Takes the routes of a reload, unless they would stop payments that work.
@@ -74,7 +84,39 @@ impl Terms {
     pub(crate) fn review(&self) {
         let causes = objections(&self.ledger, &self.routes.read());
         causes.into_iter().for_each(|cause| self.report(cause));
+        if self.ignores_settle_paths()
+            && self.routes.read().iter().any(|route| route.settle_path.is_some())
+            && !self.has_warned_of_format.swap(true, Relaxed)
+        {
+            tracing::warn!(
+                "`settle_path` is ignored, and doubts wait for an operator, until `larkwire ledger migrate` has brought the \
+                 ledger to format 3"
+            );
+        }
         self.causes.lock().retain(|_, seen| seen.elapsed() < MEMORY);
+    }
+
+    /// Says of each route with a `settle_path` whether anything keeps it from settling.
+    pub(crate) fn report_settling(&self, snapshot: &Snapshot) {
+        let ignored = snapshot.gauges(
+            "larkwire_settle_path_ignored",
+            "Whether a route's settle_path awaits the ledger's migration",
+            &["route"],
+        );
+        let barred = snapshot.gauges(
+            "larkwire_voids_barred",
+            "Whether a success with no larkwire-result has barred a route's voids",
+            &["route"],
+        );
+        for route in self.routes.read().iter().filter(|route| route.settle_path.is_some()) {
+            let name = route.name();
+            ignored.with_label_values(&[&name]).set(self.ignores_settle_paths().into());
+            barred.with_label_values(&[&name]).set(self.ledger.are_voids_barred(&name).into());
+        }
+    }
+
+    fn ignores_settle_paths(&self) -> bool {
+        self.ledger.format().is_some() && !self.ledger.can_settle()
     }
 
     /// Whether no payment is being refused for the ledger's sake.

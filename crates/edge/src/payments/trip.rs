@@ -1,16 +1,21 @@
 //! Forwards a payment once, and says what is then known. Nothing else decides how a claim ends.
 
+use std::sync::Arc;
+
 use http::header::{LOCATION, SERVER, VIA};
 use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
-use larkwire_ledger::Claim;
+use larkwire_ledger::{Author, Claim};
+use tokio::sync::Notify;
 
+use super::contract::Marks;
 use super::streaming::{Ended, Reply};
 use super::turns::Lane;
 use super::{Buffered, grpc};
 use crate::backend::{Delivery, Relayed, Upload};
 use crate::buffer::Buffer;
 use crate::head::Head;
+use crate::headers::RESULT;
 use crate::refusal::Refusal;
 use crate::routes::Route;
 use crate::whole::Whole;
@@ -19,50 +24,131 @@ use crate::whole::Whole;
 pub(super) enum Trip {
     /// It was not sent, or the backend refused it. The key stays as it was: free, or in doubt after a takeover.
     NotRun(Buffered),
-    Answered(Ended),
-    Unknown(Refusal),
+    /// It has a result, which `is_named` if the backend has said that it is this attempt's.
+    Answered { ended: Ended, is_named: bool },
+    /// It may have run. `objection` is the backend's response, if that found fault with the request.
+    Unknown { cause: Refusal, objection: Option<Response<Buffer>> },
 }
 
-pub(super) async fn forward(
-    claim: &Claim,
-    (head, body): (&mut Head, Whole),
-    route: &Route,
-    reply: &mut Reply,
-    lane: impl Future<Output = Lane>,
-) -> Trip {
-    let Relayed { response, ending } = match send(claim, head, body, route).await {
-        Ok(relayed) => relayed,
-        Err(refusal) if matches!(refusal.verdict, Verdict::Unavailable | Verdict::Invalid) => {
-            return Trip::NotRun(Err(refusal));
+/// A response that has yet to be read.
+pub(super) struct Arrival<'a, L> {
+    pub(super) claim: &'a Claim,
+    pub(super) route: &'a Route,
+    pub(super) reply: &'a mut Reply,
+    /// It is awaited only if it is needed.
+    pub(super) lane: L,
+}
+
+impl Trip {
+    /// For a request that has brought no response.
+    pub(super) fn failed(refusal: Refusal) -> Self {
+        match refusal.verdict {
+            Verdict::Unavailable | Verdict::Invalid => Self::NotRun(Err(refusal)),
+            _ => Self::unknown(refusal),
         }
-        Err(refusal) => return Trip::Unknown(refusal),
-    };
-    // A redirect frees no key, or the payment could run both here and where it was sent.
-    let is_refused = route.rules.refuses_with(response.status()) && !response.status().is_redirection();
-    if is_refused || claim.is_reclaimed() && !may_end_a_doubt(&response) {
-        return Trip::NotRun(Ok(response.map(Buffer::new)));
     }
-    let is_direct = route.rules.backend_is_direct && !shows_a_proxy(&response);
-    if may_be_a_gateways(response.status(), is_direct) {
-        return Trip::Unknown(Refusal::GATEWAY_FAILED);
+
+    fn unknown(cause: Refusal) -> Self {
+        Self::Unknown { cause, objection: None }
     }
-    match reply.collect(response, ending, &route.rules, lane).await {
-        Err(refusal) => Trip::Unknown(refusal),
-        Ok(ended) if !is_direct && !claim.is_reclaimed() && may_be_a_grpc_gateways(&ended) => {
-            Trip::Unknown(Refusal::GATEWAY_FAILED)
+}
+
+impl<L: Future<Output = Lane>> Arrival<'_, L> {
+    /// For a claim that was made under `settle_path`. An error is a result only if it names the attempt. A success is
+    /// one anyway, and `on_unnamed_success` hears of it as soon as that is known.
+    pub(super) async fn judge_by_contract(self, relayed: Relayed, on_unnamed_success: impl Fn()) -> Trip {
+        let Self { claim, route, reply, lane } = self;
+        let Relayed { mut response, ending, is_repeat } = relayed;
+        let in_head = Marks::take(response.headers_mut());
+        let status = response.status();
+        let is_grpc = grpc::has_status(&response);
+        match in_head.author(claim.attempt()) {
+            Some(Author::This) => {}
+            Some(Author::Another) => return Trip::unknown(Refusal::IN_DOUBT),
+            None if is_refused(route, status) && !is_repeat => {
+                return Trip::NotRun(Ok(response.map(Buffer::new)));
+            }
+            None if status.as_u16() >= 400 => {
+                // A repeat meets the first copy's row, or its void.
+                let is_objection = status.is_client_error() && !is_repeat;
+                let objection = is_objection.then(|| response.map(Buffer::new));
+                return Trip::Unknown { cause: Refusal::GATEWAY_FAILED, objection };
+            }
+            None if is_grpc => {}
+            None => on_unnamed_success(),
         }
-        Ok(ended) if !claim.is_reclaimed() || ends_a_doubt(&ended) => Trip::Answered(ended),
-        Ok(ended) if reply.is_waiting() => Trip::NotRun(Ok(ended.response)),
-        Ok(_) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
+        let mut ended = match reply.collect(response, ending, &route.rules, lane).await {
+            Ok(ended) => ended,
+            Err(refusal) => return Trip::unknown(refusal),
+        };
+        match in_head.or(std::mem::take(&mut ended.marks)).author(claim.attempt()) {
+            Some(Author::Another) => Trip::unknown(Refusal::IN_DOUBT),
+            _ if ended.grpc == grpc::Status::Unread && status.is_success() => {
+                Trip::unknown(Refusal::BACKEND_FAILED)
+            }
+            Some(Author::This) => Trip::Answered { ended, is_named: true },
+            None if !is_grpc => Trip::Answered { ended, is_named: false },
+            None if ended.grpc == grpc::Status::Code(grpc::OK) => {
+                on_unnamed_success();
+                Trip::Answered { ended, is_named: false }
+            }
+            None => {
+                let is_objection = ended.grpc.finds_fault_with_request() && !is_repeat && reply.is_waiting();
+                Trip::Unknown {
+                    cause: Refusal::GATEWAY_FAILED,
+                    objection: is_objection.then_some(ended.response),
+                }
+            }
+        }
     }
+
+    /// For any other claim. What a proxy may have made is a result only if it names an attempt.
+    pub(super) async fn judge_by_status(self, relayed: Relayed) -> Trip {
+        let Self { claim, route, reply, lane } = self;
+        let Relayed { mut response, ending, is_repeat } = relayed;
+        let in_head = Marks::take(response.headers_mut());
+        let is_named = in_head.author(claim.attempt()).is_some();
+        // An earlier copy or attempt may have run, and few answers speak for that one too.
+        let follows_another = claim.is_reclaimed() || is_repeat && !is_named;
+        if is_refused(route, response.status()) && !is_named || follows_another && !may_end_a_doubt(&response)
+        {
+            return match is_repeat {
+                true => Trip::unknown(Refusal::BACKEND_FAILED),
+                false => Trip::NotRun(Ok(response.map(Buffer::new))),
+            };
+        }
+        let is_direct = route.rules.backend_is_direct && !shows_a_proxy(&response);
+        if !is_named && may_be_a_gateways(response.status(), is_direct) {
+            return Trip::unknown(Refusal::GATEWAY_FAILED);
+        }
+        let ended = match reply.collect(response, ending, &route.rules, lane).await {
+            Ok(ended) => ended,
+            Err(refusal) => return Trip::unknown(refusal),
+        };
+        let is_named = is_named || ended.marks.author(claim.attempt()).is_some();
+        match (follows_another, ends_a_doubt(&ended)) {
+            (false, _) if !is_direct && may_be_a_grpc_gateways(&ended, is_named) => {
+                Trip::unknown(Refusal::GATEWAY_FAILED)
+            }
+            (false, _) | (true, true) => Trip::Answered { ended, is_named: false },
+            (true, false) if is_repeat => Trip::unknown(Refusal::BACKEND_FAILED),
+            (true, false) if reply.is_waiting() => Trip::NotRun(Ok(ended.response)),
+            (true, false) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
+        }
+    }
+}
+
+/// A redirect frees no key, or the payment could run both here and where it was sent.
+fn is_refused(route: &Route, status: StatusCode) -> bool {
+    route.rules.refuses_with(status) && !status.is_redirection()
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
-/// section 15.6). Envoy and Varnish say 503, and need not name themselves. CDNs have statuses of their own from 520 up.
+/// section 15.6). Others say 500 or 503, or 404 if their error page is missing, and need not name themselves.
 fn may_be_a_gateways(status: StatusCode, is_direct: bool) -> bool {
     match status.as_u16() {
         502 | 504 => true,
-        503 | 520.. => !is_direct,
+        404 | 500.. => !is_direct,
         _ => false,
     }
 }
@@ -76,10 +162,10 @@ fn shows_a_proxy<B>(head: &Response<B>) -> bool {
 }
 
 /// The same for the statuses into which gRPC turns those. One that is missing may be any of them.
-fn may_be_a_grpc_gateways(ended: &Ended) -> bool {
+fn may_be_a_grpc_gateways(ended: &Ended, is_named: bool) -> bool {
     match ended.grpc {
         grpc::Status::Code(code) => {
-            matches!(code, grpc::DEADLINE_EXCEEDED | grpc::UNAVAILABLE)
+            !is_named && matches!(code, grpc::DEADLINE_EXCEEDED | grpc::INTERNAL | grpc::UNAVAILABLE)
         }
         // With any other HTTP status, that is the answer.
         grpc::Status::Unread => ended.response.status().is_success(),
@@ -87,9 +173,19 @@ fn may_be_a_grpc_gateways(ended: &Ended) -> bool {
     }
 }
 
-/// Follows one redirect for a final slash, if the backend is stated to give that status only before it acts.
-async fn send(claim: &Claim, head: &mut Head, body: Whole, route: &Route) -> Result<Relayed, Refusal> {
-    let upload = |body| Upload::claimed(body, claim.tenure());
+/// Follows one redirect for a final slash, if the backend is stated to give that status only before it acts. `stall` is told
+/// if the backend stops answering.
+pub(super) async fn send(
+    claim: &Claim,
+    head: &mut Head,
+    body: Whole,
+    route: &Route,
+    stall: Option<&Arc<Notify>>,
+) -> Result<Relayed, Refusal> {
+    let upload = |body| match stall {
+        Some(stall) => Upload::claimed(body, claim.tenure()).reporting_stall(stall.clone()),
+        None => Upload::claimed(body, claim.tenure()),
+    };
     // The cache would not learn of a write to the other path.
     if route.rules.cache
         || !route.rules.refused_statuses.iter().flatten().any(|status| status.is_redirection())
@@ -98,6 +194,7 @@ async fn send(claim: &Claim, head: &mut Head, body: Whole, route: &Route) -> Res
     }
     let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;
     match other_slash(head, &first.response) {
+        _ if first.is_repeat || first.response.headers().contains_key(RESULT) => return Ok(first),
         Some(uri) if route.rules.refuses_with(first.response.status()) => head.uri = uri,
         _ => return Ok(first),
     }

@@ -151,7 +151,7 @@ async fn a_grpc_call_is_settled_only_by_a_status_that_was_read_and_is_no_gateway
     let cases = [
         (200, "grpc", frame(0, b"r"), Unknown),
         (200, "grpc-web", frame(0, b"r"), Unknown),
-        (200, "grpc-web", end(13), Replayed),
+        (200, "grpc-web", end(13), Unknown),
         (200, "grpc-web", end(9), Replayed),
         (401, "grpc", Vec::new(), Replayed),
         (200, "grpc-web", long(70_000, 14), Unknown),

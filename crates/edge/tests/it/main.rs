@@ -43,6 +43,7 @@ mod route_limits;
 mod routes;
 mod scopes;
 mod second_tries;
+mod settling;
 mod shards;
 mod sidecars;
 mod silent_connections;

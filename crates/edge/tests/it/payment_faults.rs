@@ -6,12 +6,13 @@ use larkwire::payment::Verdict::{Absent, Replayed, Running, Unavailable, Unknown
 use larkwire_edge::{Config, Edge};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::payments::status_query;
 use crate::support::{
-    Mock, PAID, PREAMBLE, Site, Vacancy, acceptor, channel, connect, eventually, folder, get, one_route,
-    payment, request, with,
+    Answer, Mock, PAID, PREAMBLE, Site, Vacancy, acceptor, channel, connect, eventually, folder, get,
+    one_route, payment, request, with,
 };
 
 /// The ledger learns of an abandoned claim just after the phone does, so a retry may have to wait.
@@ -67,10 +68,9 @@ async fn the_result_of_a_key_that_was_freed_meanwhile_is_stored() {
         site.lock_ledger().execute_batch(FREE_ALL).unwrap();
         let lock = is_ledger_down.then(|| site.lock_ledger());
         exchange.respond(PAID).await;
-        assert_eq!(
-            first.await.unwrap().gist(),
-            if is_ledger_down { (409, Some(Running)) } else { (201, None) }
-        );
+        let first =
+            if is_ledger_down { after_a_wait_for_the_ledger(first).await } else { first.await.unwrap() };
+        assert_eq!(first.gist(), (201, None));
         drop(lock);
         eventually("a result", async || matches!(site.ask(status_query()).await.status, 201 | 410)).await;
         assert_eq!((site.ask(payment()).await.gist(), backend.requests()), ((201, Some(Replayed)), 1));
@@ -256,14 +256,21 @@ async fn an_edge_that_starts_without_its_ledger_refuses_payments_and_serves_the_
     site.metric("larkwire_ledger_up 0").await;
 }
 
+/// The answer to a payment whose backend has just responded, while the ledger takes no write.
+pub(crate) async fn after_a_wait_for_the_ledger(mut sent: JoinHandle<Answer>) -> Answer {
+    let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut sent).await;
+    assert!(early.is_err(), "it did not wait for the ledger");
+    sent.await.unwrap()
+}
+
 #[tokio::test]
-async fn a_response_is_withheld_until_the_ledger_has_it() {
+async fn a_response_waits_for_the_ledger_and_reaches_its_rider_even_if_that_stalls() {
     let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(PAID).await;
-    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
 
     drop(lock);
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
@@ -278,7 +285,7 @@ async fn a_response_held_for_a_ledger_that_needs_a_person_is_not_in_doubt() {
     let [home, away] = ["ledger.db", "moved.db"].map(|name| site.folder.path().join(name));
     std::fs::rename(&home, &away).unwrap();
     exchange.respond(PAID).await;
-    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
 
     std::fs::rename(away, home).unwrap();
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
@@ -309,7 +316,7 @@ async fn a_drain_sits_out_a_failover_of_the_ledger_for_a_response_that_it_holds(
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(PAID).await;
-    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
     site.phone.close();
 
     let mut drain = std::pin::pin!(site.edge.drain());

@@ -179,7 +179,7 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 
 #[tokio::test]
 async fn by_default_no_status_frees_the_key() {
-    assert_no_status_frees_the_key("", &[502, 503, 504]).await;
+    assert_no_status_frees_the_key("", &Vec::from_iter((500..=511).chain([404]))).await;
 }
 
 #[tokio::test]
@@ -207,7 +207,9 @@ async fn a_stored_response_goes_only_to_the_same_credentials_or_the_same_secret(
     let handle = Handle::with_key(KEY.parse().unwrap(), Some(stamp(&site)));
     let first = site.send(under(&handle, payment()));
     let exchange = backend.next().await;
-    assert!(!exchange.lines().iter().any(|line| line.starts_with("larkwire-")));
+    let lines = exchange.lines();
+    let own = lines.iter().filter_map(|line| Some(line.strip_prefix("larkwire-")?.split_once(':')?.0));
+    assert_eq!(Vec::from_iter(own), ["payment", "attempt"]);
     exchange.respond(PAID).await;
     first.await.unwrap();
 

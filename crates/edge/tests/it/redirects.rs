@@ -4,6 +4,7 @@ use http::Request;
 use larkwire::Body;
 use larkwire::payment::Verdict::{Completed, Mismatch, Replayed, Running, Taken, Unknown};
 
+use crate::payment_faults::after_a_wait_for_the_ledger;
 use crate::payments::status_query;
 use crate::support::{Answer, KEY, Mock, Site, eventually, one_route, payment, request, with};
 
@@ -62,13 +63,13 @@ async fn no_follower_runs_on_the_same_host_wherever_it_is_sent() {
 }
 
 #[tokio::test]
-async fn a_redirect_is_withheld_until_the_ledger_has_it() {
+async fn a_redirect_waits_for_the_ledger_as_any_result_does() {
     let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(redirect(307, "/v2")).await;
-    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (307, None));
     drop(lock);
     eventually("the redirect", async || site.ask(payment()).await.gist() == (307, Some(Replayed))).await;
     assert_eq!(backend.requests(), 1);

@@ -40,23 +40,23 @@ async fn a_503_from_a_proxy_before_the_backend_is_not_a_payments_result() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1202")]
 async fn nor_is_such_a_proxys_500() {
-    assert_eq!(result_after_a_sidecars(500).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
+    assert_eq!(result_after_a_sidecars(500).await, Err(Outcome::OutcomeUnknown));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1202")]
 async fn nor_is_the_404_of_its_missing_error_page() {
-    assert_eq!(result_after_a_sidecars(404).await, Err(Outcome::OutcomeUnknown), "known bug F1202");
+    assert_eq!(result_after_a_sidecars(404).await, Err(Outcome::OutcomeUnknown));
 }
 
-/// Here the mock is the backend, and nothing has failed. The edge cannot tell it from that sidecar.
+/// Here the mock is the backend, and nothing has failed. Unless it names the attempt, the edge cannot tell it from that
+/// sidecar.
 #[tokio::test]
-#[should_panic(expected = "known bug F1570")]
-async fn a_backend_that_turns_a_payment_away_with_503_leaves_no_doubt() {
-    let result = result_after_a_sidecars(503).await.map(|status| status.as_u16());
-    assert_eq!(result, Ok(503), "known bug F1570");
+async fn a_backends_own_503_is_a_doubt_unless_it_names_the_attempt_or_the_route_says_more() {
+    assert_eq!(result_after_a_sidecars(503).await, Err(Outcome::OutcomeUnknown));
+    for status in [400, 402, 409, 422] {
+        assert_eq!(result_after_a_sidecars(status).await.map(|it| it.as_u16()), Ok(status));
+    }
 }
 
 #[tokio::test]

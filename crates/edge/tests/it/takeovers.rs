@@ -165,7 +165,6 @@ async fn a_question_learns_an_unstored_errors_status_only_with_the_retry_secret(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1615")]
 async fn a_retry_can_tell_a_failed_grpc_call_from_a_success_when_the_response_is_too_large_to_store() {
     let retry_after = async |code, bytes| {
         let (site, mut backend) = Site::with_mock("").await;
@@ -178,5 +177,6 @@ async fn a_retry_can_tell_a_failed_grpc_call_from_a_success_when_the_response_is
         (retry.gist(), retry.headers.get("grpc-status").cloned(), retry.body)
     };
     assert!(retry_after(9, 1000).await != retry_after(0, 1000).await);
-    assert!(retry_after(9, 100_000).await != retry_after(0, 100_000).await, "known bug F1615");
+    assert_eq!(retry_after(9, 100_000).await, ((200, Some(Replayed)), Some(9.into()), String::new()));
+    assert_eq!(retry_after(0, 100_000).await.0, (410, Some(Verdict::Completed)));
 }

@@ -31,7 +31,11 @@ pub(super) struct Charge {
 #[serde(rename_all = "snake_case")]
 enum Row {
     Charge(Charge),
-    Void(String),
+    /// The key is for whoever reads the file.
+    Void {
+        attempt: String,
+        key: String,
+    },
 }
 
 #[derive(Default)]
@@ -70,9 +74,9 @@ impl Attempts {
     }
 
     /// The two statements that settle an attempt.
-    pub(super) fn settle(&self, attempt: &str, payment: &str) -> io::Result<Option<Charge>> {
+    pub(super) fn settle(&self, attempt: &str, payment: &str, key: String) -> io::Result<Option<Charge>> {
         let mut table = self.0.lock();
-        table.insert(Row::Void(attempt.to_owned()))?;
+        table.insert(Row::Void { attempt: attempt.to_owned(), key })?;
         Ok(table.charges.get(payment).cloned())
     }
 
@@ -113,7 +117,7 @@ impl Table {
 
     fn apply(&mut self, row: Row) {
         match row {
-            Row::Void(attempt) => _ = self.attempts.insert(attempt),
+            Row::Void { attempt, .. } => _ = self.attempts.insert(attempt),
             Row::Charge(charge) => {
                 if !self.charges.contains_key(&charge.payment) && self.attempts.insert(charge.attempt.clone())
                 {
@@ -149,7 +153,8 @@ mod tests {
         let (ran, found) = std::thread::scope(|scope| {
             let ran = scope
                 .spawn(|| Vec::from_iter(names.iter().map(|it| handler.insert(&charge(it, it)).unwrap())));
-            let found = Vec::from_iter(names.iter().map(|it| settler.settle(it, it).unwrap().is_some()));
+            let found =
+                Vec::from_iter(names.iter().map(|it| settler.settle(it, it, it.clone()).unwrap().is_some()));
             (ran.join().unwrap(), found)
         });
         assert_eq!(ran, found);
@@ -160,11 +165,11 @@ mod tests {
     #[test]
     fn a_void_bars_its_attempt_alone_and_a_payment_runs_once() {
         let table = Attempts::default();
-        assert_eq!(table.settle("a", "p").unwrap(), None);
+        assert_eq!(table.settle("a", "p", "p".into()).unwrap(), None);
         assert!(!table.insert(&charge("a", "p")).unwrap());
         let second = charge("b", "p");
         assert!(table.insert(&second).unwrap());
         assert!(!table.insert(&charge("b", "p")).unwrap() && !table.insert(&charge("c", "p")).unwrap());
-        assert_eq!(table.settle("c", "p").unwrap(), Some(second));
+        assert_eq!(table.settle("c", "p", "p".into()).unwrap(), Some(second));
     }
 }

@@ -202,7 +202,7 @@ impl Backend {
         else {
             return Ok(empty(StatusCode::BAD_REQUEST));
         };
-        match attempts.settle(attempt, payment)? {
+        match attempts.settle(attempt, payment, history::key_of(fields).unwrap_or_default())? {
             Some(Charge { attempt, execution, received, path, .. }) => {
                 self.respond(&path, false, &received, Some(&execution), Some(&attempt))
             }

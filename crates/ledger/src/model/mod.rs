@@ -7,6 +7,7 @@
 //! `LARKWIRE_SEEDS=FIRST..END` runs other seeds.
 
 mod operators;
+mod settling;
 mod world;
 
 use std::cell::{Cell, RefCell};
@@ -252,7 +253,7 @@ fn a_seed_always_gives_the_same_run() {
 macro_rules! is_needed {
     ($($test:ident: $safeguard:ident),* $(,)?) => {
         /// It does not compile unless every safeguard has its test.
-        const _: fn(Safeguard) = |safeguard| match safeguard { $(Safeguard::$safeguard)|* => {} };
+        const _: fn(Safeguard) = |safeguard| match safeguard { $(Safeguard::$safeguard)|* | settling::safeguards!() => {} };
 
         $(#[test]
         fn $test() {

@@ -3,6 +3,7 @@
 mod correction;
 mod entry;
 mod reading;
+mod voids;
 
 use std::time::{Duration, SystemTime};
 

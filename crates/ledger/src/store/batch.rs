@@ -6,11 +6,11 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::record::{self, SettledRecord, Stored, Terms};
 use crate::token::Token;
+use crate::{Ending, Error};
 
 /// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
 pub(super) const MAX_BATCH_OPS: usize = 256;
@@ -293,10 +293,11 @@ impl Row {
 
 impl Settled {
     /// The row that ends a claim with these terms.
-    pub(crate) fn new(terms: &Terms, status: u16, response: Stored) -> Self {
+    pub(crate) fn new(terms: &Terms, ending: impl Into<Ending>, response: Stored) -> Self {
+        let Ending { status, grpc_status } = ending.into();
         let record = SettledRecord {
             is_confirmed: false,
-            grpc_status: None,
+            grpc_status,
             lock: terms.lock.clone(),
             fingerprint: terms.fingerprint,
             status,

@@ -1,0 +1,208 @@
+//! One payment's task: it claims the key, forwards the request, and ends the claim by what is then known.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use larkwire::payment::{KEY, Verdict};
+use larkwire_ledger::{Claim, Decision, Inquiry, Status};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use super::keyed::Keyed;
+use super::pursuit::{Next, Pursuit};
+use super::receipt::{Bid, Filing, Receipt, STORE_WAIT};
+use super::settling::{End, Finding};
+use super::streaming::{Ended, Reply};
+use super::trip::{self, Arrival, Trip};
+use super::unfinished::{Unfinished, log_doubt};
+use super::{Buffered, Payments, contract};
+use crate::cache::Write;
+use crate::config::STATE_REFUSALS;
+use crate::head::Head;
+use crate::metrics::Step;
+use crate::refusal::Refusal;
+use crate::routes::Route;
+use crate::whole::Whole;
+
+pub(super) struct Run<'a> {
+    pub(super) payments: &'a Payments,
+    pub(super) keyed: &'a Keyed,
+    pub(super) bid: &'a Bid,
+    pub(super) route: &'a Route,
+}
+
+impl Run<'_> {
+    pub(super) async fn carry_out(&self, mut head: Head, body: Whole, mut reply: Reply, write: Write) {
+        let rules = &self.route.rules;
+        let mut pursuit = Pursuit::new(Instant::now(), *rules.running_wait);
+        let answer = loop {
+            let claim = match self.claim(pursuit, &reply).await {
+                Ok(Decision::Claimed(claim)) => claim,
+                Ok(Decision::Refused(status)) => break self.payments.answer(status, self.keyed).await,
+                Err(refusal) => break Err(refusal),
+            };
+            let unfinished = Unfinished::new(&self.keyed.attempt.key);
+            let end = self.attempt(claim, &mut head, body.clone(), &mut reply).await;
+            unfinished.finish();
+            match end {
+                End::Collected(answer) => {
+                    write.finish(&answer).await;
+                    return reply.finish(answer);
+                }
+                End::Replaced(answer) => {
+                    write.finish(&answer).await;
+                    return reply.replace(answer);
+                }
+                End::Succeeded if reply.is_awaited() => {
+                    pursuit = Pursuit::voided(Instant::now(), rules.head_timeout());
+                }
+                End::Succeeded => break Err(Refusal::VOIDED),
+            }
+        };
+        reply.replace(write.end(answer).await);
+    }
+
+    /// Claims the key. While another attempt's claim is in the way and the client stays, it waits for that to end.
+    async fn claim(&self, mut pursuit: Pursuit, reply: &Reply) -> Result<Decision, Refusal> {
+        let Self { payments, keyed, bid, route } = *self;
+        payments.terms.admit(keyed.attempt.key.host(), &route.rules)?;
+        let place = payments.turns.place(keyed.peer)?;
+        let _step = payments.metrics.at_step(Step::Claim);
+        let look = || payments.ledger.claim_from(keyed.origin, &keyed.attempt, &bid.payment, bid.reclaim);
+        let mut decision = look().await;
+        drop(place);
+        while let Ok(Decision::Refused(status @ (Status::Running | Status::InDoubt))) = &decision {
+            if let Some(status) = Box::pin(self.wait_for_claim(status, &mut pursuit)).await {
+                return Ok(Decision::Refused(status));
+            }
+            if !reply.is_awaited() {
+                break;
+            }
+            let Ok(_place) = timeout_at(pursuit.deadline(), payments.turns.poll()).await else { break };
+            decision = look().await;
+        }
+        decision.map_err(|error| payments.ledger_failed(&error))
+    }
+
+    /// Returns when it is time to look again, or else what the client is to be told.
+    async fn wait_for_claim(&self, status: &Status, pursuit: &mut Pursuit) -> Option<Status> {
+        let (claim, inquiry) = self.payments.open_claim(self.keyed, status).await;
+        match pursuit.on_claim(Instant::now(), claim) {
+            Next::Ask { until } => {
+                let inquiry = inquiry.expect("only a claim that can be asked about has an age");
+                self.payments.settle(&inquiry, self.route, until).await;
+            }
+            Next::Wait(time) => sleep_until(time).await,
+            Next::Tell(status) => return Some(status),
+        }
+        None
+    }
+
+    async fn attempt(&self, claim: Claim, head: &mut Head, body: Whole, reply: &mut Reply) -> End {
+        let Self { payments, keyed, route, .. } = *self;
+        // This claim may have been the first to reach the ledger, and to learn its terms.
+        if let Err(refusal) = payments.terms.admit(keyed.attempt.key.host(), &route.rules) {
+            return End::Collected(trip::release(claim, Err(refusal)).await);
+        }
+        if let Some(key) = claim.first_spelling() {
+            head.replace(&KEY, key);
+        }
+        contract::name_forward(head, claim.payment(), claim.attempt());
+        let inquiry = claim.inquiry(&payments.ledger);
+        let step = payments.metrics.at_step(Step::Backend);
+        let stall = inquiry.is_some().then(Arc::<Notify>::default);
+        let sent = tokio::select! {
+            biased;
+            sent = trip::send(&claim, head, body, route, stall.as_ref()) => sent,
+            Some((inquiry, finding)) = self.outwait_stall(inquiry.as_ref(), stall.as_deref()) => {
+                return Box::pin(payments.end_own(inquiry, finding, None, keyed)).await;
+            }
+        };
+        let arrival = Arrival { claim: &claim, route, reply, lane: payments.turns.lane(keyed.peer) };
+        let trip = match (sent, &inquiry) {
+            (Err(refusal), _) => Trip::failed(refusal),
+            (Ok(relayed), Some(_)) => arrival.judge_by_contract(relayed, || payments.bar_voids(route)).await,
+            (Ok(relayed), None) => arrival.judge_by_status(relayed).await,
+        };
+        drop(step);
+
+        let _step = payments.metrics.at_step(Step::Store);
+        let cause = match (trip, &inquiry) {
+            (Trip::NotRun(answer), _) => return End::Collected(trip::release(claim, answer).await),
+            (Trip::Answered { ended, is_named }, _) => match self.store(claim, ended, is_named).await {
+                Ok(response) => return End::Collected(Ok(response)),
+                Err(refusal) => return self.leave_in_doubt(refusal, refusal),
+            },
+            (Trip::Unknown { cause, .. }, None) => return self.leave_in_doubt(cause, cause),
+            (Trip::Unknown { cause, objection }, Some(inquiry)) => {
+                let pursuit = Pursuit::new(Instant::now(), *route.rules.running_wait);
+                let client = reply.is_awaited().then_some(keyed);
+                match Box::pin(payments.pursue_own(inquiry, route, client, pursuit)).await {
+                    Some(finding) => {
+                        return Box::pin(payments.end_own(inquiry, finding, objection, keyed)).await;
+                    }
+                    None => cause,
+                }
+            }
+        };
+        // Retries and sweeps go on asking.
+        self.leave_in_doubt(cause, Refusal::RUNNING)
+    }
+
+    /// Asks another backend once the call's own has stopped answering. The call stays open meanwhile.
+    async fn outwait_stall<'i>(
+        &self,
+        inquiry: Option<&'i Inquiry>,
+        stall: Option<&Notify>,
+    ) -> Option<(&'i Inquiry, Finding<'i>)> {
+        let inquiry = inquiry?;
+        stall?.notified().await;
+        let pursuit = Pursuit::new(Instant::now(), self.route.rules.head_timeout());
+        let finding =
+            Box::pin(self.payments.pursue_own(inquiry, self.route, Some(self.keyed), pursuit)).await?;
+        Some((inquiry, finding))
+    }
+
+    /// The claim is abandoned as it is dropped.
+    fn leave_in_doubt(&self, cause: Refusal, answer: Refusal) -> End {
+        debug_assert!(
+            matches!(answer.verdict, Verdict::Unknown | Verdict::Running),
+            "{answer:?} denies a run"
+        );
+        self.payments.metrics.payments_left_in_doubt.inc();
+        log_doubt(&self.keyed.attempt.key, cause.reason);
+        End::Collected(Err(answer))
+    }
+
+    /// A client gets a response only after the ledger has it, so that every later answer agrees, unless the ledger stalls.
+    async fn store(&self, claim: Claim, ended: Ended, is_named: bool) -> Buffered {
+        let Self { payments, keyed, bid, .. } = *self;
+        self.advise(ended.response.status());
+        let mut receipt = Receipt::new(claim, &ended, is_named, keyed);
+        match timeout(STORE_WAIT, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
+            Ok(Filing::Done) => {}
+            Ok(Filing::Displaced) => return Err(Refusal::IN_DOUBT),
+            Ok(Filing::Pending) | Err(_) => {
+                let filing = receipt.file_later(payments.ledger.clone(), keyed.attempt.clone(), bid.clone());
+                payments.filings.spawn_local(filing);
+            }
+        }
+        payments.metrics.payments_executed.inc();
+        Ok(ended.response)
+    }
+
+    /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.
+    fn advise(&self, stored: StatusCode) {
+        let rules = &self.route.rules;
+        if stored == StatusCode::UNAUTHORIZED
+            && rules.refused_statuses.is_none()
+            && self.payments.advised_routes.lock().insert(rules.name())
+        {
+            tracing::warn!(
+                route = rules.name(),
+                "a 401 was stored as a payment's result, so that key can never pay. State the route's {STATE_REFUSALS}. \
+                 The flag is --refused-statuses"
+            );
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Ends a claim by the word of its backend, which keeps a row for each attempt.
+//!
+//! Any edge may ask about a claim that was made under a route's `settle_path`, at any time. The backend gives the
+//! result, or voids that one attempt for good. So nothing here rests on a clock, or on the claim's own edge being dead.
+
+pub(crate) mod bars;
+mod question;
+mod sweep;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use self::bars::Bars;
+pub use self::question::{AttemptId, Author, Marks, PaymentId, Question, Word};
+use crate::clock::{self, View};
+use crate::driver::{Driver, IfLate};
+use crate::key::KeyId;
+use crate::record::{ClaimRecord, Stored, Terms};
+use crate::safeguard::Safeguard;
+use crate::shards::{Halt, Layout};
+use crate::store::{ClaimRow, KeyOp, Op, Outcome, Row, Settled};
+use crate::{Ending, Error, Key, Ledger, rules};
+
+/// An open claim that its backend can be asked about.
+pub struct Inquiry {
+    /// That of the claim's shard.
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) bars: Arc<Mutex<Bars>>,
+    pub(crate) question: Question,
+    pub(crate) route: Arc<str>,
+    pub(crate) terms: Terms,
+    /// Since the Unix epoch, by its edge's clock.
+    pub(crate) claimed_at: Duration,
+    pub(crate) is_running: bool,
+}
+
+/// The claim on a key.
+#[derive(Debug)]
+pub enum Standing {
+    /// It was made under a `settle_path`.
+    Askable(Box<Inquiry>),
+    /// It was not.
+    Unaskable,
+    /// There is none any more.
+    Gone,
+}
+
+/// The backend's word that an attempt will never run, on a route whose voids are believed.
+#[derive(Debug)]
+#[must_use = "the claim stays until its key is freed"]
+pub struct Void<'a>(&'a Inquiry);
+
+/// What a key holds once the claim of a void attempt has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freed {
+    /// Nothing: this call removed the claim.
+    Now,
+    /// Nothing: someone else had removed it.
+    Earlier,
+    /// A later attempt's claim or result.
+    Succeeded,
+}
+
+impl Ledger {
+    /// Whether its format has room for [settling](crate::Payment::settled_through).
+    pub fn can_settle(&self) -> bool {
+        self.format().is_some_and(|format| format >= 3)
+    }
+
+    /// The claim that stands on `key`. This gives out nothing of a payment, so it needs no caller's proof.
+    pub async fn inquiry(&self, key: &Key) -> Result<Standing, Error> {
+        let shards = &self.shards;
+        let find = |layout: Layout| async move {
+            let scope = layout.charter().scope(key.host(), key.named_user().map(|user| user.claim))?;
+            let id = scope.apply(key).bare().id();
+            for shard in layout.route(id.slot()).holders() {
+                let driver = &shards.drivers[shard];
+                driver.check()?;
+                let (view, outcome) = driver.submit(Op::Key(id, KeyOp::Read), IfLate::Drop).await?;
+                layout.check_place(shard)?;
+                if let Some(Row::Claim(row)) = outcome.into_row() {
+                    let inquiry = Inquiry::of_row(self, shard, &view, id, &row).map(Box::new);
+                    return Ok(inquiry.map_or(Standing::Unaskable, Standing::Askable));
+                }
+            }
+            Ok::<_, Halt>(Standing::Gone)
+        };
+        shards.by_layout(find).await
+    }
+}
+
+impl Inquiry {
+    /// A claim from before the setting may have gone to a handler that kept no row, so its void would be false.
+    fn of_row(ledger: &Ledger, shard: usize, view: &View, id: KeyId, row: &ClaimRow) -> Option<Self> {
+        let record = ClaimRecord::read(&row.record).ok()?;
+        let route = match record.settle_route {
+            Some(route) => route,
+            None if Safeguard::BeganUnder.holds() => return None,
+            None => "/".to_owned(),
+        };
+        let question = Question::new(record.key, row.token);
+        // A record that does not belong at its address is damaged.
+        (question.address() == id).then(|| Self {
+            driver: Arc::new(ledger.shards.drivers[shard].clone()),
+            bars: ledger.bars.clone(),
+            question,
+            route: route.into(),
+            terms: record.terms,
+            claimed_at: Duration::new(record.claimed_at, record.nanos.unwrap_or(0)),
+            is_running: rules::is_running(view, row),
+        })
+    }
+
+    /// What to ask the backend.
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// The name of the route that the claim was made under. Only that route's backends can answer.
+    pub fn route(&self) -> &str {
+        &self.route
+    }
+
+    /// The time since the claim was made, as far as its edge's clock agrees with this one.
+    pub fn age(&self) -> Duration {
+        clock::unix_time().saturating_sub(self.claimed_at)
+    }
+
+    /// Whether its edge was alive, and had not given it up, when it was read.
+    pub fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    /// Stores the backend's word that the payment ran, unless the claim has ended meanwhile. The response stays with
+    /// the backend. After an error or a drop the ledger keeps trying.
+    pub async fn store(&self, author: Author, ending: Ending) -> Result<(), Error> {
+        let token = self.question.token();
+        let response = match author {
+            Author::Another if Safeguard::OwnReceipt.holds() => Stored::Nothing,
+            Author::This | Author::Another => Stored::AtBackend { token },
+        };
+        let row = Settled::new(&self.terms, ending, response);
+        self.submit(KeyOp::Settle { token, row }).await.map(drop)
+    }
+
+    /// Believes the backend's word that the attempt is void, unless the route's voids are [barred](Ledger::bar_voids).
+    pub async fn believe_void(&self) -> Result<Option<Void<'_>>, Error> {
+        bars::read(&self.driver, &self.bars).await?;
+        if self.bars.lock().is_barred(&self.route) && Safeguard::VoidBar.holds() {
+            return Ok(None);
+        }
+        Ok(Some(Void(self)))
+    }
+
+    async fn submit(&self, op: KeyOp) -> Result<Outcome, Error> {
+        let op = Op::Key(self.question.address(), op);
+        Ok(self.driver.submit(op, IfLate::Persist).await?.1)
+    }
+}
+
+impl Void<'_> {
+    /// Removes the claim, so that the key is as if it had never been used. After an error the ledger keeps trying.
+    pub async fn free(self) -> Result<Freed, Error> {
+        Ok(match self.0.submit(KeyOp::Release { token: self.0.question.token() }).await? {
+            Outcome::Applied => Freed::Now,
+            Outcome::Found(Some(_)) => Freed::Succeeded,
+            _ => Freed::Earlier,
+        })
+    }
+}
+
+impl fmt::Debug for Inquiry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Inquiry").field("attempt", &self.question.attempt()).finish_non_exhaustive()
+    }
+}

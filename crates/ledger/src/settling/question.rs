@@ -1,0 +1,164 @@
+//! The names by which a backend knows a payment and an attempt, and what its answer about them means. It has no I/O.
+
+use std::fmt;
+
+use crate::Key;
+use crate::hash::hash;
+use crate::key::KeyId;
+use crate::safeguard::Safeguard;
+use crate::token::Token;
+
+/// A key's address, which is the same for every attempt at it. It is shown as 32 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct PaymentId(u128);
+
+/// Names one claim. It comes from the claim's random token, so no restore of a ledger repeats it. It is shown as 32
+/// hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AttemptId(u128);
+
+/// Which attempt a backend is asked about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    key: Key,
+    token: Token,
+}
+
+/// The values of the two fields by which a backend speaks of an attempt, if it sent them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Marks<'a> {
+    /// The attempt that made this response.
+    pub result: Option<&'a [u8]>,
+    /// The attempt that will never run.
+    pub void: Option<&'a [u8]>,
+}
+
+/// What an answer to a [`Question`] comes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// The payment ran, and the answer is its response.
+    Ran(Author),
+    /// The attempt has not run, and never will.
+    Void,
+    /// It settles nothing.
+    Nothing,
+}
+
+/// Which attempt made a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    /// The one that was asked about.
+    This,
+    /// One that the ledger has lost, and that may have been another caller's.
+    Another,
+}
+
+impl PaymentId {
+    pub(crate) fn new(address: KeyId) -> Self {
+        Self(u128::from_be_bytes(address.0))
+    }
+}
+
+impl AttemptId {
+    /// A token alone has 64 bits, of which a day's payments would draw some twice.
+    pub(crate) fn new(address: KeyId, token: Token) -> Self {
+        let token = if Safeguard::RandomAttempt.holds() { token } else { Token(0) };
+        let digest = hash("attempt", [&address.0[..], &token.0.to_be_bytes()]);
+        Self(u128::from_be_bytes(*digest.first_chunk().expect("32 bytes")))
+    }
+
+    /// Which attempt a field that names one speaks of. An empty one says nothing.
+    pub fn author(self, name: Option<&[u8]>) -> Option<Author> {
+        match name {
+            None | Some([]) => None,
+            Some(name) if name.eq_ignore_ascii_case(self.to_string().as_bytes()) => Some(Author::This),
+            Some(_) => Some(Author::Another),
+        }
+    }
+
+    /// A result is evidence, so it outranks a void in the same answer.
+    pub fn judge(self, marks: Marks<'_>) -> Word {
+        match (self.author(marks.result), self.author(marks.void)) {
+            (Some(author), _) => Word::Ran(author),
+            (None, Some(Author::This)) => Word::Void,
+            (None, Some(Author::Another) | None) if Safeguard::NamedVoid.holds() => Word::Nothing,
+            (None, _) => Word::Void,
+        }
+    }
+}
+
+impl Question {
+    /// `key` is in its host's scope.
+    pub(crate) fn new(key: Key, token: Token) -> Self {
+        Self { key, token }
+    }
+
+    /// For a caller's `key`, whose user is part of its `address` only on some hosts.
+    pub(crate) fn at(address: KeyId, key: &Key, token: Token) -> Self {
+        let key = if key.bare().id() == address { key.clone() } else { key.without_user() };
+        debug_assert_eq!(key.bare().id(), address);
+        Self { key, token }
+    }
+
+    /// The key as the attempt wrote it. It has a user only on a host whose keys belong to users.
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+
+    /// The backend's name for the payment.
+    pub fn payment(&self) -> PaymentId {
+        PaymentId::new(self.address())
+    }
+
+    /// The backend's name for the attempt.
+    pub fn attempt(&self) -> AttemptId {
+        AttemptId::new(self.address(), self.token)
+    }
+
+    pub(super) fn address(&self) -> KeyId {
+        self.key.bare().id()
+    }
+
+    pub(super) fn token(&self) -> Token {
+        self.token
+    }
+}
+
+macro_rules! shown_in_hex {
+    ($($name:ident),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:032x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    )*};
+}
+
+shown_in_hex!(PaymentId, AttemptId);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_void_that_names_the_attempt_and_comes_alone_frees_it() {
+        let attempt = AttemptId::new(KeyId([1; 16]), Token(7));
+        let own = attempt.to_string();
+        let other = AttemptId::new(KeyId([1; 16]), Token(8)).to_string();
+        let judge = |result: Option<&str>, void: Option<&str>| {
+            attempt.judge(Marks { result: result.map(str::as_bytes), void: void.map(str::as_bytes) })
+        };
+        assert_eq!(judge(None, Some(&own)), Word::Void);
+        assert_eq!(judge(None, Some(&other)), Word::Nothing);
+        assert_eq!(judge(None, None), Word::Nothing);
+        assert_eq!(judge(Some(""), Some("")), Word::Nothing);
+        assert_eq!(judge(Some(&own), Some(&own)), Word::Ran(Author::This));
+        assert_eq!(judge(Some(&other), Some(&own)), Word::Ran(Author::Another));
+    }
+}
