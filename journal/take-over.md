@@ -1,3 +1,5 @@
+Replaced by [one-way-take-over.md](one-way-take-over.md), but for how packets find their edge.
+
 # A release in place
 
 **Problem.** A new program could not take the port, and one open stream closed an edge to new phones for 30 s. TCP is easy: the listener

@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(message::Note::from_bytes(&note.to_bytes()), Ok(Some(note)));
     }
 
-    _ = record::Removal::decode(bytes);
+    _ = record::Handover::decode(bytes);
     if let Ok(record) = record::Record::decode(bytes)
         && let Some((status, fields)) = record.head()
     {

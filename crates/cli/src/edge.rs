@@ -11,9 +11,9 @@ use larkwire_edge::{Alarm, BackendUrl, Call, Config, Edge, Flags};
 use larkwire_ledger::operator::Claimant;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::allocator;
 use crate::process::{self, StopSignals, raise_open_file_limit};
 use crate::values::address;
+use crate::{allocator, container, supervisor};
 
 #[derive(clap::Args)]
 #[command(
@@ -80,7 +80,7 @@ pub(crate) struct Args {
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
     check: bool,
-    /// Takes the ports of the edge that runs on the same address, which finishes its connections and exits
+    /// Takes the ports of the edge that runs on the same address, which finishes its open work and exits
     #[arg(long)]
     take_over: bool,
     /// Has the edge that runs on the same address reload. If its program has changed, or a setting that no reload
@@ -114,6 +114,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         process::print("the configuration is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }
+    if container::is_first_process() {
+        return process::runtime()?.block_on(container::keep_alive(&config));
+    }
     raise_open_file_limit();
     process::runtime()?.block_on(serve(&args, config))
 }
@@ -134,8 +137,11 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     tracing::info!("the ledger knows this edge as {:016x}", Claimant::this_process().id());
     let alarm = args.alarm()?;
     let mut heeding = pin!(edge.heed(&alarm));
+    let mut reporting = pin!(supervisor::report(&edge));
     loop {
         tokio::select! {
+            biased;
+            never = &mut reporting => match never {},
             () = stop.nth(1) => break,
             never = &mut heeding => match never {},
             _ = hangup.recv() => {
@@ -155,7 +161,11 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     tracing::info!("draining");
     tokio::select! {
         () = edge.drain() => Ok(ExitCode::SUCCESS),
-        () = stop.nth(2) => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
+        never = reporting => match never {},
+        () = stop.nth(2) => {
+            edge.cut_requests().await;
+            anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt")
+        }
     }
 }
 

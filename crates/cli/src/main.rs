@@ -3,6 +3,7 @@
 mod allocator;
 mod backend;
 mod check;
+mod container;
 mod demo;
 mod drill;
 mod edge;
@@ -17,6 +18,7 @@ mod reload;
 mod request;
 mod scenario;
 mod sim;
+mod supervisor;
 mod trace;
 mod values;
 mod wire;

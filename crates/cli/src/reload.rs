@@ -33,7 +33,7 @@ pub(crate) fn run(config: &Config) -> anyhow::Result<ExitCode> {
         process::print("reloaded\n")?;
         return Ok(ExitCode::SUCCESS);
     }
-    let mut heir = Command::new(env::current_exe()?)
+    let mut new_edge = Command::new(env::current_exe()?)
         .args(arguments())
         .arg("--take-over")
         .stdout(Stdio::piped())
@@ -41,11 +41,11 @@ pub(crate) fn run(config: &Config) -> anyhow::Result<ExitCode> {
         .spawn()
         .context("cannot start the new edge")?;
     let mut line = String::new();
-    BufReader::new(heir.stdout.take().expect("it is piped")).read_line(&mut line)?;
+    BufReader::new(new_edge.stdout.take().expect("it is piped")).read_line(&mut line)?;
     if line.is_empty() {
-        anyhow::bail!("the new edge did not start ({}), so the old one goes on", heir.wait()?);
+        anyhow::bail!("the new edge did not start ({}), so the old one goes on", new_edge.wait()?);
     }
-    process::print(format_args!("process {} has taken over, {line}", heir.id()))?;
+    process::print(format_args!("process {} has taken over, {line}", new_edge.id()))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use http::header::{CONNECTION, CONTENT_TYPE};
@@ -16,6 +15,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_socket_reuseport;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::backend::Health;
 use crate::cache::Scope;
@@ -26,11 +26,12 @@ use crate::running::Running;
 
 const PURGE_FORM: &str =
     "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
+const PURGE_AGAIN: &str = "not purged: another edge has taken over, so send it again on a new connection\n";
 const PURGE_CREDENTIAL: &str = "send `authorization: Bearer TOKEN` with the token in `purge_token_file`, or if none is set purge over loopback\n";
 
-/// Keeps an elder's listener, unless another address is `wanted`.
+/// Keeps the old edge's listener, unless another address is `wanted`.
 ///
-/// If that address covers the elder's, the elder's listener comes second. It gets its connections for as long as it is open.
+/// If that address covers the old one, the old listener comes second. It gets its connections for as long as it is open.
 pub(crate) async fn listen(
     wanted: SocketAddr,
     inherited: Option<std::net::TcpListener>,
@@ -62,14 +63,11 @@ fn bind_beside(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Accepts until it is dropped. Its `connections` outlast it.
-pub(crate) async fn serve(
-    listener: &TcpListener,
-    edge: &Arc<Running>,
-    connections: &mut JoinSet<hyper::Result<()>>,
-) -> Infallible {
-    loop {
-        let Ok((stream, peer)) = listener.accept().await else {
+/// Accepts `until` then, and goes on serving the connections that it has.
+pub(crate) async fn serve(listener: Arc<TcpListener>, edge: Arc<Running>, until: CancellationToken) {
+    let mut connections = JoinSet::new();
+    while let Some(accepted) = until.run_until_cancelled(listener.accept()).await {
+        let Ok((stream, peer)) = accepted else {
             // Most likely the process is out of file descriptors, so trying again at once would spin.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
@@ -81,6 +79,8 @@ pub(crate) async fn serve(
         );
         while connections.try_join_next().is_some() {}
     }
+    drop(listener);
+    while connections.join_next().await.is_some() {}
 }
 
 async fn respond(
@@ -100,7 +100,10 @@ async fn respond(
             (StatusCode::FORBIDDEN, PURGE_CREDENTIAL.into())
         }
         "/purge" => match purge_scope(request.uri().query().unwrap_or_default()) {
-            Some(scope) => (StatusCode::OK, format!("purged {}\n", edge.cache.purge(scope).await)),
+            Some(scope) => match edge.parts.cache.purge(scope).await {
+                Some(count) => (StatusCode::OK, format!("purged {count}\n")),
+                None => (StatusCode::SERVICE_UNAVAILABLE, PURGE_AGAIN.into()),
+            },
             None => (StatusCode::BAD_REQUEST, PURGE_FORM.into()),
         },
         _ => (StatusCode::NOT_FOUND, "try /metrics, /health, /ready or /purge\n".into()),
@@ -108,7 +111,7 @@ async fn respond(
     let mut response = Response::new(text);
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(prometheus::TEXT_FORMAT));
-    if edge.has_heir.load(Relaxed) {
+    if edge.yielded.is_cancelled() {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -130,8 +133,8 @@ fn purge_scope(query: &str) -> Option<Scope> {
 
 async fn metrics(edge: &Running) -> String {
     let snapshot = Snapshot::default();
-    let ledger = &edge.payments.ledger;
-    let is_up = edge.payments.terms.is_paying();
+    let ledger = &edge.parts.payments.ledger;
+    let is_up = edge.parts.payments.terms.is_paying();
     snapshot.gauge("larkwire_ledger_up", "Whether no payment is refused for the ledger's sake", is_up.into());
     let shards =
         snapshot.gauges("larkwire_ledger_shard_up", "Whether one shard of the ledger commits", &["shard"]);
@@ -156,15 +159,19 @@ async fn metrics(edge: &Running) -> String {
         );
     }
     snapshot.counter("larkwire_log_lines_dropped_total", "Lines that the log did not take", Log::dropped());
-    snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.disk.used() as f64);
-    snapshot.gauge("larkwire_spool_budget_bytes", "The most that they may take", edge.disk.budget() as f64);
-    edge.payments.terms.report_settling(&snapshot);
-    edge.cache.report(&snapshot);
-    edge.directory.report(&snapshot);
+    snapshot.gauge("larkwire_spool_bytes", "What bodies take on disk", edge.parts.disk.used() as f64);
+    snapshot.gauge(
+        "larkwire_spool_budget_bytes",
+        "The most that they may take",
+        edge.parts.disk.budget() as f64,
+    );
+    edge.parts.payments.terms.report_settling(&snapshot);
+    edge.parts.cache.report(&snapshot);
+    edge.parts.directory.report(&snapshot);
     snapshot.add_setup(&edge.setup.lock());
     snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);
-    edge.metrics.render(&snapshot)
+    edge.parts.metrics.render(&snapshot)
 }
 
 fn read_workers(edge: &Running, snapshot: &Snapshot) {
@@ -172,7 +179,7 @@ fn read_workers(edge: &Running, snapshot: &Snapshot) {
     let up = gauges("larkwire_backend_up", "Whether a backend is in its pool");
     let waiting = gauges("larkwire_backend_waiting", "Requests with no response head yet");
     let open = gauges("larkwire_backend_open", "Requests whose response has not ended");
-    for live in &edge.workers {
+    for live in &edge.parts.workers {
         let routes: Vec<_> = live.lock().routes.iter().cloned().collect();
         routes.iter().for_each(|route| route.meter.flush());
     }
@@ -186,7 +193,7 @@ fn read_workers(edge: &Running, snapshot: &Snapshot) {
         "Names and files whose last good answer is in use",
         &["pool"],
     );
-    for pool in edge.backends.rosters() {
+    for pool in edge.parts.backends.rosters() {
         let present = pool.members();
         members.with_label_values(&[&pool.name]).set(present.len() as i64);
         failing.with_label_values(&[&pool.name]).set(pool.failing_sources() as i64);

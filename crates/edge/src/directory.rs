@@ -29,7 +29,7 @@ const NAME_LIFETIME: Duration = Duration::from_secs(300);
 const NAME_RETRY: Duration = Duration::from_secs(15);
 const LOOKUPS_AT_ONCE: usize = 16;
 /// About 2,000 names. They must leave room in the one note that is an offer.
-const BEQUEST_BYTES: usize = 96 << 10;
+const MOST_OFFERED_BYTES: usize = 96 << 10;
 
 pub(crate) struct Served {
     published: Arc<Published>,
@@ -58,25 +58,25 @@ impl Served {
         self.published.clone()
     }
 
-    /// As many of the names as [`BEQUEST_BYTES`] hold.
-    pub(crate) fn bequeath(&self) -> Vec<ListedName> {
-        let mut bequest = Vec::new();
+    /// As many of the names as [`MOST_OFFERED_BYTES`] hold.
+    pub(crate) fn found_names(&self) -> Vec<ListedName> {
+        let mut offered = Vec::new();
         let mut bytes = 0;
         for (address, (found, _)) in &*self.published.names.lock() {
             let Address::Name(name, _) = address else { continue };
             let listed =
                 ListedName { name: name.clone(), addresses: found.iter().map(ToString::to_string).collect() };
             bytes += prost::Message::encoded_len(&listed);
-            if bytes > BEQUEST_BYTES {
+            if bytes > MOST_OFFERED_BYTES {
                 break;
             }
-            bequest.push(listed);
+            offered.push(listed);
         }
-        bequest
+        offered
     }
 
-    pub(crate) fn inherit(&self, bequest: &[ListedName]) {
-        self.published.names.lock().extend(bequest.iter().filter_map(|listed| {
+    pub(crate) fn adopt_names(&self, offered: &[ListedName]) {
+        self.published.names.lock().extend(offered.iter().filter_map(|listed| {
             let found: Vec<SocketAddr> = listed.addresses.iter().filter_map(|it| it.parse().ok()).collect();
             Some((Address::Name(listed.name.clone(), found.first()?.port()), (found, Instant::now())))
         }));

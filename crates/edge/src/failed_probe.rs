@@ -1,4 +1,4 @@
-//! What an edge tells its heir of a backend that is out.
+//! What an edge tells a new edge of a backend that is out.
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct FailedProbe {

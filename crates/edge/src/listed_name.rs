@@ -1,4 +1,4 @@
-//! A name in the directory and its addresses, as an edge tells them to its heir.
+//! A name in the directory and its addresses, as an edge tells them to a new edge.
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub(crate) struct ListedName {

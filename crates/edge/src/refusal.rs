@@ -58,6 +58,7 @@ refusals! {
     HELD_STREAM: Unavailable, 408, "held_stream", "This stream stalled, and was not processed. It has no length, so it must end before a backend gets it, unless the pool has `reads_chunks`.";
     RATE_LIMITED: Unavailable, 429, "rate_limited", "This client has passed the route's rate limit. This attempt was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
+    EDGE_REPLACED: Unavailable, 503, "edge_replaced", "Another edge has taken over, so send this write on a new connection. This attempt was not processed.";
     NO_ROOM: Unavailable, 503, "no_room", "The edge has no room for the request body now. This attempt was not processed.";
     BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";
     ROUTE_BUSY: Unavailable, 503, "route_busy", "This route has used up its share of the backends. This attempt was not processed.";

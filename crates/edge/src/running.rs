@@ -1,50 +1,102 @@
-//! What an edge shares with its background tasks.
+//! What a serving edge shares with its background tasks, and how its work ends.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
 
 use larkwire::Server;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::backend::Backends;
-use crate::cache::Cache;
-use crate::directory::Served;
-use crate::metrics::{Metrics, Setup};
-use crate::payments::Payments;
-use crate::proxy::Live;
+use crate::config::Config;
+use crate::metrics::Setup;
+use crate::parts::Parts;
 use crate::purgers::Purgers;
-use crate::rate_limit::RateLimits;
-use crate::spool::Disk;
+
+/// Any clock can count this far.
+const A_YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 pub(crate) struct Running {
     pub(crate) server: Server,
-    pub(crate) workers: Vec<Arc<Mutex<Live>>>,
-    pub(crate) backends: Backends,
-    pub(crate) rate_limits: RateLimits,
-    pub(crate) cache: Cache,
+    pub(crate) parts: Parts,
     pub(crate) purgers: Mutex<Purgers>,
-    pub(crate) directory: Served,
-    pub(crate) disk: Arc<Disk>,
-    pub(crate) payments: Arc<Payments>,
-    pub(crate) metrics: Arc<Metrics>,
     pub(crate) setup: Mutex<Setup>,
-    pub(crate) draining: CancellationToken,
     pub(crate) started: SystemTime,
-    /// Another edge has taken over.
-    pub(crate) has_heir: AtomicBool,
+    pub(crate) drain_timeout: Duration,
+    /// Its program has begun to stop it.
+    pub(crate) draining: CancellationToken,
+    /// A new edge has taken over.
+    pub(crate) yielded: CancellationToken,
+    pub(crate) new_process: OnceLock<Option<u32>>,
+    /// The edge that this one took over from has exited, or there was none.
+    pub(crate) old_edge_gone: CancellationToken,
+    /// It is cancelled once open work has a `deadline`.
+    ending: CancellationToken,
+    deadline: OnceLock<Instant>,
 }
 
 impl Running {
+    pub(crate) fn new(server: Server, parts: Parts, config: &Config) -> Self {
+        Self {
+            server,
+            parts,
+            purgers: config.purgers.into(),
+            setup: Setup::new(&config.tls).into(),
+            started: SystemTime::now(),
+            drain_timeout: A_YEAR.min(*config.settings.drain_timeout),
+            draining: CancellationToken::new(),
+            yielded: CancellationToken::new(),
+            new_process: OnceLock::new(),
+            old_edge_gone: CancellationToken::new(),
+            ending: CancellationToken::new(),
+            deadline: OnceLock::new(),
+        }
+    }
+
     /// Whether it drains with no other edge to take its place.
     pub(crate) fn is_stopping(&self) -> bool {
-        self.draining.is_cancelled() && !self.has_heir.load(Relaxed)
+        self.draining.is_cancelled() && !self.yielded.is_cancelled()
     }
 
     /// Gives new connections today's stamp in their SETTINGS.
     pub(crate) fn announce(&self) {
-        self.server.set_extra_settings(self.payments.settings(&self.directory.settings()));
+        self.server.set_extra_settings(self.parts.announcement());
+    }
+
+    /// Says whether this is the first time.
+    pub(crate) fn note_yield(&self, new_process: Option<u32>) -> bool {
+        let is_first = self.new_process.set(new_process).is_ok();
+        self.yielded.cancel();
+        self.parts.streams.tell_to_move(A_YEAR);
+        is_first
+    }
+
+    /// Sends the clients away, and cuts the requests that outlast `grace`.
+    pub(crate) async fn end_requests(&self, grace: Duration) {
+        self.deadline.get_or_init(|| Instant::now() + grace);
+        self.ending.cancel();
+        self.parts.streams.tell_to_move(grace);
+        self.server.drain(grace).await;
+    }
+
+    /// The last steps of an old edge that has no client left. It waits for the ledger without limit.
+    pub(crate) async fn finish(&self) {
+        self.server.leave().await;
+        tracing::info!("draining: this edge exits once the ledger has its payments");
+        self.parts.payments.finish(Duration::MAX).await;
+        self.close_backends().await;
+    }
+
+    /// Waits for the writes whose clients have left, within their own limits and any deadline.
+    pub(crate) async fn close_backends(&self) {
+        let deadline = async {
+            self.ending.cancelled().await;
+            sleep_until(*self.deadline.get().expect("it is set first")).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.parts.backends.close() => {}
+            () = deadline => {}
+        }
     }
 }

@@ -63,6 +63,12 @@ impl Allowance {
         self.account.is_cut_off.load(Relaxed)
     }
 
+    /// From 0 to 1, how far into its spread of up to 10 s a [retiring](crate::Server::retire) server sends this
+    /// connection away. A service that ends its streams in the same order gets none of them back.
+    pub fn turn_to_move(&self) -> f32 {
+        self.account.turn_to_move
+    }
+
     /// How many more bytes of the response the connection would take now. A service that reads no more than
     /// that from its source, or 512 when it is less, leaves the rest of a stalled response there.
     pub fn sendable(&self) -> usize {

@@ -24,8 +24,8 @@ use super::admitted::Exchange;
 use super::ailments::Ailments;
 use super::batching::Batching;
 use super::cid::EdgeIds;
-use super::handover::Estate;
-use super::handover::inlet::{Elders, Inlet};
+use super::handover::Ports;
+use super::handover::inlet::{Inlet, OldServer};
 use super::handover::tenure::Tenure;
 use super::heads::Mapped;
 use super::memory::{self, MemoryBudget};
@@ -64,7 +64,7 @@ pub struct Listener {
     builder: Builder,
     steering: Steering,
     addr: SocketAddr,
-    pub(super) estate: Estate,
+    pub(super) ports: Ports,
 }
 
 impl Builder {
@@ -167,36 +167,33 @@ impl Builder {
     pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
         let steering = Steering::new(self.workers.get());
         if self.network.is_some() {
-            let estate = Estate { steering_key: steering.key(), ..Estate::default() };
-            return Ok(Listener { builder: self, steering, addr, estate });
+            let ports = Ports { steering_key: steering.key(), ..Ports::default() };
+            return Ok(Listener { builder: self, steering, addr, ports });
         }
-        let estate = sockets::bind(addr, self.tcp, &steering)?;
-        Ok(Listener { builder: self, steering, addr: estate.udp[0].local_addr()?, estate })
+        let ports = sockets::bind(addr, self.tcp, &steering)?;
+        Ok(Listener { builder: self, steering, addr: ports.udp[0].local_addr()?, ports })
     }
 
     /// Shares the port of the server that made this [offer](Server::offer), most often in another process.
     ///
     /// The new server does nothing until it is told to [take charge](Server::take_charge).
-    pub fn inherit(self, mut estate: Estate) -> io::Result<Listener> {
+    pub fn inherit(self, mut ports: Ports) -> io::Result<Listener> {
         let workers = self.workers.get();
         if let Some((_, addr)) = self.network {
-            let steering = Steering::with_key(estate.steering_key, workers);
-            return Ok(Listener { builder: self, steering, addr, estate });
+            let steering = Steering::with_key(ports.steering_key, workers);
+            return Ok(Listener { builder: self, steering, addr, ports });
         }
-        if estate.udp.len() < workers || estate.feeds.is_empty() || estate.feeds.iter().any(Vec::is_empty) {
+        if ports.udp.len() < workers || ports.feeds.is_empty() {
             return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
         }
-        let addr = estate.udp[0].local_addr()?;
-        if self.tcp && estate.tcp.is_empty() {
-            estate.tcp = sockets::tcp_listeners(addr, workers)
+        let addr = ports.udp[0].local_addr()?;
+        if !self.tcp {
+            ports.tcp.clear();
+        } else if ports.tcp.is_empty() {
+            ports.tcp = sockets::tcp_listeners(addr, workers)
                 .map_err(|error| sockets::cannot_listen(addr, &error))?;
         }
-        Ok(Listener {
-            builder: self,
-            steering: Steering::with_key(estate.steering_key, workers),
-            addr,
-            estate,
-        })
+        Ok(Listener { builder: self, steering: Steering::with_key(ports.steering_key, workers), addr, ports })
     }
 
     /// Serves HTTP/3 alone on a socket of your own, known as `addr`, as tasks of the current runtime.
@@ -210,7 +207,7 @@ impl Builder {
             + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
-        let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1), Estate::default())?;
+        let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1), Ports::default())?;
         let parts = parts.remove(0);
         let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
         let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
@@ -223,7 +220,7 @@ impl Builder {
         self,
         addr: SocketAddr,
         steering: Steering,
-        estate: Estate,
+        ports: Ports,
     ) -> io::Result<(Server, Vec<Parts>)> {
         let secret = self.tls.secret();
         let name = self.edge_id.map_or_else(|| format!("{} {addr}", host_name()), |id| id.to_string());
@@ -249,13 +246,12 @@ impl Builder {
             ailments: self.ailments,
             census: Arc::new(Mutex::new(crate::Census::new())),
             balancers: self.balancers,
-            tenure: watch::Sender::new(if estate.feeds.is_empty() {
+            tenure: watch::Sender::new(if ports.feeds.is_empty() {
                 Tenure::Serving
             } else {
                 Tenure::Waiting
             }),
-            estate: Mutex::new(estate),
-            serves_tcp: self.tcp,
+            ports: Mutex::new(ports),
             is_simulated: self.network.is_some(),
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
@@ -323,13 +319,13 @@ impl Listener {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
     {
-        let elders = Elders::new(&self.estate, self.steering);
+        let old = OldServer::new(&self.ports, self.steering);
         let network = self.builder.network.clone();
-        let (mut server, parts) = self.builder.assemble(self.addr, self.steering, self.estate)?;
+        let (mut server, parts) = self.builder.assemble(self.addr, self.steering, self.ports)?;
         if let Some((network, addr)) = network {
             for parts in parts {
                 let batch_bytes = parts.resources.budget.batch_bytes();
-                let inlet = Inlet::new(&parts.common.estate.lock(), &elders, parts.index, batch_bytes)?;
+                let inlet = Inlet::new(&parts.common.ports.lock(), &old, parts.index, batch_bytes)?;
                 let inlet = inlet.on_socket(network.open(addr)?);
                 let service = make(parts.index);
                 let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
@@ -341,11 +337,11 @@ impl Listener {
         }
         let make = Arc::new(make);
         for parts in parts {
-            let elders = elders.clone();
+            let old = old.clone();
             let (make, (report, started)) = (make.clone(), std::sync::mpsc::channel());
             let thread = thread::Builder::new().name(format!("larkwire-{}", parts.index));
             server.threads.push(thread.spawn(move || {
-                if let Err(error) = work(parts, &elders, &*make, || drop(report.send(Ok(())))) {
+                if let Err(error) = work(parts, &old, &*make, || drop(report.send(Ok(())))) {
                     let _ = report.send(Err(error));
                 }
             })?);
@@ -358,7 +354,7 @@ impl Listener {
 /// A worker's thread.
 fn work<S, B>(
     parts: Parts,
-    elders: &Arc<Elders>,
+    old: &Arc<OldServer>,
     make: &dyn Fn(usize) -> S,
     started: impl FnOnce(),
 ) -> io::Result<()>
@@ -374,9 +370,9 @@ where
     let result = runtime.block_on(async {
         let service = make(parts.index);
         let (inlet, listeners) = {
-            let estate = parts.common.estate.lock();
-            let inlet = Inlet::new(&estate, elders, parts.index, parts.resources.budget.batch_bytes())?;
-            (inlet, listeners_of(&estate, &parts)?)
+            let ports = parts.common.ports.lock();
+            let inlet = Inlet::new(&ports, old, parts.index, parts.resources.budget.batch_bytes())?;
+            (inlet, listeners_of(&ports, &parts)?)
         };
         for listener in listeners {
             let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
@@ -399,12 +395,9 @@ where
 }
 
 /// Every listener has a worker and every worker a listener, whichever there are more of.
-fn listeners_of(estate: &Estate, parts: &Parts) -> io::Result<Vec<tokio::net::TcpListener>> {
-    if !parts.common.serves_tcp {
-        return Ok(Vec::new());
-    }
+fn listeners_of(ports: &Ports, parts: &Parts) -> io::Result<Vec<tokio::net::TcpListener>> {
     let workers = parts.steering.workers();
-    let turns = estate.tcp.iter().cycle().take(workers.max(estate.tcp.len()));
+    let turns = ports.tcp.iter().cycle().take(workers.max(ports.tcp.len()));
     turns
         .skip(parts.index)
         .step_by(workers)

@@ -74,7 +74,7 @@ pub use self::builder::{Builder, Listener};
 pub use self::early_data::EarlyData;
 pub use self::extensions::{Peer, Protocol, Rejected};
 use self::handover::tenure::Tenure;
-pub use self::handover::{Estate, Feeds};
+pub use self::handover::{Feeds, Ports};
 use self::heads::Mapped;
 pub use self::interim::Interim;
 pub use self::machine::machine_memory;
@@ -112,10 +112,8 @@ struct Common {
     census: Arc<Mutex<Census>>,
     balancers: proxy_protocol::Balancers,
     /// The workers have copies of its sockets.
-    estate: Mutex<Estate>,
-    /// If not, any listeners in the estate are only kept for an heir.
-    serves_tcp: bool,
-    /// It is [on a simulated network](Builder::on_network), so its estate has no port.
+    ports: Mutex<Ports>,
+    /// It is [on a simulated network](Builder::on_network), so it holds no port.
     is_simulated: bool,
     tenure: watch::Sender<Tenure>,
     draining: CancellationToken,
@@ -181,7 +179,7 @@ impl Server {
     /// spawned on them, run on until the server is dropped.
     pub async fn drain(&self, grace: Duration) {
         self.common.draining.cancel();
-        self.common.estate.lock().tcp.clear();
+        self.common.ports.lock().tcp.clear();
         self.common.serving.close();
         if tokio::time::timeout(grace, self.common.serving.wait()).await.is_err() {
             // A TCP connection may see the token before its worker does.
@@ -200,7 +198,7 @@ impl Drop for Server {
             // A worker's panic has already been printed.
             let _ = worker.join();
         }
-        *self.common.estate.lock() = Estate::default();
+        *self.common.ports.lock() = Ports::default();
     }
 }
 

@@ -80,6 +80,8 @@ pub(super) struct Account {
     requests: [AtomicUsize; 2],
     /// The server has closed the connection without waiting for its requests.
     pub(super) is_cut_off: AtomicBool,
+    /// See [`Allowance::turn_to_move`](crate::Allowance::turn_to_move).
+    pub(super) turn_to_move: f32,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -118,6 +120,7 @@ impl MemoryBudget {
                 leaving: 0.into(),
                 requests: Default::default(),
                 is_cut_off: false.into(),
+                turn_to_move: rand::random(),
             })
         })
     }
@@ -223,12 +226,15 @@ impl Account {
             + self.requests.iter().map(|it| it.load(Relaxed)).sum::<usize>()
     }
 
+    pub(super) fn has_requests(&self) -> bool {
+        self.requests.iter().any(|bytes| bytes.load(Relaxed) > 0)
+    }
+
     /// These connections are being closed, since they have outlasted a drain's grace.
     pub(super) fn cut_off<'a>(accounts: impl Iterator<Item = &'a Self>) {
         let mut connections = 0;
         for account in accounts {
-            let is_busy = account.requests.iter().any(|bytes| bytes.load(Relaxed) > 0);
-            if !account.is_cut_off.swap(true, Relaxed) && is_busy {
+            if !account.is_cut_off.swap(true, Relaxed) && account.has_requests() {
                 connections += 1;
             }
         }

@@ -50,6 +50,10 @@ impl Roster {
         members.values().for_each(|member| member.closing.cancel());
     }
 
+    pub(super) fn has_requests(&self) -> bool {
+        self.0.lock().values().any(|member| member.activity.borrow().running > 0)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }

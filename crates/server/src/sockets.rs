@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use socket2::{Domain, Socket, Type};
 
-use super::handover::Estate;
+use super::handover::Ports;
 use super::steering::Steering;
 
 /// Room for the packets that arrive while a worker is busy. The kernel takes it only as they do.
@@ -14,7 +14,7 @@ const TCP_BACKLOG: i32 = 4096;
 /// How many ports to try when any will do, since one that is free for UDP may be taken for TCP.
 const ATTEMPTS: usize = 256;
 
-pub(super) fn bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Estate> {
+pub(super) fn bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Ports> {
     let mut attempts_left = if addr.port() == 0 { ATTEMPTS } else { 1 };
     loop {
         attempts_left -= 1;
@@ -29,14 +29,14 @@ pub(super) fn cannot_listen(addr: SocketAddr, error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}"))
 }
 
-fn try_bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Estate> {
+fn try_bind(addr: SocketAddr, tcp: bool, steering: &Steering) -> io::Result<Ports> {
     // The first socket is bound exclusively, and opened to its siblings only then. Otherwise a second server
     // could join this one's port unnoticed, and take a share of its packets.
     let first = UdpSocket::from(udp_socket(addr, |_| Ok(()))?);
     let tcp = if tcp { tcp_listeners(first.local_addr()?, steering.workers())? } else { Vec::new() };
     let mut udp = vec![first];
     grow(&mut udp, steering.workers(), steering)?;
-    Ok(Estate { udp, tcp, feeds: Vec::new(), steering_key: steering.key() })
+    Ok(Ports { udp, tcp, feeds: Vec::new(), steering_key: steering.key() })
 }
 
 /// Adds sockets to a port until it has `count`.

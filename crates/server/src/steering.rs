@@ -108,7 +108,7 @@ mod tests {
         let tls = ServerTls::from_pem(certificate.as_bytes(), key.as_bytes()).unwrap();
         let mut listener = Server::builder(tls).workers(2).bind(([127, 0, 0, 1], 0).into()).unwrap();
         // The kernel goes on steering by the order in which they were bound.
-        listener.estate.udp.reverse();
+        listener.ports.udp.reverse();
         let echo = async |request: Request<Body>| {
             Ok::<_, larkwire_runtime::Error>(Response::new(request.into_body()))
         };

@@ -74,7 +74,7 @@ pub(super) struct Worker<S, F> {
     draining: bool,
     /// Dropped once the worker has left its port.
     tenure: Option<watch::Receiver<Tenure>>,
-    /// Present while an heir takes the new connections.
+    /// Present while a new server takes the new connections.
     farewell: Option<Farewell>,
     /// The TLS configuration that the endpoint has.
     tls: Arc<rustls::ServerConfig>,
@@ -177,9 +177,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         match tenure {
             Tenure::Waiting | Tenure::Serving => self.farewell = None,
             Tenure::Retiring(retirement) => {
-                let farewell = Farewell::new(retirement, self.index, self.dispatcher.connections().count());
+                let farewell = Farewell::new(retirement, self.index);
                 self.farewell = farewell
-                    .inspect_err(|error| tracing::error!(%error, "a worker cannot pass packets to the heir"))
+                    .inspect_err(
+                        |error| tracing::error!(%error, "a worker cannot pass packets to the new server"),
+                    )
                     .ok();
             }
             Tenure::Left => self.leave(),
@@ -203,20 +205,23 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     /// A client in its handshake is told only afterwards, when its first requests are under way.
     fn send_clients_away(&mut self) {
         let now = driver::now();
-        if self.farewell.as_ref().is_some_and(|farewell| farewell.is_overdue(now)) {
+        let Some(farewell) = &mut self.farewell else { return };
+        let has_requests = self.resources.roster.has_requests()
+            || self.dispatcher.connections().any(|connection| connection.quota.account.has_requests());
+        if farewell.is_overdue(now, has_requests) {
             self.close_all();
         }
         let Some(farewell) = &mut self.farewell else { return };
         for connection in self.dispatcher.connections() {
-            if connection.handshaking || connection.session.lock().h3.is_going_away() {
+            if connection.handshaking
+                || !farewell.is_turn(now, connection.quota.account.turn_to_move)
+                || connection.session.lock().h3.is_going_away()
+            {
                 continue;
-            }
-            if !farewell.take_turn(now) {
-                break;
             }
             connection.session.update(|state, now| state.h3.go_away_patiently(now, farewell.last_call(now)));
         }
-        // A connection that has closed counts until it is forgotten, or the heir would answer its last packets with resets.
+        // A connection that has closed counts until it is forgotten, or the new server would answer its last packets with resets.
         if self.dispatcher.connections().next().is_none()
             && self.handshakes.is_empty()
             && self.resources.roster.is_empty()
@@ -480,7 +485,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     }
 }
 
-/// Gives a datagram to its connection or to the heir, or returns the attempt to start a connection.
+/// Gives a datagram to its connection or to the new server, or returns the attempt to start a connection.
 fn route(
     router: &mut Router,
     farewell: &mut Option<Farewell>,

@@ -266,12 +266,12 @@ impl Backend {
         }
     }
 
-    /// What an heir knows it by.
+    /// What a new edge knows it by.
     pub(super) fn name_in(&self, pool: &str) -> String {
         format!("{pool} {}", self.name)
     }
 
-    /// What an heir knows it by in another pool, which must ask it the same.
+    /// What a new edge knows it by in another pool, which must ask it the same.
     pub(super) fn service(&self) -> String {
         let settings = &self.config().settings;
         let name = settings.server_name.as_ref().map_or("", |name| name.as_str());
@@ -289,7 +289,7 @@ impl Backend {
         })
     }
 
-    /// Takes on an elder's verdict, until it passes a probe.
+    /// Takes on the old edge's verdict, until it passes a probe.
     pub(super) fn inherit_failure(&self, failure: &FailedProbe) {
         *self.served_host.lock() = failure.host.parse().ok();
         self.set_health(Health::Failing, &"the edge before this one had taken it out");

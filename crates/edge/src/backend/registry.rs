@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use futures_util::future::join_all;
 use larkwire::server::Ailments;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
 
 use super::closing::Closing;
 use super::monitor;
@@ -57,9 +56,9 @@ impl Backends {
         rosters.iter().filter_map(Weak::upgrade).filter(|roster| roster.is_in_use()).collect()
     }
 
-    /// What an heir's probes could not find out about the backends that are out.
+    /// What a new edge's probes could not find out about the backends that are out.
     pub(crate) fn failing(&self) -> BTreeMap<String, FailedProbe> {
-        /// They travel in one note, with all else that an edge offers its heir.
+        /// They travel in one note, with all else that an edge offers a new edge.
         const MOST_BYTES: usize = 32 << 10;
         let mut failing = Vec::new();
         let mut spared: BTreeMap<String, Vec<String>> = BTreeMap::new();
@@ -84,17 +83,17 @@ impl Backends {
             .collect()
     }
 
-    /// Probes every backend, so that an heir sends nothing to one that its elder has taken out.
+    /// Probes every backend, so that a new edge sends nothing to one that the old one has taken out.
     pub(crate) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>) {
         join_all(self.rosters().iter().map(|roster| roster.survey(failing))).await;
     }
 
-    /// Ends a drain. It waits until every backend has read the bodies that it has answered, or until `deadline`.
-    pub(crate) async fn close(&self, deadline: Instant) {
+    /// Ends a drain. It waits until every backend has read the bodies that it has answered.
+    pub(crate) async fn close(&self) {
         for member in self.rosters().iter().flat_map(|roster| [roster.members(), roster.leavers()].concat()) {
             member.upstreams.iter().for_each(|upstream| upstream.retire_all());
         }
         self.closing.tasks.close();
-        let _ = timeout_at(deadline, self.closing.tasks.wait()).await;
+        self.closing.tasks.wait().await;
     }
 }

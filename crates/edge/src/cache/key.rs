@@ -35,6 +35,7 @@ pub(super) struct Name {
 }
 
 /// The responses that a purge is for.
+#[derive(Clone, PartialEq)]
 pub(crate) struct Scope {
     /// Without a port. `None` stands for every host.
     pub(crate) host: Option<String>,

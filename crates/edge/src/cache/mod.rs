@@ -9,20 +9,20 @@
 //!
 //! `journal/cache.md` has the reasons for the rest.
 
-mod bequest;
+mod areas;
 mod directives;
 mod entry;
 mod fetch;
 mod fill;
 mod index;
 mod key;
-mod lease;
 mod narrow;
 mod outcome;
 mod policy;
 mod record;
 mod rights;
 mod room;
+mod snapshot;
 mod store;
 mod wish;
 mod write;
@@ -30,27 +30,28 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
 use http::header::CACHE_STATUS;
 use http::{Method, Response};
 use http_body::Body as _;
 use larkwire::Body;
 use tokio::time::{Instant, timeout_at};
 
+use self::areas::Writes;
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
 use self::narrow::{cut, narrow};
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
-use self::record::{Removal, Removed};
-pub(crate) use self::store::Suspension;
+pub(crate) use self::snapshot::Bars;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
+use self::write::Unsent;
 pub(crate) use self::write::Write;
+use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::metrics::Snapshot;
-use crate::refusal::Answer;
+use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
 /// How long a request waits for others' fetches before it makes its own. What it waits for may be another caller's long poll.
@@ -60,6 +61,7 @@ const WAIT_LIMIT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(crate) struct Cache {
     store: Arc<Store>,
+    writes: Arc<Writes>,
     counts: Arc<[Counts]>,
     worker: usize,
 }
@@ -92,6 +94,7 @@ impl Cache {
     pub(crate) fn new(budget: usize, workers: usize) -> Self {
         Self {
             store: Store::new(budget),
+            writes: Arc::default(),
             counts: (0..workers).map(|_| Counts::default()).collect(),
             worker: 0,
         }
@@ -156,22 +159,25 @@ impl Cache {
         self.forwarded(answer, Outcome::Miss)
     }
 
-    /// To be called before a write may reach a backend.
-    pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Write {
-        Write::new(self.store.clone(), Key::new(head, &route.pool.name), route.rules.cache)
+    pub(crate) fn set_routes<'a>(&self, routes: impl Iterator<Item = &'a RouteSettings>) {
+        self.writes.set_routes(routes);
     }
 
-    /// Removes the responses in `scope`, and returns how many there were.
-    pub(crate) async fn purge(&self, scope: Scope) -> usize {
-        let store = self.store.clone();
+    /// To be called as a write's head arrives, so that a take-over lets it finish however long its body takes.
+    pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Result<Unsent, Refusal> {
+        let target = Key::new(head, &route.pool.name);
+        let permit = self.writes.begin(&target).ok_or(Refusal::EDGE_REPLACED)?;
+        Ok(Unsent { store: self.store.clone(), target, permit })
+    }
+
+    /// Removes the responses in `scope`, and returns how many there were. `None` means that a new edge has the cache.
+    pub(crate) async fn purge(&self, scope: Scope) -> Option<usize> {
+        let cache = self.clone();
         let purge = move || {
-            let count = store.purge(&scope);
-            let removed = Some(Removed::Prefix(scope.prefix));
-            (count, store.report(Removal { removed, host: scope.host, is_unsettled: false }))
+            let count = cache.store.purge(std::slice::from_ref(&scope));
+            cache.writes.note_purge(scope).then_some(count)
         };
-        let (count, spreading) = tokio::task::spawn_blocking(purge).await.expect("a purge does not panic");
-        OptionFuture::from(spreading).await;
-        count
+        tokio::task::spawn_blocking(purge).await.expect("a purge does not panic")
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {

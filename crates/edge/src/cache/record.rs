@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use prost::{Message, Oneof};
+use prost::Message;
 
 /// One stored response. Its body follows it.
 #[derive(Message)]
@@ -23,9 +23,6 @@ pub(super) struct Record {
     pub(super) initial_age_us: u64,
     #[prost(uint32, tag = "7")]
     pub(super) body_bytes: u32,
-    /// It is no response, and says that a write may yet take effect. Older edges skip it, since it has no status.
-    #[prost(bool, tag = "8")]
-    pub(super) is_unsettled: bool,
 }
 
 #[derive(Message)]
@@ -38,27 +35,34 @@ pub(super) struct Field {
     is_sensitive: bool,
 }
 
-/// What a write or a purge has removed. With neither, it stands for everything.
-#[derive(Message)]
-pub(super) struct Removal {
-    #[prost(oneof = "Removed", tags = "1, 2, 10")]
-    pub(super) removed: Option<Removed>,
-    #[prost(string, optional, tag = "3")]
-    pub(super) host: Option<String>,
-    /// The write may yet take effect.
-    #[prost(bool, tag = "4")]
-    pub(super) is_unsettled: bool,
+/// What an old edge says of its cache as it yields. The default vouches for nothing.
+#[derive(Clone, Message)]
+pub(super) struct Handover {
+    /// What has changed since the snapshot began.
+    #[prost(message, repeated, tag = "1")]
+    pub(super) outdated: Vec<ScopeRecord>,
+    #[prost(bool, tag = "2")]
+    pub(super) lists_all_outdated: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub(super) areas: Vec<AreaRecord>,
 }
 
-#[derive(Oneof)]
-pub(super) enum Removed {
-    #[prost(bytes, tag = "1")]
-    Resource(Vec<u8>),
+#[derive(Clone, Message)]
+pub(super) struct AreaRecord {
+    #[prost(message, required, tag = "1")]
+    pub(super) scope: ScopeRecord,
+    #[prost(bool, tag = "2")]
+    pub(super) is_cached: bool,
+    #[prost(bool, tag = "3")]
+    pub(super) is_written: bool,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct ScopeRecord {
+    #[prost(string, optional, tag = "1")]
+    pub(super) host: Option<String>,
     #[prost(bytes, tag = "2")]
-    Prefix(Vec<u8>),
-    /// Nothing is stored for so many milliseconds either. An edge of 0.4.0 only removes everything.
-    #[prost(uint32, tag = "10")]
-    EverythingFor(u32),
+    pub(super) prefix: Vec<u8>,
 }
 
 impl Record {

@@ -5,18 +5,11 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use super::index::Resource;
 use super::key::{Key, Name};
-
-/// How long a write of unknown outcome is taken to go on.
-pub(super) const SETTLING: Duration = Duration::from_secs(60);
-/// How much is kept of such writes' keys, for an edge that takes over.
-const MOST_UNSETTLED_KEY_BYTES: usize = 4 << 20;
 
 pub(super) type Purge = Arc<dyn Fn(&Name) -> bool + Send + Sync>;
 
@@ -26,11 +19,6 @@ pub(super) struct Rights {
     purges: Vec<Purge>,
     /// How many writes have begun their response, and not ended it.
     writes: HashMap<Resource, usize>,
-    unsettled: HashMap<Resource, Unsettled>,
-    unsettled_key_bytes: usize,
-    /// Until when a write may take effect whose target this edge does not know.
-    all_unsettled_until: Option<Instant>,
-    next_sweep: Option<Instant>,
     last_id: u64,
 }
 
@@ -41,12 +29,6 @@ struct Generation {
     rights: BTreeMap<u64, Right>,
     /// Those that others may wait for.
     led: HashMap<Key, watch::Sender<()>>,
-}
-
-struct Unsettled {
-    /// Until when a write may yet take effect.
-    until: Instant,
-    key: Option<Key>,
 }
 
 struct Right {
@@ -64,10 +46,8 @@ impl Rights {
     /// Gives a fetch its ID, and its right unless the resource is changing.
     pub(super) fn begin_fetch(&mut self, resource: Resource, name: Name, key: &Key) -> u64 {
         let id = self.new_id();
-        let is_changing = self.writes.contains_key(&resource)
-            || self.unsettled.get(&resource).is_some_and(|it| Instant::now() < it.until)
-            || self.all_unsettled_for().is_some()
-            || self.purges.iter().any(|covers| covers(&name));
+        let is_changing =
+            self.writes.contains_key(&resource) || self.purges.iter().any(|covers| covers(&name));
         if !is_changing {
             let new = || Generation { name, rights: BTreeMap::new(), led: HashMap::new() };
             let generation = self.generations.entry(resource).or_insert_with(new);
@@ -136,37 +116,6 @@ impl Rights {
         if *count.get() == 0 {
             count.remove();
         }
-    }
-
-    /// No fetch of the resource that begins within [`SETTLING`] may store.
-    pub(super) fn unsettle(&mut self, resource: Resource, key: &Key) {
-        let now = Instant::now();
-        if self.next_sweep.is_none_or(|due| due <= now) {
-            self.unsettled.retain(|_, it| now < it.until);
-            self.unsettled_key_bytes = self.unsettled.values().flat_map(|it| &it.key).map(Key::bytes).sum();
-            self.unsettled.shrink_to_fit();
-            self.next_sweep = Some(now + SETTLING);
-        }
-        let unsettled = self.unsettled.entry(resource).or_insert(Unsettled { until: now, key: None });
-        unsettled.until = now + SETTLING;
-        if unsettled.key.is_none() && self.unsettled_key_bytes + key.bytes() <= MOST_UNSETTLED_KEY_BYTES {
-            self.unsettled_key_bytes += key.bytes();
-            unsettled.key = Some(key.clone());
-        }
-    }
-
-    /// No fetch that begins within `time` may store.
-    pub(super) fn unsettle_all(&mut self, time: Duration) {
-        self.all_unsettled_until = self.all_unsettled_until.max(Some(Instant::now() + time));
-    }
-
-    pub(super) fn all_unsettled_for(&self) -> Option<Duration> {
-        self.all_unsettled_until?.checked_duration_since(Instant::now())
-    }
-
-    pub(super) fn unsettled_keys(&self) -> Vec<Key> {
-        let now = Instant::now();
-        self.unsettled.values().filter(|it| now < it.until).filter_map(|it| it.key.clone()).collect()
     }
 
     pub(super) fn begin_purge(&mut self, covers: &Purge) {

@@ -2,22 +2,19 @@
 //!
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
-use std::collections::{HashMap, HashSet};
 use std::hash::RandomState;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::watch;
-use tokio::task::JoinHandle;
 
 use super::entry::Entry;
 use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
-use super::lease::Lease;
-use super::record::{Removal, Removed};
 use super::rights::{Purge, Rights};
 use super::room::Room;
 use crate::head::Head;
@@ -36,15 +33,9 @@ pub(super) struct Store {
     index: Arc<Index>,
     rights: Mutex<Rights>,
     room: Arc<Room>,
-    watcher: OnceLock<Watcher>,
-    lease: Lease,
-    /// The targets of the writes that have not ended, by their IDs.
-    open_writes: Mutex<HashMap<u64, Key>>,
-    opening_watcher: OnceLock<OpeningWatcher>,
+    /// The edge has yielded, and hears of no purge or write any more.
+    is_frozen: AtomicBool,
 }
-
-pub(super) type Watcher = Box<dyn Fn(Removal) -> Option<JoinHandle<()>> + Send + Sync>;
-pub(super) type OpeningWatcher = Box<dyn Fn(Removal) + Send + Sync>;
 
 #[derive(Clone)]
 struct Listed {
@@ -72,22 +63,14 @@ pub(super) enum Found {
     Storable,
 }
 
-/// What is known of a write's effect.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Effect {
-    Over,
-    /// Its backend may yet act on it.
-    Unsettled,
-}
-
 /// A write that is under way. While this lasts, no fetch of its resource that begins may store.
 pub(super) struct Writing {
     store: Arc<Store>,
     resource: Resource,
 }
 
-/// While this lasts, no fetch that begins may store.
-pub(crate) struct Suspension {
+/// While this lasts, no fetch that begins may store what it covers.
+pub(super) struct Bar {
     store: Arc<Store>,
     covers: Purge,
 }
@@ -127,10 +110,7 @@ impl Store {
             index: Arc::default(),
             rights: Mutex::default(),
             room: Room::new(budget),
-            watcher: OnceLock::new(),
-            lease: Lease::new(),
-            open_writes: Mutex::default(),
-            opening_watcher: OnceLock::new(),
+            is_frozen: false.into(),
         })
     }
 
@@ -149,7 +129,7 @@ impl Store {
 
     pub(super) fn find(&self, head: &Head, pool: &str) -> (Key, Found) {
         let mut key = Key::new(head, pool);
-        if self.lease.has_lapsed() {
+        if self.is_frozen.load(SeqCst) {
             return (key, Found::Unshared);
         }
         loop {
@@ -182,65 +162,36 @@ impl Store {
         self.index.resource(&key.name())
     }
 
-    pub(super) fn open_write(&self, target: &Key) -> u64 {
-        let id = self.rights.lock().new_id();
-        self.open_writes.lock().insert(id, target.clone());
-        if self.lease.has_heir()
-            && let Some(watcher) = self.opening_watcher.get()
-        {
-            watcher(unsettling(target.parts().0.into()));
-        }
-        id
-    }
-
-    pub(super) fn close_write(&self, id: u64) {
-        self.open_writes.lock().remove(&id);
-    }
-
-    /// For each resource that is being written, what would be reported if this edge never saw the end.
-    pub(super) fn open_writes(&self) -> Vec<Removal> {
-        let resources: HashSet<Vec<u8>> =
-            self.open_writes.lock().values().map(|target| target.parts().0.into()).collect();
-        resources.into_iter().map(unsettling).collect()
-    }
-
     pub(super) fn begin_write(self: &Arc<Self>, resource: Resource) -> Writing {
         self.rights.lock().begin_write(resource);
         Writing { store: self.clone(), resource }
     }
 
-    /// Removes all that is stored for a resource that has been written. Returns whether there was anything.
-    pub(super) fn invalidate(&self, target: &Key, effect: Effect) -> bool {
+    /// Removes all that is stored for a resource that has been written.
+    pub(super) fn invalidate(&self, target: &Key) {
         let resource = self.resource(target);
         let mut rights = self.rights.lock();
         rights.void(resource);
-        if effect == Effect::Unsettled {
-            rights.unsettle(resource, target);
+        for key in self.index.keys_of(resource) {
+            self.slots.remove(&key);
         }
-        self.index.keys_of(resource).iter().filter_map(|key| self.slots.remove(key)).count() > 0
     }
 
     /// Returns how many responses it removed. It reads every key, and holds no lock for long.
-    pub(super) fn purge(&self, scope: &Scope) -> usize {
-        self.remove_all(&(Arc::new(scope.matcher()) as Purge))
+    pub(super) fn purge(&self, scopes: &[Scope]) -> usize {
+        let matchers = Vec::from_iter(scopes.iter().map(Scope::matcher));
+        self.remove_all(&(Arc::new(move |name: &Name| matchers.iter().any(|covers| covers(name))) as Purge))
     }
 
-    /// Removes everything, and keeps the store empty.
-    pub(super) fn suspend(self: Arc<Self>) -> Suspension {
-        let covers: Purge = Arc::new(|_: &Name| true);
+    pub(super) fn bar(self: &Arc<Self>, covers: Purge) -> Bar {
         self.rights.lock().begin_purge(&covers);
-        self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
-        Suspension { store: self, covers }
+        Bar { store: self.clone(), covers }
     }
 
-    /// Removes everything, and stores nothing that is fetched within `time`.
-    pub(super) fn unsettle_all(&self, time: Duration) {
-        self.rights.lock().unsettle_all(time);
-        self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
-    }
-
-    pub(super) fn all_unsettled_for(&self) -> Option<Duration> {
-        self.rights.lock().all_unsettled_for()
+    /// Nothing is found or stored from now on.
+    pub(super) fn freeze(&self) {
+        self.is_frozen.store(true, SeqCst);
+        self.rights.lock().begin_purge(&(Arc::new(|_: &Name| true) as Purge));
     }
 
     fn remove_all(&self, covers: &Purge) -> usize {
@@ -250,36 +201,6 @@ impl Store {
         let count = removed.filter(|(_, listed)| matches!(listed.slot, Slot::Response(_))).count();
         self.rights.lock().end_purge(covers);
         count
-    }
-
-    pub(super) fn watch(&self, watcher: Watcher) {
-        let is_first = self.watcher.set(watcher).is_ok();
-        debug_assert!(is_first);
-    }
-
-    pub(super) fn watch_openings(&self, watcher: OpeningWatcher) {
-        let is_first = self.opening_watcher.set(watcher).is_ok();
-        debug_assert!(is_first);
-    }
-
-    pub(super) fn lease(&self) -> &Lease {
-        &self.lease
-    }
-
-    pub(super) fn forget_heir(&self) {
-        if self.lease.has_lapsed() {
-            self.remove_all(&(Arc::new(|_: &Name| true) as Purge));
-        }
-        self.lease.end();
-    }
-
-    /// The resources on which a write may yet take effect.
-    pub(super) fn unsettled(&self) -> Vec<Key> {
-        self.rights.lock().unsettled_keys()
-    }
-
-    pub(super) fn report(&self, removal: Removal) -> Option<JoinHandle<()>> {
-        self.watcher.get()?(removal)
     }
 
     /// All that a request could find. Variants by fields that no longer choose stay in their slots, and are left out.
@@ -312,14 +233,10 @@ impl Store {
             key: key.clone(),
             resource,
             id: rights.begin_fetch(resource, name, key),
-            found: if self.lease.has_lapsed() { Found::Unshared } else { Found::in_slot(self.peek(key)) },
+            found: if self.is_frozen.load(SeqCst) { Found::Unshared } else { Found::in_slot(self.peek(key)) },
             end: watch::Sender::new(()),
         }
     }
-}
-
-fn unsettling(resource: Vec<u8>) -> Removal {
-    Removal { removed: Some(Removed::Resource(resource)), host: None, is_unsettled: true }
 }
 
 impl Found {
@@ -339,7 +256,7 @@ impl Drop for Writing {
     }
 }
 
-impl Drop for Suspension {
+impl Drop for Bar {
     fn drop(&mut self) {
         self.store.rights.lock().end_purge(&self.covers);
     }
@@ -443,9 +360,10 @@ impl Weighter<Key, Listed> for Scales {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::OnceLock;
+
     use http::Method;
 
-    use super::super::rights::SETTLING;
     use super::*;
 
     fn key(path: &str) -> Key {
@@ -477,66 +395,6 @@ mod tests {
         assert!(matches!(ticket.found, Found::Unshared));
         ticket.put_unshared();
         assert!(store.peek(&key("/t")).is_none());
-        assert!(can_store(&store, &key("/t")));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_write_of_unknown_outcome_bars_the_fetches_that_begin_within_a_minute() {
-        let store = Store::new(1 << 20);
-        let key = key("/t");
-        store.invalidate(&key, Effect::Unsettled);
-        tokio::time::advance(SETTLING / 2).await;
-        let slow = store.begin_alone(&key);
-        tokio::time::advance(SETTLING / 2).await;
-        slow.put_unshared();
-        assert!(store.peek(&key).is_none());
-        assert!(can_store(&store, &key));
-    }
-
-    #[tokio::test]
-    async fn an_heir_stores_nothing_while_its_elders_write_may_yet_take_effect() {
-        let [elder, heir] = [(); 2].map(|()| crate::cache::Cache::new(1 << 20, 1));
-        elder.store.invalidate(&key("/t"), Effect::Unsettled);
-        let (giving, taking) = std::os::unix::net::UnixStream::pair().unwrap();
-        elder.bequeath(giving);
-        assert_eq!(heir.inherit(taking).await, 0);
-        assert!(!can_store(&heir.store, &key("/t")) && can_store(&heir.store, &key("/other")));
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known bug F933")]
-    async fn nothing_is_stored_before_a_write_that_takes_effect_after_two_minutes() {
-        let store = Store::new(1 << 20);
-        store.invalidate(&key("/t"), Effect::Unsettled);
-        tokio::time::advance(std::time::Duration::from_secs(119)).await;
-        assert!(!can_store(&store, &key("/t")), "known bug F933");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_write_with_an_unknown_target_bars_every_fetch_for_its_time() {
-        let store = Store::new(1 << 20);
-        store.unsettle_all(Duration::from_secs(60));
-        store.unsettle_all(Duration::from_secs(1));
-        tokio::time::advance(Duration::from_secs(59)).await;
-        assert!(!can_store(&store, &key("/a")));
-        tokio::time::advance(Duration::from_secs(2)).await;
-        assert!(can_store(&store, &key("/a")));
-    }
-
-    #[test]
-    fn nothing_from_before_a_lease_lapsed_is_found_again() {
-        let store = Store::new(1 << 20);
-        let is_found = || matches!(store.begin_alone(&key("/t")).found, Found::Storable);
-        let now = std::time::Instant::now();
-        let later = now + 60 * SETTLING;
-        store.begin_alone(&key("/t")).put_storable();
-        for (until, is_kept) in [(later, true), (now, false)] {
-            store.lease().begin(until);
-            store.lease().renew(later);
-            assert_eq!(is_found(), is_kept);
-            store.forget_heir();
-            assert_eq!(is_found(), is_kept);
-        }
         assert!(can_store(&store, &key("/t")));
     }
 

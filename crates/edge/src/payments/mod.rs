@@ -122,6 +122,11 @@ impl Payments {
         self.ledger.preferred_slots().map(Slots::matching)
     }
 
+    /// Whether no payment is running, or waiting for the ledger to take its outcome.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.tasks.is_empty() && self.filings.is_empty()
+    }
+
     /// Waits for every payment to end, and then up to `limit` for the ledger to have their outcomes. It bars no new one.
     pub(crate) async fn finish(&self, limit: Duration) {
         self.tasks.close();

@@ -46,11 +46,11 @@ impl Run<'_> {
             unfinished.finish();
             match end {
                 End::Collected(answer) => {
-                    write.finish(&answer).await;
+                    drop(write);
                     return reply.finish(answer);
                 }
                 End::Replaced(answer) => {
-                    write.finish(&answer).await;
+                    drop(write);
                     return reply.replace(answer);
                 }
                 End::Succeeded if reply.is_awaited() => {
@@ -59,7 +59,7 @@ impl Run<'_> {
                 End::Succeeded => break Err(Refusal::VOIDED),
             }
         };
-        reply.replace(write.end(answer).await);
+        reply.replace(write.end(answer));
     }
 
     /// Claims the key. While another attempt's claim is in the way and the client stays, it waits for that to end.

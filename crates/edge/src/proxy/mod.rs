@@ -43,6 +43,7 @@ use crate::payments::{Keyed, Payments};
 use crate::rate_limit::Arrival;
 use crate::refusal::Answer;
 use crate::routes::{Route, Routes};
+use crate::streams::Streams;
 
 #[derive(Clone)]
 pub(crate) struct Proxy(Rc<Worker>);
@@ -62,6 +63,7 @@ pub(crate) struct Live {
 struct Worker {
     live: Arc<Mutex<Live>>,
     cache: Cache,
+    streams: Streams,
     directory: Arc<Published>,
     payments: Arc<Payments>,
     metrics: Arc<Metrics>,
@@ -71,11 +73,12 @@ impl Proxy {
     pub(crate) fn new(
         live: Arc<Mutex<Live>>,
         cache: Cache,
+        streams: Streams,
         directory: Arc<Published>,
         payments: Arc<Payments>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self(Rc::new(Worker { live, cache, directory, payments, metrics }))
+        Self(Rc::new(Worker { live, cache, streams, directory, payments, metrics }))
     }
 }
 
@@ -135,12 +138,13 @@ impl Proxy {
                     Lookup::Answered(response) => Box::pin(ready(worker.finish(visit, Ok(response)))),
                     Lookup::Missed(miss) => Box::pin(async move {
                         let forward = async || read(&head, body, &route).await;
-                        worker.finish(visit, worker.cache.fetch(miss, &head, &route, forward).await)
+                        let answer = worker.cache.fetch(miss, &head, &route, forward).await;
+                        worker.finish_read(visit, &head, answer)
                     }),
                 }
             }
             Ok(Job::Forward(head, route)) if head.is_read() => {
-                Box::pin(async move { worker.finish(visit, read(&head, body, &route).await) })
+                Box::pin(async move { worker.finish_read(visit, &head, read(&head, body, &route).await) })
             }
             Ok(Job::Forward(head, route)) => {
                 Box::pin(async move { worker.finish(visit, worker.write(head, body, route).await) })
@@ -151,19 +155,15 @@ impl Proxy {
 
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
+        let write = self.cache.begin_write(&head, &route)?;
         let body = body::take_whole(body, &head, &route).await?;
-        self.cache
-            .begin_write(&head, &route)
-            .run(|write| self.payments.clone().pay((keyed, head, body), route, write))
-            .await
+        write.run(|write| self.payments.clone().pay((keyed, head, body), route, write)).await
     }
 
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
+        let write = self.cache.begin_write(&head, &route)?;
         let upload = body::take(body, &head, &route).await?;
-        self.cache
-            .begin_write(&head, &route)
-            .run(|write| upstream::send_write(head, upload, route, write))
-            .await
+        write.run(|write| upstream::send_write(head, upload, route, write)).await
     }
 
     fn stamp(&self) -> Answer {
@@ -171,6 +171,10 @@ impl Worker {
         self.payments.add_stamp(response.headers_mut())?;
         self.payments.add_slots(response.headers_mut());
         Ok(response)
+    }
+
+    fn finish_read(&self, visit: Visit, head: &Head, answer: Answer) -> Result<Response<Body>, Infallible> {
+        self.finish(visit, answer.map(|response| self.streams.follow(head, response)))
     }
 
     fn finish(&self, visit: Visit, answer: Answer) -> Result<Response<Body>, Infallible> {

@@ -19,7 +19,7 @@ pub(super) async fn send_write(head: Head, mut upload: Upload, route: Arc<Route>
         Flow::Whole => Some(Caretaker::new(&route.pool, &head, &mut upload, *route.rules.body_timeout)),
         Flow::Stream => None,
     };
-    let call = Box::pin(async move { write.end(send(&head, upload, &route).await).await });
+    let call = Box::pin(async move { write.end(send(&head, upload, &route).await) });
     match caretaker {
         Some(caretaker) => caretaker.watch(call).await,
         None => call.await,

@@ -11,9 +11,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::digest::{SHA256, digest};
 use tokio::time::sleep;
 
-use super::line::{Door, Line};
+use super::link::{Door, Link};
 
-/// An elder closes this door when it has yielded, and its heir tries this often to open it.
+/// An old edge closes this door when it has yielded, and the new one tries this often to open it.
 const RETRY_GAP: Duration = Duration::from_millis(100);
 const TRIES_TO_RAISE: u32 = 10;
 
@@ -35,7 +35,7 @@ impl Alarm {
     /// It does nothing if no such edge runs.
     pub async fn raise(&self) {
         for _ in 0..TRIES_TO_RAISE {
-            if let Ok(Some(_)) = Line::dial(&self.0) {
+            if let Ok(Some(_)) = Link::dial(&self.0) {
                 return;
             }
             sleep(RETRY_GAP).await;
@@ -49,8 +49,8 @@ impl Alarm {
             {
                 while is_in_charge() {
                     tokio::select! {
-                        Ok(line) = door.accept() => {
-                            if line.check_user().is_ok() {
+                        Ok(link) = door.accept() => {
+                            if link.check_user().is_ok() {
                                 on_alarm();
                             }
                         }

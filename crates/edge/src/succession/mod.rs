@@ -1,24 +1,28 @@
-//! A take-over: a new edge, the *heir*, takes the ports of a running one, its *elder*.
+//! A take-over: a *new edge* takes the ports of the *old edge*, which finishes its open work and never serves again.
 //!
-//! 1. The heir dials the elder's *door* and says hello.
-//! 2. The elder offers its sockets and a copy of its cache, and goes on serving.
-//! 3. The heir checks its ledger, starts its workers and says that it is ready.
-//! 4. The elder retires, and says that it has yielded. Until then, either side can hang up and nothing has changed.
+//! 1. The new edge dials the old one's *door*, and gets copies of its sockets and a *snapshot* of its cache.
+//! 2. It proves its ledger and pools, starts its workers and says that it is ready. Until then nothing has changed.
+//! 3. The old edge waits for the edge before it to exit, if there is one, and yields.
 //!
-//! They keep a *tie* afterwards. If that ends while the elder still has work, it takes charge again. It kills an heir
-//! that hangs, which ends the tie too.
-//! The server's `handover` module says how packets find their edge, and `journal/take-over.md` why.
+//! `machine` has the rules. `arrival` drives it until an edge serves, and `driver` from then on. The server's `handover`
+//! module says how packets find their edge, and `journal/one-way-take-over.md` why.
 
 mod alarm;
-mod elder;
-mod heir;
-mod kin;
-mod line;
+mod arrival;
+mod driver;
+mod link;
+mod machine;
 mod message;
+mod safeguard;
+#[cfg(test)]
+mod search;
+
+use std::time::Duration;
 
 pub use self::alarm::Alarm;
-pub use self::elder::Call;
-pub(crate) use self::elder::Elder;
-pub(crate) use self::heir::{Inheritance, ask_for_reload};
-pub(crate) use self::kin::Kin;
-pub(crate) use self::line::Door;
+pub(crate) use self::arrival::{Arrival, Offered, ask_for_reload, process_on};
+pub use self::driver::Call;
+pub(crate) use self::driver::Succession;
+
+/// Each edge tells the other this often that it runs. Timers count these, so a pause of both is held against neither.
+const TICK: Duration = Duration::from_millis(500);

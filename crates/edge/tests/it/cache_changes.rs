@@ -1,7 +1,7 @@
 //! Only a fetch that began after a resource's last change may store it.
 
 use crate::cache::{CACHED, PUBLIC, Rig, response};
-use crate::support::{Answer, Site, config, get, one_route, payment, request, round_trip};
+use crate::support::{Answer, config, get, one_route, payment, request, round_trip};
 
 const DONE: &str = "HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n";
 
@@ -27,31 +27,26 @@ async fn a_write_lasts_until_its_response_ends() {
 }
 
 #[tokio::test]
-async fn nothing_is_stored_while_a_write_may_yet_take_effect() {
+async fn a_write_of_unknown_outcome_removes_its_url() {
     for reply in ["not HTTP\r\n\r\n".to_owned(), response(504, "x: y", ""), response(202, "x: y", "")] {
         for write in [request("PUT", "/pay", &[], "new"), payment()] {
             let mut rig = Rig::start().await;
-            rig.forward(write, &reply).await;
             rig.miss("/pay", &[], PUBLIC, "old").await;
+            rig.forward(write, &reply).await;
             rig.miss("/pay", &[], PUBLIC, "new").await;
-            rig.miss("/other", &[], PUBLIC, "other").await;
-            rig.hit("/other", &[]).await;
         }
     }
 }
 
+/// The edge sees the same whether the write never takes effect, or does so after the second read.
 #[tokio::test]
-#[should_panic(expected = "known bug F933")]
-async fn nothing_is_stored_after_a_restart_while_a_write_may_yet_take_effect() {
+async fn a_write_that_takes_effect_after_the_edge_has_given_up_leaves_the_old_body_until_a_purge() {
     let mut rig = Rig::start().await;
     rig.forward(request("PUT", "/t", &[], "new"), &response(504, "x: y", "")).await;
-    let Rig(Site { edge, phone, folder }, backend) = rig;
-    drop(phone);
-    edge.drain().await;
-    let mut rig = Rig(Site::start_in(folder, &one_route(&[&backend.url], CACHED)).await, backend);
     rig.miss("/t", &[], PUBLIC, "old").await;
-    rig.1.always("new");
-    assert_eq!(rig.0.ask(get("/t")).await.body, "new", "known bug F933");
+    assert_eq!(rig.hit("/t", &[]).await.body, "old");
+    assert!(rig.0.admin_with("POST", "/purge?prefix=/t").await.ends_with("purged 1\n"));
+    rig.miss("/t", &[], PUBLIC, "new").await;
 }
 
 #[tokio::test]
@@ -157,7 +152,6 @@ async fn a_read_that_a_header_turns_into_a_write_removes_its_url() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1164")]
 async fn a_stream_that_is_cancelled_before_its_refusal_keeps_no_url_out_of_the_cache() {
     let mut rig = Rig::start().await;
     let write = rig.0.open(request("PUT", "/t", &[("larkwire-stream", "?1")], ()));
@@ -168,5 +162,5 @@ async fn a_stream_that_is_cancelled_before_its_refusal_keeps_no_url_out_of_the_c
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     rig.miss("/t", &[], PUBLIC, "tile").await;
     rig.1.always("fetched again");
-    assert_eq!(rig.0.ask(get("/t")).await.body, "tile", "known bug F1164");
+    assert_eq!(rig.0.ask(get("/t")).await.body, "tile");
 }

@@ -222,12 +222,12 @@ async fn an_idle_phone_sends_no_hello_in_a_take_over() {
     let phone = builder.tcp_fallback(false).build().unwrap();
     phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap();
 
-    let (estate, feeds) = old.offer(2).unwrap();
-    let heir = Server::builder(identity.server()).workers(2).inherit(estate).unwrap().serve(echo()).unwrap();
+    let (ports, feeds) = old.offer(2).unwrap();
+    let new = Server::builder(identity.server()).workers(2).inherit(ports).unwrap().serve(echo()).unwrap();
     old.retire(feeds, 20 * SECOND);
-    heir.take_charge();
+    new.take_charge();
     for _ in 0..20 {
         sleep(SECOND).await;
-        assert_eq!(heir.stats().handshakes, 0, "known bug F1285");
+        assert_eq!(new.stats().handshakes, 0, "known bug F1285");
     }
 }

@@ -175,8 +175,8 @@ async fn a_phone_connects_to_the_server_that_has_taken_over_before_it_has_a_requ
     let length = async || phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap().len();
     assert_eq!(length().await, 1);
 
-    let (estate, feeds) = old.server.offer(2).unwrap();
-    let listener = Server::builder(old.identity.server()).workers(2).inherit(estate).unwrap();
+    let (ports, feeds) = old.server.offer(2).unwrap();
+    let listener = Server::builder(old.identity.server()).workers(2).inherit(ports).unwrap();
     let new = listener.serve(handler(async |_| Response::new(Body::from("ab")))).unwrap();
     old.server.retire(feeds, GRACE);
     new.take_charge();
@@ -195,14 +195,14 @@ async fn an_idle_phone_follows_only_one_take_over() {
     phone.send(get("/")).await.unwrap().into_body().bytes(9).await.unwrap();
 
     for _ in 0..2 {
-        let (estate, feeds) = server.offer(2).unwrap();
-        let listener = Server::builder(identity.server()).workers(2).inherit(estate).unwrap();
-        let heir = listener.serve(echo()).unwrap();
+        let (ports, feeds) = server.offer(2).unwrap();
+        let listener = Server::builder(identity.server()).workers(2).inherit(ports).unwrap();
+        let new = listener.serve(echo()).unwrap();
         server.retire(feeds, GRACE);
-        heir.take_charge();
+        new.take_charge();
         server.retired().await;
         server.leave().await;
-        server = heir;
+        server = new;
     }
     assert_eq!(server.stats().handshakes, 0);
 }
@@ -214,7 +214,7 @@ async fn a_retiring_server_closes_an_idle_http1_connection_while_a_request_would
     let mut client = old.http1().await;
     send(&mut client, b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await;
     read_head(&mut client).await;
-    let (_estate, feeds) = old.server.offer(2).unwrap();
+    let (_ports, feeds) = old.server.offer(2).unwrap();
     old.server.retire(feeds, 20 * SECOND);
     let began = tokio::time::Instant::now();
     tokio::time::timeout(18 * SECOND, client.read_u8()).await.expect("the close").unwrap_err();

@@ -1,10 +1,10 @@
-//! A worker's socket, which receives from elders' feeds for as long as there are any.
+//! A worker's socket, which receives from an old server's feeds for as long as that reads the port.
 
 use std::cell::RefCell;
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 
@@ -12,18 +12,16 @@ use futures_util::task::AtomicWaker;
 use larkwire_runtime::net::{Datagram, Origin, Socket, Transmit, UdpSocket};
 use tokio::io::ReadBuf;
 
-use super::{Estate, parcel};
+use super::{Ports, parcel};
 use crate::steering::Steering;
 
 thread_local! {
     static PARCEL: RefCell<Vec<u8>> = RefCell::new(vec![0; parcel::MOST_BYTES]);
 }
 
-/// What a server's workers know of its elders.
-pub(crate) struct Elders {
-    count: usize,
-    /// So many of the youngest have gone.
-    gone: AtomicUsize,
+/// What a server's workers know of the one that it took over from.
+pub(crate) struct OldServer {
+    is_gone: AtomicBool,
     workers: Vec<AtomicWaker>,
     steering: Steering,
 }
@@ -32,22 +30,21 @@ pub(crate) struct Elders {
 #[derive(Default)]
 pub(crate) struct Inlet {
     worker: usize,
-    /// It sends on the first. It has more if an elder had more workers.
+    /// It sends on the first. It has more if the old server had more workers.
     udp: Vec<Box<dyn Socket>>,
-    /// Each with the number of its elder.
-    feeds: Vec<(usize, tokio::net::UdpSocket)>,
-    /// Until all have gone, with a socket by which to steer the port then.
-    elders: Option<(Arc<Elders>, Option<std::net::UdpSocket>)>,
+    feeds: Vec<tokio::net::UdpSocket>,
+    /// Until it has gone, with a socket by which to steer the port then.
+    old: Option<(Arc<OldServer>, Option<std::net::UdpSocket>)>,
 }
 
-impl Elders {
-    pub(crate) fn new(estate: &Estate, steering: Steering) -> Arc<Self> {
+impl OldServer {
+    pub(crate) fn new(ports: &Ports, steering: Steering) -> Arc<Self> {
         let workers = (0..steering.workers()).map(|_| AtomicWaker::new()).collect();
-        Arc::new(Self { count: estate.feeds.len(), gone: 0.into(), workers, steering })
+        Arc::new(Self { is_gone: ports.feeds.is_empty().into(), workers, steering })
     }
 
-    fn on_gone(&self, elder: usize) {
-        self.gone.fetch_max(elder + 1, SeqCst);
+    fn on_gone(&self) {
+        self.is_gone.store(true, SeqCst);
         self.workers.iter().for_each(AtomicWaker::wake);
     }
 }
@@ -55,26 +52,24 @@ impl Elders {
 impl Inlet {
     /// Registers one worker's share of the sockets with the current runtime. They share `batch_bytes`.
     pub(crate) fn new(
-        estate: &Estate,
-        elders: &Arc<Elders>,
+        ports: &Ports,
+        old: &Arc<OldServer>,
         worker: usize,
         batch_bytes: usize,
     ) -> io::Result<Self> {
-        let workers = elders.workers.len();
+        let workers = old.workers.len();
         let mut inlet = Self::default();
-        let sockets = estate.udp.iter().skip(worker).step_by(workers);
+        let sockets = ports.udp.iter().skip(worker).step_by(workers);
         for socket in sockets.clone() {
             let socket = UdpSocket::new(socket.try_clone()?)?.with_batches_of(batch_bytes / sockets.len());
             inlet.udp.push(Box::new(socket));
         }
-        for (elder, feeds) in estate.feeds.iter().enumerate() {
-            for feed in feeds.iter().skip(worker).step_by(workers) {
-                inlet.feeds.push((elder, super::register(feed)?));
-            }
+        for feed in ports.feeds.iter().skip(worker).step_by(workers) {
+            inlet.feeds.push(super::register(feed)?);
         }
-        if elders.count > 0 {
-            let port = estate.udp.first().map(std::net::UdpSocket::try_clone).transpose()?;
-            inlet.elders = Some((elders.clone(), port));
+        if !ports.feeds.is_empty() {
+            let port = ports.udp.first().map(std::net::UdpSocket::try_clone).transpose()?;
+            inlet.old = Some((old.clone(), port));
         }
         inlet.worker = worker;
         Ok(inlet)
@@ -85,33 +80,27 @@ impl Inlet {
         Self { udp: vec![socket], ..self }
     }
 
-    /// The eldest elder whose feeds are this server's to read. Those of older ones are for that one.
-    fn nearest_elder(&mut self, cx: &mut Context<'_>) -> usize {
-        let Some((elders, port)) = &self.elders else { return usize::MAX };
-        elders.workers[self.worker].register(cx.waker());
-        let gone = elders.gone.load(SeqCst);
-        if gone == elders.count {
-            port.iter().for_each(|port| elders.steering.attach_or_warn(port));
-            self.elders = None;
+    fn follow_old_server(&mut self, cx: &mut Context<'_>) {
+        let Some((old, port)) = &self.old else { return };
+        old.workers[self.worker].register(cx.waker());
+        if old.is_gone.load(SeqCst) {
+            port.iter().for_each(|port| old.steering.attach_or_warn(port));
+            self.old = None;
         }
-        gone
     }
 
     /// Says whether any had a parcel.
     fn read_feeds(&mut self, cx: &mut Context<'_>, take: &mut dyn FnMut(Origin, &mut [u8])) -> bool {
-        let nearest = self.nearest_elder(cx);
+        self.follow_old_server(cx);
         let mut any = false;
-        self.feeds.retain(|&(elder, ref feed)| {
-            if elder > nearest {
-                return true;
-            }
+        self.feeds.retain(|feed| {
             PARCEL.with_borrow_mut(|buffer| {
                 let mut buffer = ReadBuf::new(buffer);
                 if feed.poll_recv(cx, &mut buffer).is_pending() {
                     return true;
                 }
                 if buffer.filled().is_empty() {
-                    self.elders.iter().for_each(|(elders, _)| elders.on_gone(elder));
+                    self.old.iter().for_each(|(old, _)| old.on_gone());
                     return false;
                 }
                 parcel::open(buffer.filled_mut(), take);
@@ -134,7 +123,7 @@ impl Socket for Inlet {
         take: &mut dyn FnMut(Origin, &mut [u8]),
     ) -> Poll<io::Result<()>> {
         let mut any = self.read_feeds(cx, take);
-        if self.elders.is_none() {
+        if self.old.is_none() {
             for socket in &mut self.udp {
                 any |= socket.poll_recv_in_place(cx, take)?.is_ready();
             }

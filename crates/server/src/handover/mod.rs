@@ -1,11 +1,9 @@
-//! Hands a server's port to another process, its *heir*, while the *elder* finishes its own connections.
+//! Hands a server's port to a *new* server in another process, while the *old* one finishes its own connections.
 //!
-//! All of them hold the same sockets, and send on them. Only the eldest reads the UDP ones. It passes each datagram that
-//! belongs to none of its connections down a *feed* to its heir, which does the same if it has an heir in turn. So only
-//! the youngest accepts a connection or sends a stateless reset, and only once every elder has disowned the datagram.
-//!
-//! An heir also holds every feed that its elder holds. When a feed ends, as it does however its writer exits, the heir goes
-//! on to what that writer was reading. `journal/take-over.md` has the other designs.
+//! Both hold the same UDP sockets, and send on them. Only the old one reads them. It passes each datagram that belongs to
+//! none of its connections down a *feed*. So only the new one accepts a connection or sends a stateless reset, and only
+//! once the old one has disowned the datagram. When a feed ends, as it does however its writer exits, the new server reads
+//! the sockets itself. `journal/take-over.md` has the other designs.
 
 pub(crate) mod inlet;
 pub(crate) mod outlet;
@@ -14,20 +12,20 @@ pub(crate) mod tenure;
 
 use std::net::{TcpListener, UdpSocket};
 
-/// The sockets with which an heir takes a server's port. See [`Server::offer`](crate::Server::offer).
+/// The sockets with which a new server takes an old one's port. See [`Server::offer`](crate::Server::offer).
 #[derive(Debug, Default)]
-pub struct Estate {
+pub struct Ports {
     /// All that share the port, in the order in which they were bound.
     pub udp: Vec<UdpSocket>,
-    /// Empty if the server serves no TCP.
+    /// Empty if the old server accepts no TCP.
     pub tcp: Vec<TcpListener>,
-    /// The reading ends of each elder's feeds, one for each of its workers. The youngest elder is first.
-    pub feeds: Vec<Vec<socket2::Socket>>,
-    /// The key by which packets are spread over workers. With the same, an heir gets each on the right feed.
+    /// The reading ends of the old server's feeds, one for each of its workers.
+    pub feeds: Vec<socket2::Socket>,
+    /// The key by which packets are spread over workers. With the same, the new server gets each on the right feed.
     pub steering_key: [u32; 3],
 }
 
-/// The writing ends of the feeds to an heir. See [`Server::retire`](crate::Server::retire).
+/// The writing ends of the feeds to a new server. See [`Server::retire`](crate::Server::retire).
 #[derive(Debug)]
 pub struct Feeds(pub(crate) Vec<socket2::Socket>);
 

@@ -8,7 +8,7 @@ use larkwire_runtime::net::Origin;
 
 use super::parcel;
 
-/// With the kernel's part, about as much waits for a busy heir as a UDP socket would hold.
+/// With the kernel's part, about as much waits for a busy new server as a UDP socket would hold.
 const MOST_PARCELS: usize = 128;
 
 pub(crate) struct Outlet {
@@ -33,7 +33,7 @@ impl Outlet {
         parcel::put(self.parcels.back_mut().expect("one has room"), origin, payload);
     }
 
-    /// An error means that the heir has gone, which whoever began the hand-over learns by itself.
+    /// An error means that the new server has gone, which whoever began the hand-over learns by itself.
     pub(crate) fn flush(&mut self, cx: &mut Context<'_>) {
         while let Some(parcel) = self.parcels.front()
             && self.feed.poll_send(cx, parcel).is_ready()

@@ -10,19 +10,20 @@ use tokio::sync::Semaphore;
 use super::Feeds;
 use super::outlet::Outlet;
 
-/// No client is told to go before this. One that has only just connected then has its request under way, and an heir
-/// that fails at once has disturbed nobody.
+/// No client is told to go before this. One that has only just connected then has its request under way.
 const NOTICE: Duration = Duration::from_millis(500);
-/// A worker sends one client away in each of these, so that their handshakes take the heir a tenth of its time at most...
+/// A worker sends one client away in each of these, so that their handshakes take the new server a tenth of its time at most...
 const GAP: Duration = Duration::from_millis(10);
 /// ...unless that would take longer than this.
 const LONGEST_SPREAD: Duration = Duration::from_secs(10);
+/// After its last request, a worker's clients have this long to read what has been sent to them.
+const DELIVERY_LIMIT: Duration = Duration::from_secs(60);
 /// Any clock can count this far.
 const LONGEST_GRACE: Duration = Duration::from_secs(365 * 86_400);
 
 #[derive(Clone)]
 pub(crate) enum Tenure {
-    /// It holds an elder's sockets, and reads none of them.
+    /// It holds an old server's sockets, and reads none of them.
     Waiting,
     Serving,
     Retiring(Arc<Retirement>),
@@ -44,9 +45,8 @@ pub(crate) struct Retirement {
 pub(crate) struct Farewell {
     retirement: Arc<Retirement>,
     pub(crate) outlet: Outlet,
-    /// How many connections the worker had at the start, and how many it has told to go.
-    connections: usize,
-    told: usize,
+    /// When to close the connections that are left, if none has a request by then.
+    limit: Instant,
     is_finished: bool,
 }
 
@@ -62,13 +62,12 @@ impl Retirement {
         }
     }
 
-    /// When to tell a TCP client to go.
-    pub(crate) fn draw_moment(&self) -> Instant {
-        self.first_goaway + self.spread.mul_f64(rand::random())
+    /// When to tell a client to go, whose [turn](crate::Allowance::turn_to_move) this is.
+    pub(crate) fn moment(&self, turn: f32) -> Instant {
+        self.first_goaway + self.spread.mul_f32(turn)
     }
 
-    /// When to close an idle client that only a response could tell to go. As in [`Farewell::last_call`], a request
-    /// that has begun by then has half of the grace.
+    /// When to close an idle client that only a response could tell to go.
     pub(crate) fn last_call(&self) -> Instant {
         self.limit() - self.grace / 2
     }
@@ -77,16 +76,12 @@ impl Retirement {
         self.first_goaway + self.spread + self.grace
     }
 
-    /// Waits until no connection is left, or the last to be told has had its grace.
+    /// Waits until no connection is left.
     pub(crate) async fn end(&self) {
-        _ = tokio::time::timeout_at(
-            self.limit().into(),
-            self.finished.acquire_many(self.feeds.0.len() as u32),
-        )
-        .await;
+        _ = self.finished.acquire_many(self.feeds.0.len() as u32).await;
     }
 
-    /// Has the heir read on by itself, whatever has become of the workers.
+    /// Has the new server read on by itself, whatever has become of the workers.
     pub(crate) fn cut_feeds(&self) {
         for feed in &self.feeds.0 {
             _ = feed.shutdown(std::net::Shutdown::Write);
@@ -95,27 +90,26 @@ impl Retirement {
 }
 
 impl Farewell {
-    pub(crate) fn new(retirement: Arc<Retirement>, worker: usize, connections: usize) -> io::Result<Self> {
+    pub(crate) fn new(retirement: Arc<Retirement>, worker: usize) -> io::Result<Self> {
         let outlet = Outlet::new(&retirement.feeds.0[worker])?;
-        Ok(Self { retirement, outlet, connections, told: 0, is_finished: false })
+        Ok(Self { limit: retirement.limit(), retirement, outlet, is_finished: false })
     }
 
-    /// Whether one more client is to be told to go now. It is then counted as told.
-    pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
-        let share = (self.told as f64 / self.connections.max(1) as f64).min(1.0);
-        let is_due = now >= self.retirement.first_goaway + self.retirement.spread.mul_f64(share);
-        self.told += usize::from(is_due);
-        is_due
+    pub(crate) fn is_turn(&self, now: Instant, turn: f32) -> bool {
+        now >= self.retirement.moment(turn)
     }
 
-    /// Until when a client that is told now may begin requests. They have the other half of the grace to end.
+    /// Until when a client that is told now may begin requests.
     pub(crate) fn last_call(&self, now: Instant) -> Instant {
         now + self.retirement.grace / 2
     }
 
-    /// Whether every connection has had its grace.
-    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
-        now >= self.retirement.limit()
+    /// Whether the connections that are left have had their time. While the worker `has_requests`, none has.
+    pub(crate) fn is_overdue(&mut self, now: Instant, has_requests: bool) -> bool {
+        if has_requests {
+            self.limit = self.limit.max(now + DELIVERY_LIMIT);
+        }
+        now >= self.limit
     }
 
     /// The worker has no connection.

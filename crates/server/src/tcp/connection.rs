@@ -172,11 +172,11 @@ impl<S> TcpConnection<S> {
 
     /// Returns once the server drains, or retires and this client's turn to go has come.
     pub(super) async fn dismissed(&self) {
-        self.dismissed_at(Retirement::draw_moment).await;
+        self.dismissed_at(|retirement| retirement.moment(self.member.account.turn_to_move)).await;
     }
 
     /// The same, with that turn at `moment`.
-    pub(super) async fn dismissed_at(&self, moment: fn(&Retirement) -> std::time::Instant) {
+    pub(super) async fn dismissed_at(&self, moment: impl Fn(&Retirement) -> std::time::Instant) {
         let mut tenure = self.front.common.tenure.subscribe();
         loop {
             let turn = match &*tenure.borrow_and_update() {

@@ -57,12 +57,16 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    /// Accepts connections whenever the server is in charge of its port, until it drains.
+    /// Accepts connections while the server is in charge of its port, until it drains or retires.
     pub(super) async fn accept(self, listener: TcpListener) {
         let front = Rc::new(self);
         let mut tenure = front.common.tenure.subscribe();
         loop {
-            let is_in_charge = matches!(*tenure.borrow_and_update(), Tenure::Serving);
+            let is_in_charge = match *tenure.borrow_and_update() {
+                Tenure::Waiting => false,
+                Tenure::Serving => true,
+                Tenure::Retiring(_) | Tenure::Left => return,
+            };
             tokio::select! {
                 biased;
                 () = front.common.draining.cancelled() => return,

@@ -1,19 +1,20 @@
 //! `larkwire edge --take-over` and `--reload`.
 
+mod cache;
 mod copies;
+mod finishing;
 mod hangs;
 mod ledgers;
 mod open_work;
 mod reloads;
-mod rollbacks;
 mod site;
+mod supervised;
 mod two_paths;
 
 use std::cell::Cell;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
-use std::pin::pin;
 use std::time::Duration;
 
 use http::Method;
@@ -21,14 +22,12 @@ use larkwire::Client;
 use larkwire_lab::stage::Process;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use self::site::{Site, fetch, payment, request, until};
 use crate::text;
 
-/// Dials the edge as an heir would, and says `hello`.
+/// Dials the edge as a new edge would, and says `hello`.
 fn knock(site: &Site, hello: &[u8]) -> UnixStream {
     let line =
         socket::socket(AddressFamily::Unix, SockType::SeqPacket, SockFlag::SOCK_CLOEXEC, None).unwrap();
@@ -55,38 +54,25 @@ async fn assert_serves(site: &Site) {
 }
 
 #[tokio::test]
-async fn four_edges_with_other_settings_each_finish_their_own_payment_in_any_order() {
-    let (site, first) = Site::new("workers = 1").await;
+async fn an_edge_with_any_other_settings_lets_the_old_one_finish_its_payment() {
+    let (site, mut edge) = Site::new("workers = 1").await;
     fs::write(site.stage.file("secret"), [7; 40]).unwrap();
-    let mut edges = vec![first];
-    let mut held = Vec::new();
     for (number, settings) in
         ["workers = 4", "workers = 2\nsecret_file = 'secret'", "workers = 3", "workers = 5"]
             .iter()
             .enumerate()
     {
-        // The third has no request, so it leaves from the middle of the line.
-        if number != 2 {
-            held.push((number, site.hold(payment(&format!("/held/{number}"))).await));
-        }
-        edges.push(site.take_over(&format!("heir{number}"), settings).await.unwrap());
-        assert_eq!(edges[number + 1].addresses(), [site.address, site.admin]);
-    }
-    assert!(edges.remove(2).wait().await.unwrap().success());
-    assert_serves(&site).await;
-
-    for (_, (connection, _)) in &held {
+        let path = format!("/slow/{number}");
+        let (connection, answer) = site.hold(payment(&path)).await;
+        let mut old = std::mem::replace(&mut edge, site.take_over("new", settings).await.unwrap());
+        assert_eq!(edge.addresses(), [site.address, site.admin]);
+        assert_serves(&site).await;
         connection.going_away().await;
         connection.rebind().unwrap();
-    }
-    site.backend.release.cancel();
-    for (number, (_connection, answer)) in held {
+        site.backend.go_on.notify_one();
         assert_eq!(answer.await.unwrap(), "1");
-        assert_eq!(fetch(&site.connect().await, payment(&format!("/held/{number}"))).await, "1");
-    }
-    let _last = edges.pop();
-    for mut edge in edges {
-        assert!(edge.wait().await.unwrap().success());
+        assert_eq!(fetch(&site.connect().await, payment(&path)).await, "1");
+        assert!(old.wait().await.unwrap().success());
     }
     assert_serves(&site).await;
     let metrics = site.curl(&[&format!("http://{}/metrics", site.admin)]).await;
@@ -95,12 +81,7 @@ async fn four_edges_with_other_settings_each_finish_their_own_payment_in_any_ord
 
 #[tokio::test]
 async fn no_write_fails_or_runs_twice_on_any_protocol() {
-    let (site, edge) = Site::new("").await;
-    replace_under_load(&site, edge).await;
-}
-
-/// Returns the last heir.
-async fn replace_under_load(site: &Site, mut edge: Process) -> Process {
+    let (site, mut edge) = Site::new("").await;
     let is_over = Cell::new(false);
     let rounds: [Cell<usize>; 4] = Default::default();
     let phone = async {
@@ -132,13 +113,12 @@ async fn replace_under_load(site: &Site, mut edge: Process) -> Process {
             let before = rounds.clone();
             until("traffic", || rounds.iter().zip(&before).all(|(now, then)| now.get() > then.get() + 1))
                 .await;
-            let heir = site.take_over("heir", settings).await.unwrap();
-            assert!(std::mem::replace(&mut edge, heir).wait().await.unwrap().success());
+            let new_edge = site.take_over("new", settings).await.unwrap();
+            assert!(std::mem::replace(&mut edge, new_edge).wait().await.unwrap().success());
         }
         is_over.set(true);
     };
     tokio::join!(phone, curl("--http2", &rounds[1]), curl("--http1.1", &rounds[2]), balancer, releases);
-    edge
 }
 
 #[tokio::test]
@@ -152,7 +132,7 @@ async fn an_edge_that_cannot_start_says_why_and_the_old_one_goes_on() {
         (&format!("workers = 6\nadmin = '{}'", taken.local_addr().unwrap()), "admin address"),
         (&format!("ledger = 'postgres://ann@{}/ledger'", taken.local_addr().unwrap()), "this edge cannot"),
     ] {
-        let error = site.take_over("heir", settings).await.unwrap_err().to_string();
+        let error = site.take_over("new", settings).await.unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
         fetch(&phone, request(Method::POST, "/ride")).await;
         assert_serves(&site).await;
@@ -160,38 +140,23 @@ async fn an_edge_that_cannot_start_says_why_and_the_old_one_goes_on() {
 }
 
 #[tokio::test]
-async fn an_heir_may_hang_up_after_any_note_and_one_of_another_version_is_told_so() {
+async fn a_new_edge_may_hang_up_after_any_note_and_one_of_another_version_is_told_so() {
     let (site, mut edge) = Site::new("").await;
     let phone = site.connect().await;
-    let hello = |version| [0x0a, 5, 0x0a, 1, version, 0x10, 3];
-    assert!(text(&next_note(&knock(&site, &hello(9)))).contains("by version 1, and the new one by [9]"));
+    let hello = |version| [0x0a, 7, 0x0a, 1, version, 0x10, 3, 0x20, 1];
+    assert!(text(&next_note(&knock(&site, &hello(1)))).contains("by version 2, and the new one by [1]"));
     assert_eq!(next_note(&knock(&site, b"\xff"))[0], 0x1a, "a refusal");
     // The offer, four single sockets, three for UDP, two for TCP and two feeds.
     for notes in 0..=12 {
-        let line = knock(&site, &hello(1));
+        let line = knock(&site, &hello(2));
         for number in 0..notes {
             assert_eq!(next_note(&line)[0], if number == 0 { 0x12 } else { 0x22 });
         }
         fetch(&phone, request(Method::POST, "/ride")).await;
     }
     assert_serves(&site).await;
-    let _heir = site.take_over("heir", "").await.unwrap();
+    let _new_edge = site.take_over("new", "").await.unwrap();
     assert!(edge.wait().await.unwrap().success());
-    assert_serves(&site).await;
-}
-
-#[tokio::test]
-async fn whichever_edge_is_killed_another_goes_on() {
-    let (site, mut first) = Site::new("").await;
-    let (_connection, answer) = site.hold(payment("/held")).await;
-    site.take_over("second", "workers = 4").await.unwrap().kill().await.unwrap();
-    site.logged("first", "takes new connections again").await;
-    assert_serves(&site).await;
-
-    let _third = site.take_over("third", "workers = 3").await.unwrap();
-    assert!(!answer.is_finished());
-    answer.abort();
-    first.kill().await.unwrap();
     assert_serves(&site).await;
 }
 
@@ -203,7 +168,7 @@ async fn until_dialled(site: &Site) {
 }
 
 #[tokio::test]
-async fn an_heir_goes_on_if_the_old_edge_dies_before_its_offer() {
+async fn a_new_edge_goes_on_if_the_old_edge_dies_before_its_offer() {
     let (site, mut first) = Site::new("").await;
     first.signal(Signal::SIGSTOP).unwrap();
     let (second, ()) = tokio::join!(site.take_over("second", ""), async {
@@ -215,9 +180,9 @@ async fn an_heir_goes_on_if_the_old_edge_dies_before_its_offer() {
 }
 
 #[tokio::test]
-async fn an_heir_goes_on_if_the_old_edge_dies_before_it_yields() {
+async fn a_new_edge_goes_on_if_the_old_edge_dies_before_it_yields() {
     let (site, mut first) = Site::new("").await;
-    // With an empty pool, the heir holds the ports and does not say that it is ready.
+    // With an empty pool, the new_edge holds the ports and does not say that it is ready.
     let mut command = site.command("second", "");
     let [config, backends] = ["second.toml", "backends.txt"].map(|name| site.stage.file(name));
     let settings = fs::read_to_string(&config).unwrap();
@@ -243,25 +208,10 @@ async fn an_heir_goes_on_if_the_old_edge_dies_before_it_yields() {
 }
 
 #[tokio::test]
-async fn an_old_edge_that_hangs_is_left_behind() {
-    let (site, mut first) = Site::new("").await;
-    let connection = site.connect().await;
-    let _held = tokio::spawn(async move { connection.send(request(Method::GET, "/held")).await.is_ok() });
-    until("the request", || site.backend.count("/held") > 0).await;
-    let _second = site.take_over("second", "").await.unwrap();
-    first.signal(Signal::SIGSTOP).unwrap();
-    site.logged("second", "goes on without it").await;
-    assert_serves(&site).await;
-    first.signal(Signal::SIGCONT).unwrap();
-    first.wait().await.unwrap();
-    assert_serves(&site).await;
-}
-
-#[tokio::test]
 async fn of_several_that_start_at_once_one_is_left() {
     let (site, first) = Site::new("").await;
-    let heirs = ["a", "b", "c"].map(|name| site.take_over(name, ""));
-    let mut edges = futures_util::future::try_join_all(heirs).await.unwrap();
+    let new_edges = ["a", "b", "c"].map(|name| site.take_over(name, ""));
+    let mut edges = futures_util::future::try_join_all(new_edges).await.unwrap();
     edges.push(first);
     while edges.len() > 1 {
         let waits = edges.iter_mut().map(|edge| Box::pin(edge.wait()));
@@ -276,71 +226,14 @@ async fn of_several_that_start_at_once_one_is_left() {
 async fn stopping_the_new_edge_stops_the_old_one_gently_too() {
     let (site, mut first) = Site::new("").await;
     let (_connection, answer) = site.hold(payment("/held")).await;
-    assert!(site.take_over("second", "").await.unwrap().terminate().await.unwrap().success());
+    let mut second = site.take_over("second", "").await.unwrap();
+    second.signal(Signal::SIGTERM).unwrap();
     site.logged("first", "draining").await;
+    timeout(Duration::from_secs(2), second.wait()).await.expect_err("it waits for the old edge");
     site.backend.release.cancel();
+    assert!(second.wait().await.unwrap().success());
     assert_eq!(answer.await.unwrap(), "1");
     assert!(first.wait().await.unwrap().success());
-}
-
-#[tokio::test]
-async fn the_new_edge_has_the_cache_but_nothing_that_either_has_removed() {
-    let (site, mut first) = Site::new("").await;
-    let tile = async |path: &str, style: &str| {
-        let mut request = request(Method::GET, path);
-        request.headers_mut().insert("x-style", style.parse().unwrap());
-        fetch(&site.connect().await, request).await
-    };
-    assert_eq!([tile("/tiles/kept", "day").await, tile("/tiles/kept", "night").await], ["1", "2"]);
-    assert_eq!(tile("/tiles/written", "day").await, "1");
-    fetch(&site.connect().await, request(Method::PUT, "/tiles/written")).await;
-    assert_eq!(tile("/tiles/written", "night").await, "3");
-    assert_eq!(tile("/tiles/held", "day").await, "1");
-    let (_connection, write) = site.hold(request(Method::PUT, "/tiles/held")).await;
-
-    let _second = site.take_over("second", "").await.unwrap();
-    assert_eq!([tile("/tiles/kept", "night").await, tile("/tiles/kept", "day").await], ["2", "1"]);
-    assert_eq!(tile("/tiles/kept", "dusk").await, "3");
-    assert_eq!([tile("/tiles/written", "night").await, tile("/tiles/written", "day").await], ["3", "4"]);
-    assert_eq!(tile("/tiles/held", "day").await, "1");
-    site.backend.release.cancel();
-    assert_eq!(write.await.unwrap(), "2");
-    assert_eq!(tile("/tiles/held", "day").await, "3");
-    assert!(first.wait().await.unwrap().success());
-}
-
-#[tokio::test]
-async fn a_purge_is_answered_only_when_every_edge_has_done_it() {
-    let (site, first) = Site::new("").await;
-    let _held = site.hold(request(Method::GET, "/held")).await;
-    let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/1")).await;
-    assert_eq!(tile().await, "1");
-    let mut kept = BufReader::new(TcpStream::connect(site.admin).await.unwrap());
-    let mut ask = async |line: &str, answer: &str| {
-        kept.write_all(format!("{line} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
-        let mut lines = (&mut kept).lines();
-        while !lines.next_line().await.unwrap().unwrap().starts_with(answer) {}
-    };
-    ask("GET /health", "alive").await;
-    let _second = site.take_over("second", "").await.unwrap();
-    let _also_held = site.hold(request(Method::GET, "/held")).await;
-    let third = site.take_over("third", "").await.unwrap();
-    assert_eq!(tile().await, "1");
-
-    third.signal(Signal::SIGSTOP).unwrap();
-    let mut purge = pin!(ask("POST /purge?prefix=/tiles", "purged"));
-    timeout(Duration::from_millis(1500), &mut purge).await.unwrap_err();
-    third.signal(Signal::SIGCONT).unwrap();
-    purge.await;
-    assert_eq!(tile().await, "2");
-
-    first.signal(Signal::SIGSTOP).unwrap();
-    let arguments = ["-XPOST", &format!("http://{}/purge?prefix=/", site.admin)];
-    let mut purge = pin!(site.curl(&arguments));
-    timeout(Duration::from_millis(1500), &mut purge).await.unwrap_err();
-    first.signal(Signal::SIGCONT).unwrap();
-    assert_eq!(purge.await, "purged 1\n");
-    assert_eq!(tile().await, "3");
 }
 
 #[tokio::test]
@@ -398,20 +291,4 @@ async fn another_user_gets_no_socket() {
     let output = stranger.args(["-c", &script]).uid(65534).current_dir("/").output().await.unwrap();
     assert!(text(&output.stdout).ends_with("both edges must run as one user', []) b''\n"), "{output:?}");
     assert_serves(&site).await;
-}
-
-#[tokio::test]
-async fn a_write_at_the_old_edge_clears_a_cache_that_only_the_new_one_has() {
-    let (site, _first) = Site::new("").await;
-    let mut command = site.command("second", "");
-    let config = site.stage.file("second.toml");
-    fs::write(&config, fs::read_to_string(&config).unwrap().replace("cache = true", "")).unwrap();
-    let _second = site.stage.serve("second", command.arg("--take-over")).await.unwrap();
-    let (_connection, write) = site.hold(request(Method::PUT, "/tiles/held")).await;
-    let _third = site.take_over("third", "").await.unwrap();
-    let tile = async || fetch(&site.connect().await, request(Method::GET, "/tiles/held")).await;
-    assert_eq!([tile().await, tile().await], ["2", "2"]);
-    site.backend.release.cancel();
-    write.await.unwrap();
-    assert_eq!(tile().await, "3");
 }

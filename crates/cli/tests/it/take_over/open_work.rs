@@ -39,20 +39,6 @@ async fn edge_with_an_unstored_response() -> (Site, Process, rusqlite::Connectio
 }
 
 #[tokio::test]
-async fn an_old_edge_keeps_a_response_through_a_long_outage() {
-    let (site, mut first, stall) = edge_with_an_unstored_response().await;
-    let _second = site.take_over("second", "").await.unwrap();
-    timeout(Duration::from_secs(75), first.wait()).await.expect_err("it stays");
-    drop(stall);
-    assert!(first.wait().await.unwrap().success());
-    let connection = site.connect().await;
-    while connection.send(payment("/held")).await.unwrap().status() == 503 {
-        sleep(Duration::from_millis(100)).await;
-    }
-    assert_eq!(fetch(&connection, payment("/held")).await, "1");
-}
-
-#[tokio::test]
 async fn a_response_that_is_given_up_is_logged_with_its_key() {
     let (site, mut edge, _stall) = edge_with_an_unstored_response().await;
     edge.signal(Signal::SIGTERM).unwrap();
@@ -76,51 +62,16 @@ async fn a_drain_waits_to_take_back_a_claim_that_never_ran() {
 }
 
 #[tokio::test]
-async fn an_old_edge_with_only_a_payment_left_replaces_an_heir_that_dies() {
-    let (site, _first) = Site::new("drain_timeout = '1s'").await;
-    let call = begin_payment(&site).await;
-    let mut second = site.take_over("second", "").await.unwrap();
-    assert_eq!(timeout(SOON, call).await.expect("the connection is cut on time").unwrap(), None);
-    second.kill().await.unwrap();
-    timeout(SOON, site.logged("first", "takes new connections again")).await.unwrap();
-    assert_serves(&site).await;
-    site.backend.release.cancel();
-    assert_eq!(fetch(&site.connect().await, payment("/held")).await, "1");
-}
-
-#[tokio::test]
-async fn an_heir_that_idles_is_not_killed() {
+async fn tcp_can_be_turned_off_and_on_while_the_old_edge_lives() {
     let (site, _first) = Site::new("").await;
-    let _call = begin_payment(&site).await;
-    let mut idler = site.take_over("second", "").await.unwrap();
-    timeout(Duration::from_secs(20), idler.wait()).await.expect_err("it lives");
-}
-
-#[tokio::test]
-async fn an_heir_that_hangs_is_killed() {
-    let (site, _first) = Site::new("").await;
-    let (_connection, write) = site.hold(request(Method::PUT, "/tiles/held")).await;
-    let mut second = site.take_over("second", "").await.unwrap();
-    second.signal(Signal::SIGSTOP).unwrap();
-    site.backend.release.cancel();
-    assert_eq!(timeout(SOON, write).await.unwrap().unwrap(), "1");
-    assert!(!second.wait().await.unwrap().success());
-    assert_serves(&site).await;
-}
-
-#[tokio::test]
-async fn tcp_can_be_turned_off_and_on_while_the_first_edge_lives() {
-    let (site, _first) = Site::new("").await;
-    let _held = site.hold(request(Method::GET, "/held")).await;
+    let (_connection, held) = site.hold(request(Method::GET, "/slow")).await;
     let _second = site.take_over("second", "tcp = false").await.unwrap();
-    let _third = site.take_over("third", "").await.unwrap();
-    for _ in 0..12 {
-        site.curl(&["-m", "40", &format!("https://{}/", site.address)]).await;
-    }
-
-    let _fourth = site.take_over("fourth", "tcp = false").await.unwrap();
-    site.backend.release.cancel();
     until("the port's close", || std::net::TcpListener::bind(site.address).is_ok()).await;
+    site.backend.go_on.notify_one();
+    held.await.unwrap();
+    let _held = site.hold(request(Method::GET, "/held")).await;
+    let _third = site.take_over("third", "").await.unwrap();
+    assert_serves(&site).await;
 }
 
 #[tokio::test]
@@ -181,7 +132,7 @@ async fn the_directory_keeps_names_that_have_stopped_resolving() {
 
 #[tokio::test]
 async fn requests_that_the_edge_cuts_are_not_blamed_on_their_clients() {
-    for has_heir in [false, true] {
+    for is_replaced in [false, true] {
         let (site, mut first) = Site::new("access_log = true\ndrain_timeout = '1s'").await;
         let connection = site.connect().await;
         tokio::spawn(async move { connection.send(request(Method::GET, "/held")).await.is_ok() });
@@ -191,12 +142,13 @@ async fn requests_that_the_edge_cuts_are_not_blamed_on_their_clients() {
             curl.arg(format!("https://{}/held", site.address)).kill_on_drop(true).spawn().unwrap()
         });
         until("the requests", || site.backend.count("/held") == 3).await;
-        let _heir = if has_heir {
-            Some(site.take_over("second", "").await.unwrap())
+        let mut later = Vec::new();
+        if is_replaced {
+            later.push(site.take_over("second", "").await.unwrap());
+            later.push(site.take_over("third", "").await.unwrap());
         } else {
             first.signal(Signal::SIGTERM).unwrap();
-            None
-        };
+        }
         first.wait().await.unwrap();
         let log = fs::read_to_string(site.stage.file("first.log")).unwrap();
         assert_eq!(log.matches("end=\"closed\"").count(), 3, "{log}");
@@ -205,16 +157,15 @@ async fn requests_that_the_edge_cuts_are_not_blamed_on_their_clients() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1220")]
 async fn the_narrow_admin_address_answers_after_the_edge_that_widened_it_has_gone() {
-    let (site, _first) = Site::new("").await;
-    let _call = begin_payment(&site).await;
+    let (site, _first) = Site::new("drain_timeout = '1s'").await;
+    site.hold(request(Method::POST, "/held")).await.1.abort();
     let wide = format!("admin = '0.0.0.0:{}'", site.admin.port());
     let mut second = site.take_over("second", &wide).await.unwrap();
     let _third = site.take_over("third", &wide).await.unwrap();
     second.wait().await.unwrap();
     let url = format!("http://{}/ready", site.admin);
-    timeout(Duration::from_secs(10), site.curl(&[&url])).await.expect("known bug F1220");
+    timeout(Duration::from_secs(10), site.curl(&[&url])).await.unwrap();
 }
 
 #[tokio::test]

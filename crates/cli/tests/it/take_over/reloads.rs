@@ -113,7 +113,7 @@ async fn an_edge_that_was_taken_over_stops_at_once_only_at_its_second_signal() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn an_heir_need_not_reach_a_shard_that_its_elder_has_lost_since_the_offer() {
+async fn a_new_edge_need_not_reach_a_shard_that_the_old_one_has_lost_since_the_offer() {
     let server = crate::postgres::Postgres::start(&[]);
     let (_folder, stage) = crate::stage();
     assert!(stage.command(["ledger", "init", "--ledger", &server.url()]).status().await.unwrap().success());
@@ -126,7 +126,7 @@ async fn an_heir_need_not_reach_a_shard_that_its_elder_has_lost_since_the_offer(
 }
 
 #[tokio::test]
-async fn an_heir_that_cannot_match_its_elder_goes_on_when_that_dies() {
+async fn a_new_edge_that_cannot_match_the_old_one_goes_on_when_that_dies() {
     let (site, mut first) = Site::new("").await;
     let silent = std::net::TcpListener::bind(crate::ANY_PORT).unwrap();
     let settings = format!("ledger = 'postgres://ann@{}/ledger'", silent.local_addr().unwrap());

@@ -6,14 +6,20 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::extract::State;
-use http::{Method, Request, Uri};
+use axum::extract::{Extension, State};
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use http::{Method, Request, StatusCode, Uri};
 use larkwire::tls::ClientTls;
 use larkwire::{Body, ConnectOptions, Connection};
 use larkwire_lab::stage::{Process, Stage};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::{ANY_PORT, stage, text};
@@ -32,6 +38,8 @@ pub(super) struct Site {
 pub(super) struct Backend {
     pub(super) counts: Mutex<HashMap<String, usize>>,
     pub(super) release: CancellationToken,
+    /// Lets one request under `/slow` go on.
+    pub(super) go_on: tokio::sync::Notify,
 }
 
 impl Site {
@@ -66,7 +74,8 @@ impl Site {
         let defaults: Vec<_> = defaults.into_iter().filter(|default| !is_set(default)).collect();
         let config = format!(
             "{settings}\n{}\n[pool.api]\nbackends = ['http://{}']\nconnect_timeout = '1m'\n\
-             [[route]]\nhead_timeout = '10m'\nrefused_statuses = []\n[[route]]\npath = '/tiles'\ncache = true\nhead_timeout = '10m'",
+             [[route]]\nhead_timeout = '10m'\nrefused_statuses = []\n[[route]]\npath = '/tiles'\ncache = true\nhead_timeout = '10m'\n\
+             [[route]]\npath = '/maps'\ncache = true",
             defaults.join("\n"),
             self.backend_address
         );
@@ -118,6 +127,7 @@ impl Site {
     }
 }
 
+pub(super) const DOWNLOAD_BYTES: usize = 15_000_000;
 const PATIENCE: Duration = Duration::from_secs(300);
 
 impl Backend {
@@ -130,14 +140,68 @@ async fn answer(
     State(backend): State<Arc<Backend>>,
     method: Method,
     uri: Uri,
+    upgrade: Option<Extension<hyper::upgrade::OnUpgrade>>,
     _: bytes::Bytes,
-) -> impl axum::response::IntoResponse {
+) -> Response {
     let count =
         *backend.counts.lock().unwrap().entry(uri.path().into()).and_modify(|count| *count += 1).or_insert(1);
+    match uri.path() {
+        "/maps/refused" => return StatusCode::METHOD_NOT_ALLOWED.into_response(),
+        "/socket" => {
+            let fields = [("connection", "upgrade"), ("upgrade", "websocket")];
+            tokio::spawn(async move {
+                let _socket = upgrade.unwrap().0.await;
+                backend.release.cancelled().await;
+            });
+            return (StatusCode::SWITCHING_PROTOCOLS, fields).into_response();
+        }
+        "/events" => {
+            let halves = ["data: of", "fer\n\n"].into_iter().cycle();
+            return ([("content-type", "text/event-stream")], trickle(halves)).into_response();
+        }
+        "/download" => {
+            return trickle(std::iter::repeat_n(vec![b'x'; DOWNLOAD_BYTES / 150], 150)).into_response();
+        }
+        "/endless" => return trickle(std::iter::repeat("x")).into_response(),
+        path if path.starts_with("/slow") => backend.go_on.notified().await,
+        _ => {}
+    }
     if uri.path().contains("held") && (method != Method::GET || !uri.path().starts_with("/tiles")) {
         backend.release.cancelled().await;
     }
-    ([("cache-control", "public, max-age=3600"), ("vary", "x-style")], count.to_string())
+    ([("cache-control", "public, max-age=3600"), ("vary", "x-style")], count.to_string()).into_response()
+}
+
+/// Ten pieces a second.
+fn trickle(pieces: impl Iterator<Item: Into<bytes::Bytes> + Send> + Send + 'static) -> axum::body::Body {
+    axum::body::Body::from_stream(futures_util::stream::iter(pieces).then(async |piece| {
+        sleep(Duration::from_millis(100)).await;
+        Ok::<bytes::Bytes, std::convert::Infallible>(piece.into())
+    }))
+}
+
+/// A connection that stays with the edge that accepted it.
+pub(super) struct Http1(TlsStream<TcpStream>);
+
+impl Http1 {
+    pub(super) async fn connect(site: &Site) -> Self {
+        let tls = ClientTls::from_pem_file(site.stage.root()).unwrap().config(&[b"http/1.1"]);
+        let tcp = TcpStream::connect(site.address).await.unwrap();
+        Self(TlsConnector::from(tls).connect("localhost".try_into().unwrap(), tcp).await.unwrap())
+    }
+
+    /// Sends its one request, which begins with `line`.
+    pub(super) async fn ask(&mut self, line: &str) -> String {
+        let request = format!("{line} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
+        text(&self.exchange(request).await).into()
+    }
+
+    pub(super) async fn exchange(&mut self, request: String) -> Vec<u8> {
+        self.0.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = Vec::new();
+        self.0.read_to_end(&mut answer).await.unwrap();
+        answer
+    }
 }
 
 pub(super) fn request(method: Method, path: &str) -> Request<Body> {

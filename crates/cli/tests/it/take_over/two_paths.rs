@@ -65,12 +65,12 @@ async fn the_old_edge_answers_on_the_second_path_and_the_new_one_is_reached_ther
                 .await;
             until("a second path", || cellular.has_heard.load(Relaxed)).await;
             fs::write(site.stage.file("secret"), [7; 40]).unwrap();
-            let heir = site.take_over("heir", "workers = 2\nsecret_file = 'secret'").await.unwrap();
+            let new_edge = site.take_over("new", "workers = 2\nsecret_file = 'secret'").await.unwrap();
             wi_fi.is_dead.store(true, Relaxed);
             site.backend.release.cancel();
-            heir
+            new_edge
         };
-        let (_heir, (), ()) = tokio::join!(
+        let (_new_edge, (), ()) = tokio::join!(
             release,
             runs_once(request(Method::POST, "/held/write")),
             runs_once(payment("/held/pay"))

@@ -10,28 +10,29 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
-use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::{UnixListener, UnixStream};
 
-use super::message::Note;
+use super::machine::Signal;
+use super::message::{Note, Pulse, Step};
 
 /// Less than Linux's default buffer, which a message must fit.
 const MOST_NOTE_BYTES: usize = 160 << 10;
+const BACKLOG: i32 = 1024;
 
-/// Where an edge waits for an heir. Its name is abstract, so it needs no folder, belongs to a network namespace as the port
+/// Where an edge waits for a new one. Its name is abstract, so it needs no folder, belongs to a network namespace as the port
 /// does, and goes with the last process that holds it.
 pub(crate) struct Door(UnixListener);
 
-/// A connection that keeps the bounds of its messages, so that one process can go on where another left off.
-pub(crate) struct Line(UnixStream);
+/// A connection that keeps the bounds of its messages.
+pub(crate) struct Link(UnixStream);
 
 impl Door {
     pub(crate) fn open(name: impl Display) -> io::Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
         socket.bind(&address(name)?)?;
-        socket.listen(1024)?;
+        socket.listen(BACKLOG)?;
         Self::from_fd(socket.into())
     }
 
@@ -39,30 +40,27 @@ impl Door {
         Ok(Self(UnixListener::from_std(nonblocking(fd)?.into())?))
     }
 
-    pub(crate) async fn accept(&self) -> io::Result<Line> {
-        Ok(Line(self.0.accept().await?.0))
+    /// Callers are shown the process that listened last.
+    pub(crate) fn claim(self) -> io::Result<Self> {
+        socket2::SockRef::from(&self.0).listen(BACKLOG)?;
+        Ok(self)
+    }
+
+    pub(crate) async fn accept(&self) -> io::Result<Link> {
+        Ok(Link(self.0.accept().await?.0))
     }
 }
 
-impl Line {
+impl Link {
     /// `None` if no edge has a door of that name open.
     pub(crate) fn dial(name: impl Display) -> io::Result<Option<Self>> {
         let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None)?;
         socket.set_nonblocking(true)?;
         match socket.connect(&address(name)?) {
-            Ok(()) => Self::from_fd(socket.into()).map(Some),
+            Ok(()) => Ok(Some(Self(UnixStream::from_std(OwnedFd::from(socket).into())?))),
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(None),
             Err(error) => Err(error),
         }
-    }
-
-    pub(crate) fn pair() -> io::Result<(Self, OwnedFd)> {
-        let (ours, theirs) = Socket::pair(Domain::UNIX, Type::SEQPACKET, None)?;
-        Ok((Self::from_fd(ours.into())?, theirs.into()))
-    }
-
-    pub(crate) fn from_fd(fd: OwnedFd) -> io::Result<Self> {
-        Ok(Self(UnixStream::from_std(nonblocking(fd)?.into())?))
     }
 
     /// Anyone can dial an abstract name, or hold one. So both ends ask the kernel who the other is, before they trust a word.
@@ -81,34 +79,32 @@ impl Line {
         Err(io::Error::new(io::ErrorKind::PermissionDenied, text))
     }
 
-    pub(crate) async fn send(&self, note: &Note) -> io::Result<()> {
+    /// The other end's, if this one can see it.
+    pub(crate) fn process(&self) -> Option<u32> {
+        self.0.peer_cred().ok()?.pid()?.try_into().ok().filter(|&id| id != 0)
+    }
+
+    pub(crate) async fn send(&self, note: &Note, socket: Option<BorrowedFd<'_>>) -> io::Result<()> {
         let bytes = note.to_bytes();
-        self.0.async_io(Interest::WRITABLE, || self.write_leaving_room(&bytes, &[])).await
+        self.0.async_io(Interest::WRITABLE, || self.write_leaving_room(&bytes, socket.as_slice())).await
     }
 
-    /// Sends a note that may be dropped while the other end has many to read.
-    pub(crate) fn try_send(&self, note: &Note) {
-        _ = self.write_leaving_room(&note.to_bytes(), &[]);
+    /// It is dropped while the other end has many notes to read.
+    pub(crate) fn pulse(&self, pulse: Pulse) {
+        _ = self.write_leaving_room(&Note::Pulse(pulse).to_bytes(), &[]);
     }
 
-    /// Sends a last note, in the room that others leave. So it is not lost if the other end is paused.
-    pub(crate) fn send_at_once(&self, note: &Note) {
-        _ = self.write(&note.to_bytes(), &[]);
-    }
-
-    /// Gives the other end a handle on this process, by which it can end it. Linux has those since 5.3.
-    ///
-    /// If no handle can be sent, the note goes alone.
-    pub(crate) fn introduce(&self, note: &Note) {
-        let process = pidfd_open(getpid(), PidfdFlags::empty());
-        if !process.is_ok_and(|process| self.write(&note.to_bytes(), &[process.as_fd()]).is_ok()) {
-            self.send_at_once(note);
+    /// It takes the room that other notes leave, so it is not lost if the other end is paused.
+    pub(super) fn signal(&self, signal: Signal, mut cache: Vec<u8>) {
+        if signal != Signal::Yielded {
+            cache.clear();
         }
+        _ = self.write(&Note::Step(Step { signal: signal.into(), cache }).to_bytes(), &[]);
     }
 
-    pub(crate) async fn send_socket(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
-        let bytes = Note::Socket(()).to_bytes();
-        self.0.async_io(Interest::WRITABLE, || self.write_leaving_room(&bytes, &[socket])).await
+    /// So does this.
+    pub(crate) fn refuse(&self, cause: &str) {
+        _ = self.write(&Note::Refused(cause.into()).to_bytes(), &[]);
     }
 
     pub(crate) async fn receive(&self) -> io::Result<Note> {
@@ -130,32 +126,12 @@ impl Line {
         Ok(sockets)
     }
 
-    /// Whether all that held the other end have closed it, and all that they sent has been read.
-    pub(crate) fn has_ended(&self) -> bool {
-        matches!(socket2::SockRef::from(&self.0).peek(&mut [MaybeUninit::uninit()]), Ok(0))
-    }
-
-    /// The same, whatever is left to read.
+    /// Whether the other end has closed, whatever is left to read.
     pub(crate) fn is_closed(&self) -> bool {
-        matches!(is_ready(self, PollFlags::HUP), Ok(true))
+        matches!(is_ready(&self.0, PollFlags::HUP), Ok(true))
     }
 
-    /// A handle on the process that made this [pair](Self::pair), if this one can see it. It may have closed its end.
-    ///
-    /// The maker of `later` did not start before it.
-    pub(crate) fn maker(&self, later: &Self) -> Option<OwnedFd> {
-        let id = self.makers_id()?;
-        let process = pidfd_open(id, PidfdFlags::empty()).ok()?;
-        let starts = start_of(id).zip(later.makers_id().and_then(start_of));
-        let is_reused = self.is_closed() && starts.is_some_and(|(its, latest)| its > latest);
-        if is_reused { None } else { Some(process) }
-    }
-
-    fn makers_id(&self) -> Option<Pid> {
-        Pid::from_raw(self.0.peer_cred().ok()?.pid()?)
-    }
-
-    pub(crate) async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {
+    async fn receive_any(&self) -> io::Result<(Note, Option<OwnedFd>)> {
         loop {
             if let (Some(note), socket) = self.0.async_io(Interest::READABLE, || self.read()).await? {
                 return Ok((note, socket));
@@ -165,7 +141,7 @@ impl Line {
 
     /// Linux calls a local socket writable until a quarter of its buffer is used, but takes messages until all is.
     fn write_leaving_room(&self, bytes: &[u8], sockets: &[BorrowedFd<'_>]) -> io::Result<()> {
-        if !is_ready(self, PollFlags::OUT)? {
+        if !is_ready(&self.0, PollFlags::OUT)? {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.write(bytes, sockets)
@@ -216,12 +192,6 @@ impl AsFd for Door {
     }
 }
 
-impl AsFd for Line {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
-}
-
 /// The error for a note that came in another's place.
 pub(crate) fn unexpected(note: Note) -> io::Error {
     match note {
@@ -230,15 +200,9 @@ pub(crate) fn unexpected(note: Note) -> io::Error {
     }
 }
 
-pub(super) fn is_ready(fd: &impl AsFd, event: PollFlags) -> io::Result<bool> {
+fn is_ready(fd: &impl AsFd, event: PollFlags) -> io::Result<bool> {
     let ask = || poll(&mut [PollFd::new(fd, event)], Some(&Timespec::default()));
     Ok(rustix::io::retry_on_intr(ask)? > 0)
-}
-
-/// In clock ticks since boot. It is field 22 in proc_pid_stat(5), where field 2 is a name in brackets.
-fn start_of(process: Pid) -> Option<u64> {
-    let fields = std::fs::read_to_string(format!("/proc/{}/stat", process.as_raw_nonzero())).ok()?;
-    fields.rsplit_once(')')?.1.split_whitespace().nth(22 - 3)?.parse().ok()
 }
 
 fn address(name: impl Display) -> io::Result<SockAddr> {

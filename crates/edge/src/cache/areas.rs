@@ -1,0 +1,210 @@
+//! Which routes have had a write, for the edge that takes over.
+//!
+//! An *area* is a route in the cache's own terms: the first in a list whose scope has a response's name. So the new
+//! edge finds the same area for a name as the old one did, whatever its own routes are.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::key::{Key, Name, Scope};
+use super::record::{AreaRecord, Handover};
+use crate::config::RouteSettings;
+
+/// After more purges during one take-over, all of the snapshot counts as outdated.
+const MOST_PURGES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Writes(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    areas: Arc<Areas>,
+    /// Those before a reload. Each lives while a write that began under it is open.
+    earlier: Vec<Weak<Areas>>,
+    /// The latest snapshot's, unless too much has changed since it began.
+    snapshot: Option<Snapshot>,
+    frozen: Option<Handover>,
+}
+
+#[derive(Default)]
+pub(super) struct Areas(Vec<Arc<Area>>);
+
+pub(super) struct Area {
+    scope: Scope,
+    covers: Box<dyn Fn(&Name) -> bool + Send + Sync>,
+    is_cached: bool,
+    usage: watch::Sender<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    open: usize,
+    /// A write that was refused does not count.
+    is_written: bool,
+    is_closed: bool,
+}
+
+/// What a snapshot holds.
+#[derive(Clone)]
+pub(super) struct Snapshot {
+    /// The cached areas that had had no write as it began.
+    included: Vec<Arc<Area>>,
+    areas: Arc<Areas>,
+    purged: Vec<Scope>,
+}
+
+/// One open write.
+pub(super) struct Permit {
+    area: Option<Arc<Area>>,
+    _areas: Arc<Areas>,
+}
+
+impl Writes {
+    pub(super) fn set_routes<'a>(&self, routes: impl Iterator<Item = &'a RouteSettings>) {
+        let mut scopes = Vec::from_iter(routes.map(|route| {
+            let host = route.host.as_ref().map(|host| host.as_str()).filter(|host| !host.contains('*'));
+            (Scope { host: host.map(Into::into), prefix: route.path.as_bytes().into() }, route.cache)
+        }));
+        scopes.sort_by_key(|(scope, is_cached)| {
+            Reverse((scope.host.is_some(), scope.prefix.len(), *is_cached))
+        });
+        let mut state = self.0.lock();
+        let is_same = state
+            .areas
+            .0
+            .iter()
+            .map(|area| (&area.scope, area.is_cached))
+            .eq(scopes.iter().map(|it| (&it.0, it.1)));
+        if is_same || state.frozen.is_some() {
+            return;
+        }
+        let areas = scopes.into_iter().map(|(scope, is_cached)| {
+            let is_written = state.areas.0.iter().any(|old| old.scope == scope && old.is_written());
+            Area::new(scope, is_cached, is_written)
+        });
+        let areas = Arc::new(Areas(areas.collect()));
+        let before = Arc::downgrade(&std::mem::replace(&mut state.areas, areas));
+        state.snapshot = None;
+        state.earlier.push(before);
+        state.earlier.retain(|areas| areas.strong_count() > 0);
+    }
+
+    /// `None` if a new edge may already store there.
+    pub(super) fn begin(&self, target: &Key) -> Option<Permit> {
+        let areas = self.0.lock().areas.clone();
+        let has_cache = areas.0.iter().any(|area| area.is_cached);
+        let area = if has_cache { areas.cached(&target.name()).cloned() } else { None };
+        let open = |usage: &mut Usage| {
+            usage.open += usize::from(!usage.is_closed);
+            !usage.is_closed
+        };
+        if area.as_ref().is_some_and(|area| !area.usage.send_if_modified(open)) {
+            return None;
+        }
+        Some(Permit { area, _areas: areas })
+    }
+
+    /// Call it once the purge is done. It is `false` if this edge has yielded, so that the new one has not heard of it.
+    pub(super) fn note_purge(&self, scope: Scope) -> bool {
+        let mut state = self.0.lock();
+        state.snapshot.take_if(|snapshot| snapshot.purged.len() == MOST_PURGES);
+        if let Some(snapshot) = &mut state.snapshot {
+            snapshot.purged.push(scope);
+        }
+        state.frozen.is_none()
+    }
+
+    /// `None` once it is frozen.
+    pub(super) fn begin_snapshot(&self) -> Option<Snapshot> {
+        let mut state = self.0.lock();
+        if state.frozen.is_some() {
+            return None;
+        }
+        let included =
+            state.areas.0.iter().filter(|area| area.is_cached && !area.is_written()).cloned().collect();
+        // A write from before a reload marks none of today's areas.
+        let is_known = state.earlier.iter().all(|areas| areas.strong_count() == 0);
+        state.snapshot =
+            is_known.then(|| Snapshot { included, areas: state.areas.clone(), purged: Vec::new() });
+        state.snapshot.clone()
+    }
+
+    pub(super) fn freeze(&self) -> Handover {
+        let mut state = self.0.lock();
+        if let Some(handover) = &state.frozen {
+            return handover.clone();
+        }
+        let mut handover = Handover::default();
+        if let Some(snapshot) = state.snapshot.take() {
+            for area in &snapshot.areas.0 {
+                area.usage.send_modify(|usage| {
+                    usage.is_written |= usage.open > 0;
+                    usage.is_closed = !usage.is_written;
+                });
+                let scope = area.scope.clone().into();
+                handover.areas.push(AreaRecord {
+                    scope,
+                    is_cached: area.is_cached,
+                    is_written: area.is_written(),
+                });
+            }
+            let written =
+                snapshot.included.iter().filter(|area| area.is_written()).map(|area| area.scope.clone());
+            handover.outdated = written.chain(snapshot.purged).map(Into::into).collect();
+            handover.lists_all_outdated = true;
+        }
+        state.frozen.insert(handover).clone()
+    }
+
+    pub(super) async fn end_cached(&self) {
+        let areas = self.0.lock().areas.clone();
+        areas.0.iter().for_each(|area| area.usage.send_modify(|usage| usage.is_closed = true));
+        for area in &areas.0 {
+            _ = area.usage.subscribe().wait_for(|usage| usage.open == 0).await;
+        }
+    }
+}
+
+impl Areas {
+    pub(super) fn from_records(records: Vec<AreaRecord>) -> Self {
+        Self(records.into_iter().map(|it| Area::new(it.scope.into(), it.is_cached, it.is_written)).collect())
+    }
+
+    /// The name's area, if that is cached.
+    pub(super) fn cached(&self, name: &Name) -> Option<&Arc<Area>> {
+        self.0.iter().find(|area| (area.covers)(name)).filter(|area| area.is_cached)
+    }
+}
+
+impl Area {
+    fn new(scope: Scope, is_cached: bool, is_written: bool) -> Arc<Self> {
+        let usage = watch::Sender::new(Usage { is_written, ..Usage::default() });
+        Arc::new(Self { covers: Box::new(scope.matcher()), scope, is_cached, usage })
+    }
+
+    pub(super) fn is_written(&self) -> bool {
+        self.usage.borrow().is_written
+    }
+}
+
+impl Snapshot {
+    pub(super) fn includes(&self, name: &Name) -> bool {
+        self.areas.cached(name).is_some_and(|area| self.included.iter().any(|it| Arc::ptr_eq(it, area)))
+    }
+}
+
+impl Permit {
+    /// The write may have taken effect.
+    pub(super) fn mark_written(&self) {
+        self.area.iter().for_each(|area| area.usage.send_modify(|usage| usage.is_written = true));
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.area.iter().for_each(|area| area.usage.send_modify(|usage| usage.open -= 1));
+    }
+}

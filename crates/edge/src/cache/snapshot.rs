@@ -1,0 +1,160 @@
+//! Copies the cache to a new edge, and keeps that from serving what the old one has removed or may still write.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::UnixStream;
+use tokio::task::coop::consume_budget;
+use tokio::time::timeout;
+
+use super::Cache;
+use super::areas::{Areas, Snapshot};
+use super::entry::Entry;
+use super::key::{Key, Name, Scope};
+use super::record::{Handover, Record, ScopeRecord};
+use super::store::{Bar, Store};
+
+/// What has not been copied by then is left behind.
+const COPY_LIMIT: Duration = Duration::from_secs(10);
+const BUFFER_BYTES: usize = 128 << 10;
+/// It travels in one note. A longer one is replaced by the default, which vouches for nothing.
+const MOST_HANDOVER_BYTES: usize = 96 << 10;
+
+/// Where a new edge stores nothing, since the old one may still write there.
+#[derive(Default)]
+pub(crate) struct Bars {
+    on_cached_routes: Option<Bar>,
+    /// The old edge refuses no write on a route that it did not cache.
+    _elsewhere: Option<Bar>,
+}
+
+impl Bars {
+    pub(crate) fn lift_from_cached_routes(&mut self) {
+        self.on_cached_routes = None;
+    }
+}
+
+impl Cache {
+    /// Writes every response to `socket`, but for those of routes that have had a write. This edge goes on as before.
+    pub(crate) fn write_snapshot(&self, socket: OwnedFd) -> impl Future<Output = ()> + use<> {
+        let store = self.store.clone();
+        let snapshot = self.writes.begin_snapshot();
+        async move {
+            if let Some(snapshot) = snapshot {
+                _ = timeout(COPY_LIMIT, write_all(&store, &snapshot, socket)).await;
+            }
+        }
+    }
+
+    /// Stores a snapshot by this edge's own rules and budget. Returns how many responses it took.
+    pub(crate) async fn read_snapshot(&self, socket: OwnedFd) -> usize {
+        let mut count = 0;
+        _ = timeout(COPY_LIMIT, read_all(&self.store, socket, &mut count)).await;
+        count
+    }
+
+    /// From now on it serves nothing, and starts no write on a cached route that has had none. Returns a [`Handover`].
+    pub(crate) fn freeze(&self) -> Vec<u8> {
+        self.store.freeze();
+        let handover = self.writes.freeze();
+        if handover.encoded_len() <= MOST_HANDOVER_BYTES { handover.encode_to_vec() } else { Vec::new() }
+    }
+
+    /// Starts no write on any cached route, and waits for the open ones to end.
+    pub(crate) async fn end_cached_writes(&self) {
+        self.writes.end_cached().await;
+    }
+
+    /// Removes what the old edge has removed since its snapshot began.
+    pub(crate) async fn drop_outdated(&self, handover: &[u8]) {
+        let handover = Handover::decode(handover).unwrap_or_default();
+        let outdated = match handover.lists_all_outdated {
+            true => handover.outdated.into_iter().map(Scope::from).collect(),
+            false => vec![Scope { host: None, prefix: b"/".into() }],
+        };
+        if !outdated.is_empty() {
+            let store = self.store.clone();
+            tokio::task::spawn_blocking(move || store.purge(&outdated))
+                .await
+                .expect("a purge does not panic");
+        }
+    }
+
+    pub(crate) fn bar_written_routes(&self, handover: &[u8]) -> Bars {
+        let areas = Arc::new(Areas::from_records(Handover::decode(handover).unwrap_or_default().areas));
+        let is_written = {
+            let areas = areas.clone();
+            move |name: &Name| areas.cached(name).is_some_and(|area| area.is_written())
+        };
+        Bars {
+            on_cached_routes: Some(self.store.bar(Arc::new(is_written))),
+            _elsewhere: Some(self.store.bar(Arc::new(move |name| areas.cached(name).is_none()))),
+        }
+    }
+}
+
+impl From<Scope> for ScopeRecord {
+    fn from(Scope { host, prefix }: Scope) -> Self {
+        Self { host, prefix }
+    }
+}
+
+impl From<ScopeRecord> for Scope {
+    fn from(ScopeRecord { host, prefix }: ScopeRecord) -> Self {
+        Self { host, prefix }
+    }
+}
+
+fn register(socket: OwnedFd) -> io::Result<UnixStream> {
+    let socket = std::os::unix::net::UnixStream::from(socket);
+    socket.set_nonblocking(true)?;
+    UnixStream::from_std(socket)
+}
+
+async fn write_all(store: &Store, snapshot: &Snapshot, socket: OwnedFd) -> io::Result<()> {
+    let mut socket = BufWriter::with_capacity(BUFFER_BYTES, register(socket)?);
+    for (key, entry) in store.responses() {
+        consume_budget().await;
+        if snapshot.includes(&key.name()) {
+            let (resource, choice) = key.parts();
+            let record = Record { resource: resource.into(), choice: choice.into(), ..entry.record() };
+            socket.write_u32(record.encoded_len() as u32).await?;
+            socket.write_all(&record.encode_to_vec()).await?;
+            socket.write_all(entry.body()).await?;
+        }
+    }
+    socket.flush().await
+}
+
+async fn read_all(store: &Arc<Store>, socket: OwnedFd, count: &mut usize) -> io::Result<()> {
+    let mut socket = BufReader::with_capacity(BUFFER_BYTES, register(socket)?);
+    let mut bytes = Vec::new();
+    loop {
+        let length = socket.read_u32().await?;
+        read_exactly(&mut socket, length, &mut bytes).await?;
+        let record = Record::decode(&bytes[..])?;
+        read_exactly(&mut socket, record.body_bytes, &mut bytes).await?;
+        if bytes.len() <= store.most_body_bytes()
+            && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
+        {
+            store.adopt(&Key::of_resource(record.resource), &record.choice, Arc::new(entry));
+            *count += 1;
+        }
+    }
+}
+
+async fn read_exactly(
+    source: &mut BufReader<UnixStream>,
+    length: u32,
+    bytes: &mut Vec<u8>,
+) -> io::Result<()> {
+    bytes.clear();
+    if source.take(length.into()).read_to_end(bytes).await? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(())
+}

@@ -1,0 +1,167 @@
+//! All of an edge but its ports.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use larkwire::Server;
+use larkwire::server::Builder;
+use larkwire_ledger::{Ledger, WitnessFolder};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use crate::backend::Backends;
+use crate::cache::Cache;
+use crate::config::Config;
+use crate::directory::Served;
+use crate::edge::StartError;
+use crate::head::Head;
+use crate::metrics::Metrics;
+use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
+use crate::proxy::{Live, Proxy};
+use crate::rate_limit::RateLimits;
+use crate::routes::Routes;
+use crate::spool::{Disk, Spool};
+use crate::streams::Streams;
+use crate::succession::Arrival;
+
+pub(crate) struct Parts {
+    pub(crate) workers: Vec<Arc<Mutex<Live>>>,
+    /// Those of the workers that have started.
+    pub(crate) runtimes: Arc<Mutex<Vec<Handle>>>,
+    pub(crate) backends: Backends,
+    rate_limits: RateLimits,
+    pub(crate) cache: Cache,
+    pub(crate) streams: Streams,
+    pub(crate) directory: Served,
+    pub(crate) disk: Arc<Disk>,
+    pub(crate) payments: Arc<Payments>,
+    pub(crate) metrics: Arc<Metrics>,
+}
+
+impl Parts {
+    /// In a take-over, `arrival` has what the old edge has learned.
+    pub(crate) async fn new(config: &Config, arrival: Option<&Arrival>) -> Result<Self, StartError> {
+        let settings = &config.settings;
+        let metrics = Arc::new(Metrics::new());
+        let disk = Disk::open(&config.spool_dir, settings.spool_budget.map(|size| size.as_u64()));
+        let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
+        let ledger = open_ledger(config, arrival.and_then(Arrival::testimony)).await?;
+        let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
+        let terms = Terms::new(ledger.clone(), config)?;
+        let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
+        let parts = Self {
+            workers: (0..settings.worker_count()).map(|_| Arc::default()).collect(),
+            runtimes: Arc::default(),
+            backends: Backends::default(),
+            rate_limits: RateLimits::default(),
+            cache: Cache::new(settings.cache_budget(), settings.worker_count()),
+            streams: Streams::default(),
+            directory: Served::new(),
+            disk,
+            payments,
+            metrics,
+        };
+        parts.install_routes(config);
+        parts.directory.adopt_names(arrival.map_or(&[], Arrival::listed_names));
+        parts.directory.follow(config);
+        Ok(parts)
+    }
+
+    /// Makes a worker's service, on its own thread.
+    pub(crate) fn proxies(&self, prepare: fn()) -> impl Fn(usize) -> Proxy + Send + Sync + use<> {
+        let workers = self.workers.clone();
+        let runtimes = self.runtimes.clone();
+        let cache = self.cache.clone();
+        let streams = self.streams.clone();
+        let directory = self.directory.published();
+        let payments = self.payments.clone();
+        let metrics = self.metrics.clone();
+        move |worker| {
+            prepare();
+            runtimes.lock().push(Handle::current());
+            if worker == 0 {
+                let live = workers[worker].clone();
+                tokio::task::spawn_local(
+                    payments.clone().sweep(move || live.lock().routes.settling().into()),
+                );
+            }
+            Proxy::new(
+                workers[worker].clone(),
+                cache.for_worker(worker),
+                streams.clone(),
+                directory.clone(),
+                payments.clone(),
+                metrics.clone(),
+            )
+        }
+    }
+
+    /// The HTTP/3 settings that new connections are sent.
+    pub(crate) fn announcement(&self) -> Vec<(u64, u64)> {
+        self.payments.settings(&self.directory.settings())
+    }
+
+    pub(crate) fn configure_server(&self, config: &Config) -> Builder {
+        let settings = &config.settings;
+        #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
+        let mut protocol = settings.http3.protocol();
+        #[cfg(feature = "qlog")]
+        protocol.quic.qlog_dir.clone_from(&config.qlog_dir);
+        let balancers = settings.proxy_protocol_from.clone();
+        let mut builder = Server::builder(config.tls.clone())
+            .workers(self.workers.len())
+            .tcp(settings.tcp)
+            .proxy_protocol(move |peer| balancers.contains(peer))
+            .protocol(protocol)
+            .ailments(self.backends.ailments.clone())
+            .map_only(Head::is_looked_up)
+            .extra_settings(self.announcement());
+        if let Some(bytes) = settings.http3.connection_memory() {
+            builder = builder.connection_memory(bytes);
+        }
+        if let Some(bytes) = settings.memory_budget() {
+            builder = builder.memory_budget(bytes);
+        }
+        if let Some(id) = settings.edge_id {
+            builder = builder.edge_id(id);
+        }
+        if let Some(network) = &config.network {
+            builder = builder.on_network(network.clone(), config.listen);
+        }
+        builder
+    }
+
+    /// Gives each worker its own routes and connections, over backends that all of them share.
+    pub(crate) fn install_routes(&self, config: &Config) {
+        let Self { workers, backends, rate_limits, disk, metrics, .. } = self;
+        self.cache.set_routes(config.routes.iter().map(|route| &route.settings));
+        let backends = config.pools.iter().map(|(name, pool)| {
+            (name.as_str(), backends.configure(name, pool, &metrics.backends, workers.len()))
+        });
+        let backends: BTreeMap<&str, Vec<_>> = backends.collect();
+        for (index, worker) in workers.iter().enumerate() {
+            let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
+            let spool = Arc::new(Spool(disk.clone()));
+            let live = Live {
+                routes: Routes::new(config, &pools, rate_limits, &spool, metrics),
+                balancers: config.settings.forwarded_for_from.clone(),
+                access_log: config.settings.access_log,
+            };
+            let _old = std::mem::replace(&mut *worker.lock(), live);
+        }
+    }
+}
+
+async fn open_ledger(config: &Config, testimony: Option<Vec<Vec<u8>>>) -> Result<Ledger, StartError> {
+    let witnesses = WitnessFolder::of_this_user();
+    if witnesses.is_none() {
+        tracing::warn!("this user has no state folder, so the edge keeps no witness; set LARKWIRE_WITNESS");
+    }
+    let start = larkwire_ledger::Start { witnesses, elder: testimony, is_unnamed: !config.names_ledger };
+    Ok(Ledger::open_with(&config.ledger, ledger_options(config), &start).await?)
+}
+
+pub(crate) fn ledger_options(config: &Config) -> larkwire_ledger::Options {
+    let retention = *config.settings.key_retention;
+    larkwire_ledger::Options { retention, max_response_bytes: MAX_STORED_BYTES, ..Default::default() }
+}
