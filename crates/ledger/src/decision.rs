@@ -51,7 +51,7 @@ pub enum Status {
     UnstoredGrpcError(Ending),
     /// It ran, and the caller may have the response, which its backend gives to this question.
     AtBackend(Box<Question>, Ending),
-    /// It ran for another user, who alone may know how it ended.
+    /// It ran for another user, or for one whom its record does not show. Only the payer may know how it ended.
     RanForAnother,
     /// It ran. The caller asked without the request, and has not shown enough to be given the response.
     Withheld,

@@ -6,10 +6,16 @@
 //!
 //! Each step is one transaction on one store, so the whole can be cut short and run again.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
+
 use crate::Error;
 use crate::charter::{Charter, Format3};
 use crate::clock::{MAX_LEAD, SILENCE};
 use crate::shards::Stores;
+
+const POLL: Duration = Duration::from_millis(100);
 
 /// Returns false if an earlier run had come as far as the charter.
 pub(crate) async fn upgrade(stores: &mut Stores) -> Result<bool, Error> {
@@ -39,4 +45,27 @@ pub(crate) async fn upgrade(stores: &mut Stores) -> Result<bool, Error> {
     let format_3 = Format3 { unpinned_until, unnoted_until: unnoted_until.min(unpinned_until) };
     stores.change(Charter { format_3: Some(format_3), ..charter }).await?;
     Ok(true)
+}
+
+/// Returns once new stamps are later than the migration. They count whole seconds, by a clock that stands still while no
+/// edge runs. So the first handles afterwards would otherwise pass for earlier ones.
+pub(crate) async fn outlast_earlier_stamps(stores: &mut Stores) -> Result<(), Error> {
+    let until = stores.charter()?.format_3.map_or(0, |format_3| format_3.unpinned_until);
+    let next_second = (until / 1000 + 1) * 1000;
+    loop {
+        let views = stores.on_all(&[]).await?;
+        let (shard, view) =
+            views.iter().enumerate().max_by_key(|(_, view)| view.clock.now).ok_or(Error::Damaged)?;
+        let step = next_second - view.clock.now;
+        // A longer step shows a restore, whose stamps are judged by its loss.
+        if step <= 0 || step > 1000 {
+            return Ok(());
+        }
+        // The clock must not run ahead of real time, by which claims are held.
+        if (view.wall - view.clock.ticked_at).abs() >= step {
+            stores.set_clock(shard, next_second).await?;
+        } else {
+            sleep(POLL).await;
+        }
+    }
 }

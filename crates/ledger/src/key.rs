@@ -199,13 +199,25 @@ impl KeyId {
         self
     }
 
-    /// Where it is noted in which scopes the handle with this `secret` has claimed this address's text. It is in the
-    /// same slot.
-    pub(crate) fn of_handle(self, secret: &[u8]) -> RangeInclusive<Self> {
+    /// The addresses of this one's text in every scope.
+    pub(crate) fn in_every_scope(self) -> RangeInclusive<Self> {
+        let range = self..=self;
+        KeyId::ALL.start().moved_to(&range)..=KeyId::ALL.end().moved_to(&range)
+    }
+
+    /// Where the handle with this address's text and that `secret` has its pin. It is in the same slot.
+    pub(crate) fn of_pin(self, secret: &[u8]) -> Self {
+        let mut pin = Self(*hash("pin", [&self.0[..8], secret]).first_chunk().expect("32 bytes"));
+        pin.0[..2].copy_from_slice(&self.0[..2]);
+        pin
+    }
+
+    /// Where 0.5.0 noted under which users that handle had come. Each note's address ends as that user's does.
+    pub(crate) fn of_notes(self, secret: &[u8]) -> RangeInclusive<Self> {
         let mut first = Self([0; 16]);
         first.0[..8].copy_from_slice(&hash("handle", [&self.0[..8], secret])[..8]);
         first.0[..2].copy_from_slice(&self.0[..2]);
-        first..=KeyId::ALL.end().moved_to(&(first..=first))
+        first.in_every_scope()
     }
 
     pub(crate) fn next(self) -> Option<Self> {

@@ -55,6 +55,7 @@ pub mod operator;
 mod options;
 mod pace;
 mod payment;
+mod pin;
 mod random;
 mod record;
 mod rules;

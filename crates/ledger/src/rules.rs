@@ -1,44 +1,206 @@
-//! What a row, or the lack of one, means to an attempt. These functions do no I/O, and are the same for every store.
+//! What a row, or the lack of one, means to an attempt. [`Ask::judge`] decides that. It does no I/O, and is the same for
+//! every store. A freed key is an unused key: nothing tells the two apart.
 
 use bytes::Bytes;
+use larkwire_runtime::payment::drawn_at;
 
 use crate::charter::Scope;
 use crate::claim::Doubt;
 use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
+use crate::pin::Pin;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::safeguard::Safeguard;
-use crate::seal::{Caller, Fingerprint, Lock, Login, Owner, RecordKey};
+use crate::seal::{Fingerprint, Lock, Login, Owner, RecordKey};
 use crate::shards::{Memory, Standing};
 use crate::store::{ClaimRow, Row};
-use crate::{Attempt, Ending, Error, Payment, Question, Response, Stamp, Status};
+use crate::{Attempt, Ending, Error, Payment, Question, Reclaim, Response, Stamp, Status};
 
-/// A [`Status`], and with a doubt the means to take it over.
+/// An attempt, with all that is known of it before its address is read.
+pub(crate) struct Ask<'a> {
+    pub(crate) attempt: &'a Attempt,
+    pub(crate) purpose: Purpose<'a>,
+    pub(crate) scope: Scope,
+    /// The address of its key in that scope.
+    pub(crate) id: KeyId,
+    pub(crate) pin: Pin,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose<'a> {
+    /// It only asks what became of its payment, and has no request to compare.
+    Question,
+    Payment(&'a Payment, Reclaim),
+}
+
+/// What one shard holds at the attempt's address.
+pub(crate) enum Found<'a> {
+    Row(&'a View, Row),
+    Nothing(Memory),
+}
+
 pub(crate) enum Finding {
+    /// A payment claims its key if this is [`Status::Absent`].
     Status(Status),
-    InDoubt(Box<Doubt>),
+    /// The payment may take this doubt over.
+    TakeOver(Box<Doubt>),
 }
 
-/// A missing key is new only if the ledger would still remember every attempt at it.
-pub(crate) fn judge_absence(is_dated: bool, memory: Memory) -> Status {
-    if let Some(loss) = judge_loss(is_dated, memory) {
-        return loss;
+impl Ask<'_> {
+    pub(crate) fn judge(&self, found: Found<'_>) -> Result<Finding, Error> {
+        let status = match found {
+            _ if matches!(self.pin, Pin::Another) => Status::Taken,
+            Found::Nothing(memory) => self.judge_absence(memory),
+            Found::Row(_, Row::Kept(_)) => Status::Forgotten,
+            Found::Row(_, Row::Claim(row)) if record::is_old(&row.record) => Status::Taken,
+            Found::Row(view, Row::Claim(row)) => return self.judge_claim(view, &row),
+            Found::Row(_, Row::Settled(row)) => {
+                let record: SettledRecord = record::read(&row.record)?;
+                match self.open(&record.lock, &record.fingerprint) {
+                    Ok(key) => {
+                        let login = self.judge_login(&record.lock, record.owner, &key);
+                        replay(record, &key, self.id, self.attempt, self.purpose.payment(), login)?
+                    }
+                    Err(status) => status,
+                }
+            }
+        };
+        Ok(Finding::Status(status))
     }
-    if memory.standing == Some(Standing::Expired) {
-        return Status::TooOld;
+
+    /// A missing key is new only if the ledger would still remember every attempt at it.
+    fn judge_absence(&self, memory: Memory) -> Status {
+        let is_dated = self.attempt.is_dated();
+        if !self.purpose.passes_a_loss() {
+            if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
+                return Status::MayBeLost;
+            }
+            if memory.standing == Some(Standing::Lost) {
+                return Status::WrongLedger;
+            }
+        }
+        if let Pin::Missing(status) = &self.pin
+            && *status != Status::Absent
+        {
+            return status.clone();
+        }
+        // A stamp that is lost may be expired too.
+        if self.attempt.stamp.is_some_and(|stamp| stamp.millis() < memory.horizon)
+            && Safeguard::Horizon.holds()
+        {
+            return Status::TooOld;
+        }
+        if is_dated {
+            return Status::Absent;
+        }
+        if memory.is_unnamed {
+            return Status::Unnamed;
+        }
+        match drawn_at(self.attempt.key.bare().text()) {
+            Some(time) if Stamp { ledger: 0, time }.millis() < memory.horizon => Status::DrawnTooLongAgo,
+            _ => Status::Absent,
+        }
     }
-    if memory.is_unnamed && !is_dated {
-        return Status::Unnamed;
+
+    fn judge_claim(&self, view: &View, row: &ClaimRow) -> Result<Finding, Error> {
+        let record = ClaimRecord::read(&row.record)?;
+        let key = match self.open(&record.terms.lock, &record.terms.fingerprint) {
+            Ok(key) => key,
+            Err(status) => return Ok(Finding::Status(status)),
+        };
+        if is_running(view, row) {
+            return Ok(Finding::Status(Status::Running));
+        }
+        // 0.4.0 did not note its terms, but took a claim over on no others.
+        let is_deduplicated = record.is_deduplicated || record.reclaimed;
+        let may_take_over = matches!(self.purpose, Purpose::Payment(_, Reclaim::InDoubt))
+            && is_deduplicated
+            && self.pin.allows_a_claim();
+        Ok(match self.judge_login(&record.terms.lock, record.owner, &key) {
+            Login::Payer if may_take_over => {
+                Finding::TakeOver(Box::new(Doubt { token: row.token, record, key }))
+            }
+            Login::Payer | Login::Unproven => Finding::Status(Status::InDoubt),
+            Login::Another => Finding::Status(Status::Taken),
+        })
     }
-    Status::Absent
+
+    /// Opens a record that is the caller's own, and for the same request.
+    fn open(&self, lock: &Lock, fingerprint: &Fingerprint) -> Result<RecordKey, Status> {
+        // The caller is checked first, or a stranger could test guesses at the request.
+        let caller = self.attempt.caller.as_user(self.attempt.key.named_user());
+        let key = lock.open(self.id, &caller).ok_or(Status::Taken)?;
+        match self.request_for(lock, self.id)? {
+            Some(request) if !fingerprint.matches(&Fingerprint::new(&key, request)) => Err(self.mismatch()),
+            _ => Ok(key),
+        }
+    }
+
+    /// The request that the record with this `lock`, at `id`, must be for. A handle's credentials show who is signed in
+    /// now, and not whom it was prepared for. So a record that it did not make is its own only by its pin.
+    pub(crate) fn request_for(&self, lock: &Lock, id: KeyId) -> Result<Option<&Payment>, Status> {
+        match (&self.pin, self.purpose) {
+            (Pin::Needless, purpose) => Ok(purpose.payment()),
+            (Pin::Another, _) => Err(Status::Taken),
+            // Nobody else has a key that was drawn.
+            (_, purpose) if self.attempt.is_dated() || lock.is_of_handle(id, &self.attempt.caller) => {
+                Ok(purpose.payment())
+            }
+            (Pin::Own(_), Purpose::Payment(payment, _)) => Ok(Some(payment)),
+            (Pin::Own(Some(first)), Purpose::Question) => Ok(Some(first)),
+            (Pin::Missing(status), Purpose::Payment(..)) => Err(status.clone()),
+            (Pin::Own(None) | Pin::Missing(_), Purpose::Question) => Err(Status::Taken),
+        }
+    }
+
+    /// The answer if a record is for another [request](Self::request_for).
+    pub(crate) fn mismatch(&self) -> Status {
+        match self.purpose {
+            Purpose::Question => Status::Taken,
+            Purpose::Payment(..) => Status::Mismatch,
+        }
+    }
+
+    /// A record may name no user, or name one under another claim or issuer than the attempt's route does. Only its
+    /// address, or the credentials that made it, then show who paid.
+    fn judge_login(&self, lock: &Lock, owner: Option<Owner>, key: &RecordKey) -> Login {
+        let user = self.attempt.key.named_user();
+        let login = match (owner, user) {
+            (None, None) => Login::Payer,
+            (Some(owner), Some(user)) => owner.compare(Owner::new(key, user)),
+            (None, Some(_)) | (Some(_), None) => Login::Unproven,
+        };
+        match login {
+            Login::Unproven if self.scope == Scope::PerUser => Login::Payer,
+            Login::Unproven if lock.has_credentials_of(self.id, &self.attempt.caller.as_user(user)) => {
+                Login::Payer
+            }
+            login => login,
+        }
+    }
 }
 
-/// Why the ledger may lack a commit about the attempt's key, other than by expiry.
-pub(crate) fn judge_loss(is_dated: bool, memory: Memory) -> Option<Status> {
-    if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
-        return Some(Status::MayBeLost);
+impl<'a> Purpose<'a> {
+    pub(crate) fn payment(self) -> Option<&'a Payment> {
+        match self {
+            Self::Question => None,
+            Self::Payment(payment, _) => Some(payment),
+        }
     }
-    (memory.standing == Some(Standing::Lost)).then_some(Status::WrongLedger)
+
+    /// Whether the backend's own table decides if the key has run, so that a commit which the ledger has lost bars nothing.
+    fn passes_a_loss(self) -> bool {
+        matches!(self, Self::Payment(payment, Reclaim::InDoubt) if payment.settle_route.is_some())
+    }
+}
+
+impl Finding {
+    pub(crate) fn into_status(self) -> Status {
+        match self {
+            Self::Status(status) => status,
+            Self::TakeOver(_) => Status::InDoubt,
+        }
+    }
 }
 
 /// The earliest date for a result. It then expires only once the horizon has passed its stamp.
@@ -49,78 +211,6 @@ pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
     }
 }
 
-/// The row at the attempt's own address. Without `payment`, the attempt is only a question. `loss` is from [`judge_loss`].
-pub(crate) fn judge_row(
-    view: &View,
-    id: KeyId,
-    scope: Scope,
-    row: Row,
-    attempt: &Attempt,
-    payment: Option<&Payment>,
-    loss: Option<Status>,
-) -> Result<Finding, Error> {
-    let caller = attempt.caller.as_user(attempt.key.named_user());
-    let is_own_address = scope == Scope::PerUser;
-    let status = match row {
-        Row::Kept(_) => Status::Forgotten,
-        Row::Claim(row) if record::is_old(&row.record) => Status::Taken,
-        Row::Claim(row) => {
-            let record = ClaimRecord::read(&row.record)?;
-            match admit(&record.terms.lock, &record.terms.fingerprint, id, &caller, payment) {
-                Ok(_) if is_running(view, &row) => Status::Running,
-                Ok(key) => {
-                    let is_shown = is_own_address || record.terms.lock.has_credentials_of(id, &caller);
-                    match judge_login(record.owner, &key, attempt, is_shown) {
-                        Login::Payer => {
-                            return Ok(Finding::InDoubt(Box::new(Doubt { token: row.token, record, key })));
-                        }
-                        Login::Another => Status::Taken,
-                        Login::Unproven => Status::InDoubt,
-                    }
-                }
-                Err(status) => status,
-            }
-        }
-        Row::Settled(row) => {
-            let record: SettledRecord = record::read(&row.record)?;
-            match admit(&record.lock, &record.fingerprint, id, &caller, payment) {
-                Ok(key) => match loss {
-                    // Its correction, and a retry that ran, may be among the lost commits.
-                    Some(loss) if record.can_be_corrected() => loss,
-                    _ => replay(record, &key, id, attempt, payment)?,
-                },
-                Err(status) => status,
-            }
-        }
-    };
-    Ok(Finding::Status(status))
-}
-
-/// Opens a record that is the caller's own, and for the same request.
-fn admit(
-    lock: &Lock,
-    fingerprint: &Fingerprint,
-    id: KeyId,
-    caller: &Caller,
-    payment: Option<&Payment>,
-) -> Result<RecordKey, Status> {
-    // The caller is checked first, or a stranger could test guesses at the request.
-    let key = lock.open(id, caller).ok_or(Status::Taken)?;
-    match payment {
-        Some(payment) if !fingerprint.matches(&Fingerprint::new(&key, payment)) => Err(Status::Mismatch),
-        _ => Ok(key),
-    }
-}
-
-/// Records up to 0.4.0 have no `owner`. Their user `is_shown` only by their address, or by the credentials that made them.
-fn judge_login(owner: Option<Owner>, key: &RecordKey, attempt: &Attempt, is_shown: bool) -> Login {
-    let Some(user) = attempt.key.named_user() else { return Login::Payer };
-    match owner.map_or(Login::Unproven, |owner| owner.compare(Owner::new(key, user))) {
-        Login::Unproven if is_shown => Login::Payer,
-        login => login,
-    }
-}
-
 /// The answer to an attempt that has opened a result.
 pub(crate) fn replay(
     record: SettledRecord,
@@ -128,12 +218,12 @@ pub(crate) fn replay(
     id: KeyId,
     attempt: &Attempt,
     payment: Option<&Payment>,
+    login: Login,
 ) -> Result<Status, Error> {
     if record.lock.is_anonymous() {
         return Ok(Status::Taken);
     }
-    // To refuse an unproven login too would keep the receipt from every payer whose token has been renewed.
-    if judge_login(record.owner, key, attempt, false) == Login::Another {
+    if login != Login::Payer && Safeguard::Owner.holds() {
         return Ok(Status::RanForAnother);
     }
     // Callers who share their headers may differ only in the query or the body, which a question lacks.

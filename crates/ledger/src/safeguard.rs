@@ -49,6 +49,20 @@ pub(crate) enum Safeguard {
     MovedHorizon,
     /// No slot leaves a shard that has lost commits.
     MovedLoss,
+    /// A handle runs only for the user that its pin names.
+    Pin,
+    /// A handle is not pinned after a loss, even where the backend deduplicates.
+    LostPin,
+    /// A store inserts a pin only under the identity for which the handle's stamp vouched.
+    PinIdentity,
+    /// A handle from before format 3 is pinned only if its trail shows no other user.
+    Trail,
+    /// If it may have met an edge that left no notes, every row of its key is its trail.
+    Unnoted,
+    /// A response goes only to the user who paid.
+    Owner,
+    /// A copy honours no stamp whose reading names a batch that it lacks.
+    Reading,
     /// A host that has had a key keeps its scope.
     UsedHost,
     /// A host takes no key while its scope is being declared.

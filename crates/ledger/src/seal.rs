@@ -139,11 +139,6 @@ impl Lock {
         !self.is_anonymous() && self.open(id, &caller.without_secret()).is_some()
     }
 
-    /// Tells one payment under a key from any that follows, once the key has been freed.
-    pub(crate) fn serial(&self) -> [u8; 16] {
-        self.check
-    }
-
     /// Whether the first caller gave no proof. Anyone may follow such a record, but it keeps no response.
     pub(crate) fn is_anonymous(&self) -> bool {
         self.masked_keys.is_empty()
@@ -214,6 +209,11 @@ pub(crate) struct RecordKey([u8; 16]);
 
 impl RecordKey {
     const PUBLIC: Self = Self([0; 16]);
+
+    /// That of the pin at `id`, which only the handle with this `secret` can work out.
+    pub(crate) fn of_handle(id: KeyId, secret: &[u8]) -> Self {
+        Self(*hash("pin's key", [&id.0[..], secret]).first_chunk().expect("32 bytes"))
+    }
 
     /// Each token seals at most one response, so it serves as the nonce.
     pub(crate) fn seal(&self, token: Token, mut data: Vec<u8>) -> Vec<u8> {

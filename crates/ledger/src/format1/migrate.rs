@@ -75,6 +75,7 @@ pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, 
 
     let mut stores = Stores::open_whole(location).await?;
     let had_format_2 = format2::upgrade(&mut stores).await?;
+    format2::outlast_earlier_stamps(&mut stores).await?;
     for (host, claim) in &migration.per_user {
         stores.make_per_user(host, claim, true).await?;
     }

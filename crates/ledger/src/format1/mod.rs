@@ -20,9 +20,11 @@ use crate::charter::{OldRows, Scope};
 use crate::key::KeyId;
 use crate::memo::Memo;
 use crate::record::{self, SettledRecord};
+use crate::rules::{self, Ask};
+use crate::seal::Login;
 use crate::shards::Halt;
 use crate::store::{Page, Row, Table};
-use crate::{Attempt, Error, Payment, Status, rules};
+use crate::{Attempt, Error, Status};
 
 /// Most texts have a row or two. Any number of users may have a short one.
 const FIRST_ROWS: usize = 8;
@@ -42,10 +44,9 @@ pub(crate) fn is_old(row: &Row) -> bool {
     }
 }
 
-/// An attempt that old rows may concern. Without `payment`, it is only a question.
+/// An attempt that old rows may concern.
 pub(crate) struct Asker<'a> {
-    pub(crate) attempt: &'a Attempt,
-    pub(crate) payment: Option<&'a Payment>,
+    pub(crate) ask: &'a Ask<'a>,
     pub(crate) places: Places,
     /// The texts, each on one host, that have many rows, of which the old are all of other hosts or of users that this
     /// host's claim names. A user's own row is then at its own address, and the rest need not be read again.
@@ -62,7 +63,7 @@ impl Asker<'_> {
     where
         F: Future<Output = Result<(Vec<(KeyId, Row)>, Vec<Page>), Halt>>,
     {
-        let text = self.attempt.key.without_user().bare().id();
+        let text = self.ask.attempt.key.without_user().bare().id();
         let of_strangers = self.crowded.contains(&text);
         let at_rest = self.crowded.contains(&text.of_old_user());
         let pages_of = |table| {
@@ -105,7 +106,7 @@ impl Asker<'_> {
     /// Of the answers that the rows give, the one that says most about this caller's payment.
     fn judge_rows(&self, mut rows: Vec<(KeyId, Row)>) -> Result<Option<Status>, Error> {
         // If 0.1.0 ran two spellings as two payments, each keeps its own response.
-        let as_sent = KeyId::in_any_scope(self.attempt.key.text());
+        let as_sent = KeyId::in_any_scope(self.ask.attempt.key.text());
         rows.sort_by_key(|(id, _)| !as_sent.contains(id));
         let mut statuses = Vec::new();
         for (id, row) in rows {
@@ -135,32 +136,45 @@ impl Asker<'_> {
 
     /// A row with no `result` is a doubt.
     fn judge_row(&self, id: KeyId, lock: OldLock, result: Option<SettledRecord>) -> Result<Status, Error> {
+        let Ask { attempt, purpose, .. } = *self.ask;
+        let payment = purpose.payment();
         let is_note = self.places.is_note(id);
-        let caller = match lock.kin(&self.places.key, self.places.scope) {
-            Kin::Same => self.attempt.caller.clone(),
+        let kin = lock.kin(&self.places.key, self.places.scope);
+        let caller = match kin {
+            Kin::Same => attempt.caller.clone(),
             // Another scope's row may be of another request, and a question has none to compare.
-            Kin::Maybe if self.payment.is_none() => self.attempt.caller.by_secret(),
+            Kin::Maybe if payment.is_none() => attempt.caller.by_secret(),
             // The address does not keep users apart here. Only the proof can.
-            Kin::Maybe => self.attempt.caller.in_person(),
+            Kin::Maybe => attempt.caller.in_person(),
             // Such a row has no trace of the headers that its release overlooked.
-            Kin::Unknown | Kin::Stranger => self.attempt.caller.by_secret(),
+            Kin::Unknown | Kin::Stranger => attempt.caller.by_secret(),
         };
         let opened = match lock.lock.open(id, &caller) {
             Some(_) if lock.lock.is_anonymous() => Err(Status::Taken),
-            Some(key) if self.payment.is_none_or(|payment| lock.is_for(&key, payment)) => Ok(key),
-            Some(_) => Err(Status::Mismatch),
+            Some(key) => match self.ask.request_for(&lock.lock, id) {
+                Ok(Some(request)) if !lock.is_for(&key, request) => Err(self.ask.mismatch()),
+                Ok(_) => Ok(key),
+                Err(status) => Err(status),
+            },
             None => Err(Status::Taken),
+        };
+        // A handle's secret opens its row under any login.
+        let login = match kin {
+            Kin::Same => Login::Payer,
+            Kin::Unknown if self.places.own().any(|own| own == id) => Login::Payer,
+            _ if lock.lock.has_credentials_of(id, &attempt.caller.in_person()) => Login::Payer,
+            _ => Login::Unproven,
         };
         Ok(match (opened, result) {
             // 0.2.0 noted only the first of a request's redirects, so to repeat one could run the payment at a second place.
-            (Ok(key), Some(note)) if is_note && self.payment.is_some() && lock.is_of_last_release() => {
-                match rules::replay(note, &key, id, self.attempt, self.payment)? {
+            (Ok(key), Some(note)) if is_note && payment.is_some() && lock.is_of_last_release() => {
+                match rules::replay(note, &key, id, attempt, payment, login)? {
                     Status::Completed(redirect) => Status::Redirected(Some(redirect)),
                     _ => Status::Redirected(None),
                 }
             }
             _ if is_note => Status::Redirected(None),
-            (Ok(key), Some(result)) => rules::replay(result, &key, id, self.attempt, self.payment)?,
+            (Ok(key), Some(result)) => rules::replay(result, &key, id, attempt, payment, login)?,
             (Ok(_), None) => Status::InDoubt,
             (Err(status), _) => status,
         })
@@ -177,10 +191,12 @@ mod tests {
     use super::places::note_of;
     use super::*;
     use crate::hash::hash;
+    use crate::pin::Pin;
     use crate::record::Stored;
+    use crate::rules::Purpose;
     use crate::seal::{Fingerprint, Lock};
     use crate::store::{Day, Settled};
-    use crate::{Caller, Key};
+    use crate::{Caller, Key, Payment};
 
     fn attempt(claim: &str, user: &str) -> Attempt {
         let key = Key::new("host", Some(user.as_bytes()), b"17").unwrap().named_by(claim);
@@ -237,7 +253,9 @@ mod tests {
         let mut host = Host { scope: Scope::PerUser, old, was_per_user: true };
         adjust(&mut host);
         let places = Places::new(&attempt.key, host.scope, Some(host.old), host.was_per_user);
-        let asker = Asker { attempt, payment: None, places, crowded };
+        let id = host.scope.apply(&attempt.key).id();
+        let ask = Ask { attempt, purpose: Purpose::Question, scope: host.scope, id, pin: Pin::Needless };
+        let asker = Asker { ask: &ask, places, crowded };
         (asker.judge(read).now_or_never().unwrap().ok().unwrap(), count.get())
     }
 
@@ -286,6 +304,8 @@ mod tests {
         assert_eq!(status(attempt("sub", "bob")), Some(Status::Taken));
         let renamed = Attempt { caller: attempt("sub", "ann").caller, ..attempt("sub", "u-4711") };
         assert_eq!(status(renamed), Some(Status::Unstored { status: 201 }));
+        let lent = Attempt { caller: Caller::new([], Some(b"ann")), ..attempt("sub", "bob") };
+        assert_eq!(status(lent), Some(Status::RanForAnother));
     }
 
     #[test]
@@ -293,7 +313,8 @@ mod tests {
         let rows = BTreeMap::from([row("email", "ann")]);
         let status = |caller| ask(&rows, &Attempt { caller, ..attempt("sub", "ann") }, &Memo::default()).0;
         assert_eq!(status(Caller::new([("authorization", &b"ann"[..])], None)), Some(Status::Taken));
-        assert_eq!(status(Caller::new([], Some(b"ann"))), Some(Status::Unstored { status: 201 }));
+        assert_eq!(status(Caller::new([], Some(b"ann"))), Some(Status::RanForAnother));
+        assert_eq!(status(attempt("sub", "ann").caller), Some(Status::Unstored { status: 201 }));
     }
 
     #[test]

@@ -1,16 +1,17 @@
 //! A seeded simulation of the whole library in virtual time: real edges' ledgers, operators' commands and SQLite's batches.
 //!
-//! Phones race and retry at any edge, long after their results have expired. Batches are lost, lose their answers or come
+//! Phones race and retry at any edge and under any login, long after their results have expired. Batches are lost, lose their answers or come
 //! late. Processes pause, are cut off, and die at any step. Stores go down, are restored, rolled back, replaced and copied,
-//! and the ledger grows. No payment may be granted twice, and with any one [`Safeguard`] taken out, some seed must show one.
+//! and the ledger grows and is migrated. No payment may be granted twice, and with any one [`Safeguard`] taken out, some seed must show one.
 //!
 //! `LARKWIRE_SEEDS=FIRST..END` runs other seeds.
 
 mod operators;
+mod purchase;
 mod settling;
+mod upgrade;
 mod world;
 
-use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,10 +20,11 @@ use rand::SeedableRng;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, sleep_until};
 
-use self::world::{Edge, Machine, Process, World, below, one_in, pick, up_to};
+use self::purchase::{PER_USER_HOST, Purchase, SHARED_HOST, buy, serve};
+use self::world::{Machine, World, below, one_in, pick, up_to};
 use crate::operator::{Operator, State};
 use crate::safeguard::{Safeguard, TAKEN_OUT};
-use crate::{Attempt, Caller, Decision, Key, Payment, Reclaim, Response, Status, random};
+use crate::{Key, random};
 
 const LENGTH: Duration = Duration::from_secs(45);
 const SEEDS: Range<u64> = 0..400;
@@ -30,29 +32,6 @@ const SEEDS: Range<u64> = 0..400;
 const WITNESSED: u64 = 1_000_000_000;
 /// A safeguard's absence has to show within so many.
 const SEEDS_TO_NOTICE: u64 = 3000;
-
-/// One thing that a user pays for, and what the backend knows of it.
-struct Purchase {
-    attempt: Attempt,
-    reclaim: Reclaim,
-    has_run: Cell<bool>,
-    /// Whether a claim that was no takeover has been forwarded.
-    was_forwarded: Cell<bool>,
-    /// An operator has said that it is not retried any more.
-    is_given_up: Cell<bool>,
-    /// The edges that are at work on it.
-    at: RefCell<Vec<Rc<Process>>>,
-}
-
-impl Purchase {
-    fn is_at_a_live_edge(&self) -> bool {
-        self.at.borrow().iter().any(|process| process.is_alive())
-    }
-
-    fn give_up_unless_dated(&self) {
-        self.is_given_up.set(!self.attempt.is_dated());
-    }
-}
 
 impl World {
     /// The latest purchases are all retried at once, as when a change has just been made.
@@ -65,109 +44,12 @@ impl World {
     }
 
     fn purchase_with(&self, key: &Key) -> Rc<Purchase> {
-        self.purchases.borrow().iter().find(|it| it.attempt.key.text() == key.text()).unwrap().clone()
+        self.purchases.borrow().iter().find(|it| it.text.as_bytes() == key.text()).unwrap().clone()
     }
 }
 
-fn receipt(purchase: &Purchase) -> Response {
-    Response { status: 201, headers: Vec::new(), body: purchase.attempt.key.text().to_vec().into() }
-}
-
-/// A phone, from its first attempt to its last retry. It goes on even after it has had its answer.
-async fn buy(world: Rc<World>, host: String, delay: Duration) {
-    sleep(delay).await;
-    let Some(stamp) = pick(&world.live_edges()).and_then(|edge| edge.ledger.stamp()) else { return };
-    let text = format!("{:016x}", random::number());
-    let (stamp, key_may_be_older) =
-        pick(&[(Some(stamp), false), (Some(stamp), false), (Some(stamp), true), (None, false)]).unwrap();
-    let purchase = Rc::new(Purchase {
-        attempt: Attempt {
-            key: Key::new(&host, Some(b"ann"), text.as_bytes()).unwrap().named_by("sub"),
-            caller: Caller::new([], Some(text.as_bytes())),
-            stamp,
-            reading: Vec::new(),
-            key_may_be_older,
-        },
-        reclaim: if one_in(3) { Reclaim::InDoubt } else { Reclaim::Never },
-        has_run: false.into(),
-        was_forwarded: false.into(),
-        is_given_up: false.into(),
-        at: RefCell::default(),
-    });
-    world.purchases.borrow_mut().push(purchase.clone());
-    let patience = pick(&[300, 3000, 10_000]).unwrap();
-    for _ in 0..8 {
-        let mut edges = world.live_edges();
-        // Two equal copies give equal answers, so only a later stamp can tell them apart.
-        if let Some((clone, copied_at)) = &*world.clone.borrow()
-            && purchase.attempt.is_dated()
-            && stamp.is_some_and(|stamp| stamp.millis() > *copied_at)
-        {
-            edges.push(clone.clone());
-        }
-        if let Some(edge) = pick(&edges)
-            && world.goes_on()
-        {
-            spawn_local(serve(world.clone(), edge, purchase.clone()));
-        }
-        sleep(up_to(if one_in(4) { 5 } else { patience })).await;
-    }
-}
-
-/// What an edge does with one attempt.
-async fn serve(world: Rc<World>, edge: Rc<Edge>, purchase: Rc<Purchase>) {
-    let process = Rc::new(edge.process.clone());
-    purchase.at.borrow_mut().push(process.clone());
-    let mut attempt = purchase.attempt.clone();
-    // An app's own key comes in a new call, with a new stamp.
-    if attempt.key_may_be_older {
-        attempt.stamp = edge.ledger.stamp();
-    }
-    let had_run = purchase.has_run.get();
-    let check = |holds: bool, what: &str| {
-        world.check(holds || purchase.is_given_up.get(), || format!("{what}: {attempt:?}"));
-    };
-    let work = async {
-        if one_in(8) {
-            let status = edge.ledger.status(&attempt).await;
-            return check(!had_run || status != Ok(Status::Absent), "a payment that ran is absent");
-        }
-        let claim = match edge
-            .ledger
-            .claim(&attempt, &Payment::new("POST", "/pay", b""), purchase.reclaim)
-            .await
-        {
-            Ok(Decision::Claimed(claim)) => claim,
-            Ok(Decision::Refused(Status::Completed(response))) => {
-                return check(purchase.has_run.get() && response == receipt(&purchase), "a wrong replay");
-            }
-            Ok(Decision::Refused(status)) => {
-                return check(!matches!(status, Status::Taken | Status::Mismatch), "the owner is refused");
-            }
-            Err(_) => return,
-        };
-        sleep(up_to(pick(&[10, 10, 500, 9000]).unwrap())).await;
-        if !process.step().await {
-            return;
-        }
-        match below(10) {
-            // The backend refuses the connection.
-            0 | 1 => return drop(claim.release().await),
-            // It never gets the request, and gives no answer.
-            2 => return claim.abandon(),
-            _ => {}
-        }
-        if !claim.is_reclaimed() {
-            check(!had_run && !purchase.was_forwarded.replace(true), "a payment runs twice");
-        }
-        purchase.has_run.set(true);
-        sleep(up_to(100)).await;
-        if process.step().await && !one_in(10) {
-            let _ = claim.complete(&receipt(&purchase)).await;
-        }
-    };
-    process.run(work).await;
-    purchase.at.borrow_mut().retain(|other| !Rc::ptr_eq(other, &process));
+fn any_host() -> String {
+    if one_in(3) { PER_USER_HOST.into() } else { SHARED_HOST.into() }
 }
 
 /// Returns how many payments ran, or the first promise that was broken.
@@ -191,7 +73,7 @@ async fn simulate(keeps_witnesses: bool) -> Result<usize, String> {
         spawn_local(world.clone().declare_hosts());
     }
     while world.goes_on() {
-        spawn_local(buy(world.clone(), "pay.example".into(), Duration::ZERO));
+        spawn_local(buy(world.clone(), any_host(), Duration::ZERO));
         sleep(up_to(500)).await;
     }
     if world.violation.borrow().is_none() {
@@ -209,7 +91,7 @@ async fn simulate(keeps_witnesses: bool) -> Result<usize, String> {
             });
         }
     }
-    let ran = world.purchases.borrow().iter().filter(|purchase| purchase.has_run.get()).count();
+    let ran = world.purchases.borrow().iter().filter(|purchase| purchase.has_run()).count();
     world.violation.take().map_or(Ok(ran), Err)
 }
 
@@ -290,6 +172,13 @@ is_needed!(
     it_fails_if_a_slot_leaves_its_claims: HeldSlot,
     it_fails_if_a_slot_leaves_its_horizon: MovedHorizon,
     it_fails_if_a_slot_leaves_its_loss: MovedLoss,
+    it_fails_without_pins: Pin,
+    it_fails_if_a_pin_passes_a_loss: LostPin,
+    it_fails_if_a_store_takes_a_pin_under_another_identity: PinIdentity,
+    it_fails_without_an_earlier_handles_trail: Trail,
+    it_fails_if_every_earlier_handle_counts_as_noted: Unnoted,
+    it_fails_if_a_receipt_goes_to_any_login: Owner,
+    it_fails_without_readings: Reading,
     it_fails_if_a_used_host_changes_its_scope: UsedHost,
     it_fails_if_a_host_takes_keys_while_it_is_declared: PendingScope,
 );

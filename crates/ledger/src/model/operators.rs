@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
-use super::{buy, receipt};
+use super::{PER_USER_HOST, any_host, buy};
 use crate::operator::{Operator, Resolution};
 use crate::{Error, Growth};
 
@@ -33,7 +33,11 @@ impl World {
     }
 
     /// Runs a command again until it succeeds.
-    async fn insist(&self, listed: &[Machine], work: impl AsyncFn(&str) -> Result<(), Error>) -> bool {
+    pub(super) async fn insist(
+        &self,
+        listed: &[Machine],
+        work: impl AsyncFn(&str) -> Result<(), Error>,
+    ) -> bool {
         while self.goes_on() {
             if self.command(listed, &work).await {
                 return true;
@@ -45,7 +49,8 @@ impl World {
 
     pub(super) async fn init(&self) -> bool {
         let listed = self.listed.borrow().clone();
-        self.insist(&listed, async |location| crate::init(location, &[]).await.map(drop)).await
+        let per_user = [(PER_USER_HOST.into(), "sub".into())];
+        self.insist(&listed, async |location| crate::init(location, &per_user).await.map(drop)).await
     }
 
     pub(super) async fn settle_doubts(self: Rc<Self>) {
@@ -57,8 +62,8 @@ impl World {
                 doubts.sort_by_key(|doubt| doubt.id());
                 for doubt in doubts {
                     let purchase = self.purchase_with(&doubt.key);
-                    let resolution = match purchase.has_run.get() {
-                        true => Resolution::Ran(receipt(&purchase)),
+                    let resolution = match purchase.has_run() {
+                        true => Resolution::Ran(purchase.receipt()),
                         false => Resolution::DidNotRun {
                             dead_edge: (!purchase.is_at_a_live_edge()).then(|| doubt.claimant.id()),
                         },
@@ -90,18 +95,19 @@ impl World {
 
     /// Changes the stores, one step at a time.
     pub(super) async fn change_stores(self: Rc<Self>) {
-        let is_file = self.listed.borrow()[0].disk.is_file;
-        let plans = [(); 5].map(|()| one_in(2));
+        let is_file = self.is_file();
+        let plans = [(); 7].map(|()| one_in(2));
         while self.goes_on() {
             sleep(up_to(4000)).await;
-            match below(8) {
+            match below(9) {
                 0..=3 if !is_file && (plans[0] || plans[1]) => self.grow().await,
-                0..=3 if is_file && self.clone.borrow().is_none() => self.copy_file().await,
+                0..=3 if (is_file || plans[5]) && self.clone.borrow().is_none() => self.copy_stores().await,
                 4 if plans[2] => self.restore().await,
                 5 if plans[3] && one_in(3) => self.roll_back_under_way().await,
                 5 if plans[3] => self.roll_back().await,
                 6 if plans[4] && !is_file => self.replace().await,
                 7 => self.accept_loss().await,
+                8 if plans[6] && !self.may_have_lost.get() => self.upgrade().await,
                 _ => {}
             }
         }
@@ -146,7 +152,7 @@ impl World {
             _ => {}
         }
         for _ in 0..15 {
-            tokio::task::spawn_local(buy(self.clone(), "pay.example".into(), up_to(1500)));
+            tokio::task::spawn_local(buy(self.clone(), any_host(), up_to(1500)));
         }
         sleep(up_to(8000)).await;
     }
@@ -220,7 +226,7 @@ impl World {
         }
         sleep(Duration::from_secs(4)).await;
         for _ in 0..30 {
-            tokio::task::spawn_local(buy(self.clone(), "pay.example".into(), up_to(250)));
+            tokio::task::spawn_local(buy(self.clone(), any_host(), up_to(250)));
         }
         sleep(Duration::from_millis(120)).await;
         let backup = machine.back_up().unwrap();
@@ -269,12 +275,18 @@ impl World {
         }
     }
 
-    async fn copy_file(&self) {
-        let backup = self.listed.borrow()[0].back_up().unwrap();
-        let copied_at = backup.query_row("SELECT now FROM ledger", [], |row| row.get(0)).unwrap();
-        let machine = Machine::new(true);
-        machine.restore(backup);
+    /// Nothing shows the copy that it is one.
+    async fn copy_stores(&self) {
+        let mut copies = Vec::new();
+        let mut copied_at = 0;
+        for original in self.listed.borrow().iter() {
+            let backup = original.back_up().unwrap();
+            copied_at = backup.query_row("SELECT now FROM ledger", [], |row| row.get(0)).unwrap();
+            let copy = Machine::new(original.disk.is_file);
+            copy.restore(backup);
+            copies.push(copy);
+        }
         *self.clone.borrow_mut() =
-            self.start_edge(&[machine], u64::MAX, None).await.map(|edge| (edge, copied_at));
+            self.start_edge(&copies, u64::MAX, None).await.map(|edge| (edge, copied_at));
     }
 }

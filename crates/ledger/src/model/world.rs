@@ -23,7 +23,7 @@ pub(super) struct World {
     /// The stores that edges are told to list, in their order.
     pub(super) listed: RefCell<Vec<Machine>>,
     pub(super) edges: RefCell<Vec<Rc<Edge>>>,
-    /// An edge on a copy of a SQLite ledger, and the ledger's time as it was copied.
+    /// An edge on a copy of the ledger, and the ledger's time as it was copied.
     pub(super) clone: RefCell<Option<(Rc<Edge>, i64)>>,
     /// No edge and no command starts, as during a restore.
     pub(super) is_closed: Cell<bool>,
@@ -107,6 +107,10 @@ impl World {
 
     pub(super) fn goes_on(&self) -> bool {
         Instant::now() < self.end && self.violation.borrow().is_none()
+    }
+
+    pub(super) fn is_file(&self) -> bool {
+        self.listed.borrow()[0].disk.is_file
     }
 
     pub(super) fn check(&self, holds: bool, what: impl FnOnce() -> String) {

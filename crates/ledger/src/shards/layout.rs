@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use crate::charter::{Charter, Membership, Slot};
+use crate::charter::{Charter, Format3, Membership, Slot};
 use crate::clock::{MAX_LEAD, Mark, View};
 use crate::safeguard::Safeguard;
 use crate::store::{Batches, Seen};
@@ -81,6 +81,11 @@ impl Layout {
     pub(crate) fn view(&self, shard: usize) -> Option<View> {
         let view = self.stores.get(shard)?.as_ref()?.view;
         self.check_place(shard).is_ok().then_some(view)
+    }
+
+    /// Gives nothing unless the shard's own charter is of format 3. It may be a backup from before the migration.
+    pub(crate) fn format_3_at(&self, shard: usize) -> Option<Format3> {
+        self.stores[shard].as_ref()?.membership.as_ref()?.charter.format_3
     }
 
     /// Whether the shard was as this layout knows it when it gave `view`.

@@ -7,7 +7,6 @@ mod growth;
 mod layout;
 mod moves;
 pub(crate) mod readings;
-pub(crate) mod searches;
 mod steering;
 mod stores;
 mod vouching;
@@ -21,7 +20,6 @@ use parking_lot::Mutex;
 
 pub use self::growth::{Growth, Share, init};
 pub(crate) use self::layout::Layout;
-use self::searches::Searches;
 pub(crate) use self::steering::Steering;
 pub(crate) use self::stores::Stores;
 pub(crate) use self::vouching::{Memory, Past, Standing};
@@ -43,7 +41,6 @@ pub(crate) struct Shards {
     noted_hosts: Memo<(i64, KeyId)>,
     /// For the rows of format 1.
     pub(crate) crowded: Memo<KeyId>,
-    pub(crate) searches: Searches,
     /// No shard is ever removed, so a list that was too short stays so, even if a backup brings an older charter back.
     too_short: OnceLock<Error>,
     /// What has been logged, and still holds.
@@ -75,7 +72,6 @@ impl Shards {
             drivers,
             noted_hosts: Memo::default(),
             crowded: Memo::default(),
-            searches: Searches::default(),
             too_short: OnceLock::new(),
             troubles: Mutex::default(),
             is_unnamed: start.is_unnamed,

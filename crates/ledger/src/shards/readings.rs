@@ -6,6 +6,7 @@
 use super::layout::Layout;
 use crate::clock::Mark;
 use crate::driver::{Driver, IfLate};
+use crate::safeguard::Safeguard;
 use crate::store::{Batches, Op};
 use crate::{Attempt, Error};
 
@@ -47,6 +48,7 @@ pub(super) async fn judge(drivers: &[Driver], layout: &Layout, attempt: &Attempt
         }
         match batches_with(drivers, layout, shard, mark).await? {
             Some(batches) if !(1..=batches.copied).contains(&mark.sequence) => {}
+            _ if !Safeguard::Reading.holds() => {}
             _ => return Ok(Judged::Refuted),
         }
     }

@@ -132,6 +132,14 @@ pub(crate) enum KeyOp {
     Put(Settled),
     /// Adds a kept address.
     Keep(Day),
+    /// Adds a [pin](crate::pin) among the results, dated no earlier than `stamp`, if the address has no row. The charter must
+    /// have that `version`, the store that `identity`, and the horizon must not have passed `stamp`. Format 2 lacks it.
+    Pin {
+        record: Bytes,
+        stamp: i64,
+        version: i64,
+        identity: i64,
+    },
 }
 
 /// What a store has of one run, as sequence numbers.
@@ -235,7 +243,7 @@ impl KeyOp {
                 Some(token)
             }
             Self::Abandon { token } | Self::Release { token } => Some(token),
-            Self::Read | Self::Put(_) | Self::Keep(_) => None,
+            Self::Read | Self::Put(_) | Self::Keep(_) | Self::Pin { .. } => None,
         }
     }
 }

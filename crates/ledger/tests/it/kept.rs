@@ -4,14 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::{Entry, Operator, Resolution};
-use larkwire_ledger::{Attempt, Options, Status};
+use larkwire_ledger::{Attempt, Status};
 
 use crate::support::*;
 
 on_new_stores!(
     an_undated_key_never_runs_again_until_an_operator_forgets_it,
     a_takeover_without_a_stamp_keeps_the_address,
-    a_doubt_that_is_freed_after_the_retention_runs_once,
 );
 
 /// Lets `days` pass, and waits until every result has expired.
@@ -75,38 +74,4 @@ async fn a_takeover_without_a_stamp_keeps_the_address(store: fn() -> Store) {
     for name in ["taken", "resolved"] {
         assert_eq!(refusal(&ledger, &attempt(name)).await, Status::Forgotten);
     }
-}
-
-async fn a_doubt_that_is_freed_after_the_retention_runs_once(store: fn() -> Store) {
-    let store = store();
-    let ledger =
-        open_with(&store.location(), Options { retention: Duration::from_secs(3600), ..options() }).await;
-    let [freed, expired] = ["freed", "expired"].map(|name| stamped(name, &ledger));
-    pay(&ledger, &expired).await;
-    let mut operator = Operator::open(&store.location()).await.unwrap();
-    let mut free = async || {
-        let doubt = operator.list().await.unwrap().remove(0);
-        operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
-    };
-    leave_in_doubt(&ledger, &freed).await;
-    outlast(&store, 3).await;
-    free().await;
-    assert_eq!(ledger.status(&freed).await, Ok(Status::Absent));
-    assert_eq!(refusal(&ledger, &expired).await, Status::TooOld);
-
-    // It falls into doubt again, and has a whole retention from when it was last freed.
-    let pass = async |minutes: i64| {
-        store.execute(&format!("UPDATE ledger SET now = now + {minutes} * 60000")).await.unwrap();
-        store.execute("UPDATE ledger SET horizon = now - 3602000").await.unwrap();
-        store.upkeep().await;
-    };
-    leave_in_doubt(&ledger, &freed).await;
-    pass(40).await;
-    free().await;
-    pass(40).await;
-    pay(&ledger, &freed).await;
-    assert_eq!(refusal(&ledger, &freed).await, paid());
-
-    outlast(&store, 3).await;
-    assert_eq!(refusal(&ledger, &freed).await, Status::TooOld);
 }

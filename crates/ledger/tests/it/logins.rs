@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use larkwire_ledger::operator::Operator;
+use futures_util::future::join_all;
+use larkwire_ledger::operator::{Operator, Resolution};
 use larkwire_ledger::{Attempt, Decision, Key, Ledger, Payment, Reclaim, Stamp, Status};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -11,16 +12,20 @@ use crate::support::*;
 
 on_new_stores!(
     each_handle_hears_of_one_payment_whoever_is_signed_in,
-    a_crowd_is_searched_only_for_a_handle_that_may_have_met_an_earlier_release,
-    a_doubt_is_not_taken_over_if_its_handle_has_paid_for_another_user,
+    of_logins_that_race_at_two_edges_one_runs,
+    a_handle_stays_its_first_users_though_that_attempt_did_not_run,
+    an_expired_handle_is_answered_only_from_the_row_that_it_made,
+    a_loss_that_the_backend_covers_bars_a_new_pin_and_no_pinned_handle,
+    a_payment_takes_two_batches_and_its_pin_one_more,
     on_a_shared_host_only_its_payer_takes_a_doubt_over,
     a_doubt_that_names_no_user_needs_the_credentials_that_made_it,
+    so_does_a_receipt_whose_user_is_named_another_way,
 );
 
 mod sharded {
-    use super::a_payment_without_a_note_is_found_after_its_slot_has_moved;
+    use super::a_pin_holds_while_its_slot_moves_and_afterwards;
 
-    on_shards!(a_payment_without_a_note_is_found_after_its_slot_has_moved);
+    on_shards!(a_pin_holds_while_its_slot_moves_and_afterwards);
 }
 
 pub(crate) async fn per_user(location: &str) -> Ledger {
@@ -83,47 +88,50 @@ async fn a_doubt_that_names_no_user_needs_the_credentials_that_made_it(store: fn
     assert!(granted(retry(signed_in("doubt", "alice", "hers")).await).is_reclaimed());
 }
 
-#[tokio::test]
-#[should_panic(expected = "known bug F1321")]
-async fn a_receipt_that_names_no_user_goes_to_no_other_login() {
-    let store = Store::sqlite();
+/// The record is the same whether the payer's token was renewed or another user has signed in, so both are refused.
+async fn so_does_a_receipt_whose_user_is_named_another_way(store: fn() -> Store) {
+    let store = store();
     let edge = open(&store.location()).await;
-    pay(&edge, &Attempt { key: key("paid"), ..signed_in("paid", "alice", "hers") }).await;
-    assert_eq!(edge.status(&signed_in("paid", "alice", "renewed")).await, Ok(paid()));
-    assert_ne!(edge.status(&signed_in("paid", "bob", "his")).await, Ok(paid()), "known bug F1321");
-}
-
-/// Leaves the store as if an edge of 0.4.0 had done the `work`: with no notes, which are short, and a run with no mark.
-pub(crate) async fn at_0_4_0<T>(store: &Store, work: impl Future<Output = T>) -> T {
-    store.execute("CREATE TABLE earlier AS SELECT id FROM results").await.unwrap();
-    let done = work.await;
-    let sql = "DELETE FROM results WHERE length(record) < 32 AND id NOT IN (SELECT id FROM earlier);
-               DROP TABLE earlier;
-               DELETE FROM runs WHERE id = 4;
-               INSERT INTO runs SELECT 4, 1, now";
-    let identity = if let Store::Postgres(_) = store { "" } else { ", identity" };
-    store.execute(&format!("{sql}{identity} FROM ledger")).await.unwrap();
-    done
+    let namings: [fn(Key) -> Key; 4] = [
+        |key| Key::new(key.host(), None, key.text()).unwrap(),
+        |key| key,
+        |key| key.named_by("email"),
+        |key| key.issued_by(b"another issuer"),
+    ];
+    for (first, as_stored) in namings.iter().enumerate() {
+        for (second, as_asked) in namings.iter().enumerate().filter(|(second, _)| *second != first) {
+            let named = |naming: fn(Key) -> Key, user, token| {
+                let attempt = signed_in(&format!("paid-{first}-{second}"), user, token);
+                Attempt { key: naming(attempt.key), ..attempt }
+            };
+            pay(&edge, &named(*as_stored, "alice", "hers")).await;
+            assert_eq!(edge.status(&named(*as_asked, "alice", "hers")).await, Ok(paid()));
+            assert_eq!(edge.status(&named(*as_asked, "bob", "his")).await, Ok(Status::RanForAnother));
+            assert_eq!(refusal(&edge, &named(*as_asked, "bob", "his")).await, Status::RanForAnother);
+            assert_eq!(refusal(&edge, &named(*as_asked, "alice", "renewed")).await, Status::RanForAnother);
+        }
+    }
+    assert_eq!(edge.status(&signed_in("paid-1-0", "alice", "renewed")).await, Ok(paid()));
 }
 
 /// What the model knows of a handle.
 struct Purchase {
     handle: Handle,
     cents: u8,
-    /// The user under whom it has run, or has heard of its payment.
-    bound: Option<usize>,
+    /// The user of its first payment request.
+    pinned: Option<usize>,
 }
 
 async fn each_handle_hears_of_one_payment_whoever_is_signed_in(store: fn() -> Store) {
     let store = store();
     let edges = [per_user(&store.location()).await, open(&store.location()).await];
     for seed in 0..12 {
-        play(&store, &edges, seed, seed >= 4).await;
+        play(&edges, seed).await;
     }
 }
 
 /// Users sign in and out, and prepare, send and ask about handles for one order number.
-async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_release: bool) {
+async fn play(edges: &[Ledger; 2], seed: usize) {
     let mut random = StdRng::seed_from_u64(seed as u64);
     let users = [3, 12][seed % 2];
     let mut purchases: Vec<Purchase> = Vec::new();
@@ -132,23 +140,23 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
         let edge = &edges[random.random_range(0..2)];
         if step % 4 == 0 {
             let handle = Handle::prepare(edge, seed, step);
-            purchases.push(Purchase { handle, cents: random.random_range(0..2), bound: None });
+            purchases.push(Purchase { handle, cents: random.random_range(0..2), pinned: None });
         }
         let chosen = random.random_range(0..purchases.len());
         let purchase = &mut purchases[chosen];
-        let user = match purchase.bound {
+        let user = match purchase.pinned {
             Some(user) if random.random_bool(0.4) => user,
             _ => random.random_range(0..users),
         };
         let attempt = purchase.handle.under(user);
         let row = rows.get(&user).cloned();
-        let is_anothers = purchase.bound.is_some_and(|bound| bound != user);
+        let is_anothers = purchase.pinned.is_some_and(|pinned| pinned != user);
         let check =
             |status: &Status, expected: Status| assert_eq!(*status, expected, "seed {seed}, step {step}");
 
         if random.random_bool(0.4) {
             let expected = match row {
-                Some((_, status)) if purchase.bound == Some(user) => status,
+                Some((cents, status)) if purchase.pinned == Some(user) && cents == purchase.cents => status,
                 None if !is_anothers => Status::Absent,
                 _ => Status::Taken,
             };
@@ -157,24 +165,15 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
         }
 
         let expected = match row {
-            Some((cents, _)) if cents != purchase.cents => Status::Mismatch,
             _ if is_anothers => Status::Taken,
+            Some((cents, _)) if cents != purchase.cents => Status::Mismatch,
             Some((_, status)) => status,
             None => Status::Absent,
         };
+        purchase.pinned.get_or_insert(user);
         let payment = Payment::new("POST", "/", &[purchase.cents]);
-        let claim = edge.claim(&attempt, &payment, Reclaim::Never);
-        let decision = match has_earlier_release && expected == Status::Absent && random.random_bool(0.5) {
-            true => at_0_4_0(store, claim).await,
-            false => claim.await,
-        };
-        match decision.unwrap() {
-            Decision::Refused(status) => {
-                check(&status, expected);
-                if matches!(status, Status::Completed(_) | Status::InDoubt) {
-                    purchase.bound = Some(user);
-                }
-            }
+        match edge.claim(&attempt, &payment, Reclaim::Never).await.unwrap() {
+            Decision::Refused(status) => check(&status, expected),
             Decision::Claimed(claim) => {
                 check(&Status::Absent, expected);
                 let response = receipt(&step.to_string());
@@ -186,67 +185,138 @@ async fn play(store: &Store, edges: &[Ledger; 2], seed: usize, has_earlier_relea
                     }
                     _ => claim.complete(&response).await.map(|()| Some(Status::Completed(response))).unwrap(),
                 };
-                if let Some(status) = status {
-                    rows.insert(user, (purchase.cents, status));
-                    purchase.bound = Some(user);
-                }
+                rows.extend(status.map(|status| (user, (purchase.cents, status))));
             }
         }
         edge.flush().await.unwrap();
     }
 }
 
-async fn a_crowd_is_searched_only_for_a_handle_that_may_have_met_an_earlier_release(store: fn() -> Store) {
-    // More than one page holds.
-    const USERS: usize = 300;
+/// No batch fails either, as one did when two edges wrote the same note.
+async fn of_logins_that_race_at_two_edges_one_runs(store: fn() -> Store) {
     let store = store();
-    let edge = per_user(&store.location()).await;
-    let handles = Vec::from_iter((0..USERS).map(|user| Handle::prepare(&edge, 1, user)));
-    let attempts = Vec::from_iter(handles.iter().enumerate().map(|(user, handle)| handle.under(user)));
-    at_0_4_0(&store, pay_all(&edge, &attempts)).await;
-    store.age(DAY / 2).await;
-    edge.flush().await.unwrap();
-    for handle in handles.iter().step_by(7) {
-        assert_eq!(edge.status(&handle.under(USERS)).await, Ok(Status::Taken));
+    let edges = [per_user(&store.location()).await, open(&store.location()).await];
+    if let Store::Postgres(_) = store {
+        // A sequence is no part of a transaction, so it also counts the writes of those that fail.
+        let count = "CREATE SEQUENCE tries;
+            CREATE FUNCTION try() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('larkwire.tries'); RETURN NEW; END $$;
+            CREATE TRIGGER try BEFORE INSERT ON results FOR EACH ROW EXECUTE FUNCTION try()";
+        store.execute(count).await.unwrap();
     }
-    assert_eq!(refusal(&edge, &handles[0].under(USERS)).await, Status::Taken);
-    let unpaid = Handle { stamp: handles[0].stamp, ..Handle::prepare(&edge, 1, USERS) };
-    pay(&edge, &unpaid.under(USERS)).await;
-
-    // Only a search gets as far as the last row.
-    let damage = "UPDATE results SET record = substr(record, 1, 1)
-                  WHERE id = (SELECT id FROM results WHERE length(record) > 32 ORDER BY id DESC LIMIT 1)";
-    store.execute(damage).await.unwrap();
-    let early = Handle { stamp: handles[0].stamp, ..Handle::prepare(&edge, 1, USERS + 1) };
-    assert!(edge.status(&early.under(USERS + 1)).await.is_err());
-    pay(&edge, &Handle::prepare(&edge, 1, USERS + 1).under(USERS + 1)).await;
+    for order in 0..50 {
+        let handle = Handle::prepare(&edges[0], order, 0);
+        let send = async |user: usize| {
+            let attempt = Attempt { key_may_be_older: order % 2 == 0, ..handle.under(user) };
+            edges[user % 2].claim(&attempt, &payment(), Reclaim::Never).await.unwrap()
+        };
+        let decisions = join_all((0..4).map(send)).await;
+        let taken = decisions.iter().filter(|it| matches!(it, Decision::Refused(Status::Taken))).count();
+        let claimed = decisions.iter().filter(|it| matches!(it, Decision::Claimed(_))).count();
+        assert_eq!((claimed, taken), (1, 3), "order {order}");
+    }
+    if let Store::Postgres(_) = store {
+        assert_eq!(store.number("SELECT last_value FROM tries").await, 50 * 4);
+    }
 }
 
-async fn a_doubt_is_not_taken_over_if_its_handle_has_paid_for_another_user(store: fn() -> Store) {
+async fn a_handle_stays_its_first_users_though_that_attempt_did_not_run(store: fn() -> Store) {
     let store = store();
     let edge = per_user(&store.location()).await;
     let handle = Handle::prepare(&edge, 1, 0);
-    // The second user's claim is as an edge leaves it that dies before it has looked under the first.
-    leave_in_doubt(&edge, &handle.under(2)).await;
-    store.execute("CREATE TABLE aside AS SELECT * FROM unsettled; DELETE FROM unsettled").await.unwrap();
-    pay(&edge, &handle.under(1)).await;
-    store.execute("INSERT INTO unsettled SELECT * FROM aside").await.unwrap();
-    let retry = edge.claim(&handle.under(2), &payment(), Reclaim::InDoubt).await;
-    assert_eq!(refused(retry.unwrap()), Status::InDoubt);
+    // A question pins nothing.
+    assert_eq!(edge.status(&handle.under(1)).await, Ok(Status::Absent));
+    claim(&edge, &handle.under(0)).await.release().await.unwrap();
+    assert_eq!(refusal(&edge, &handle.under(1)).await, Status::Taken);
+    pay(&edge, &Handle::prepare(&edge, 1, 1).under(1)).await;
+    pay(&edge, &handle.under(0)).await;
 }
 
-async fn a_payment_without_a_note_is_found_after_its_slot_has_moved(store: fn() -> Store) {
-    const USERS: usize = 8;
+async fn an_expired_handle_is_answered_only_from_the_row_that_it_made(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let handle = Handle::prepare(&edge, 1, 0);
+    leave_in_doubt(&edge, &handle.under(0)).await;
+    store.age(30 * DAY).await;
+    until("the pin expires", async || store.results().await == 0).await;
+    edge.flush().await.unwrap();
+    pay(&edge, &Handle::prepare(&edge, 1, 1).under(1)).await;
+    leave_in_doubt(&edge, &Handle::prepare(&edge, 1, 2).under(2)).await;
+    let retry =
+        async |user| refused(edge.claim(&handle.under(user), &payment(), Reclaim::InDoubt).await.unwrap());
+    assert_eq!(retry(0).await, Status::InDoubt);
+    for user in 1..4 {
+        assert_eq!(retry(user).await, Status::TooOld);
+    }
+    assert_eq!(edge.status(&handle.under(1)).await, Ok(Status::Taken));
+}
+
+async fn a_loss_that_the_backend_covers_bars_a_new_pin_and_no_pinned_handle(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let [pinned, lost] = [1, 2].map(|order| Handle::prepare(&edge, order, 0));
+    claim(&edge, &pinned.under(0)).await.release().await.unwrap();
+    store.back_up();
+    pay_all(&edge, &[pinned.under(0), lost.under(0)]).await;
+    edge.close().await.unwrap();
+    store.restore();
+    Operator::after_restore(&store.location(), &[]).await.unwrap();
+    let edge = open(&store.location()).await;
+    let covered = payment().settled_through("pay");
+    let retry = async |attempt| edge.claim(&attempt, &covered, Reclaim::InDoubt).await.unwrap();
+    for user in [0, 1] {
+        assert_eq!(refused(retry(lost.under(user)).await), Status::WrongLedger);
+    }
+    assert_eq!(refused(retry(pinned.under(1)).await), Status::Taken);
+    assert_eq!(edge.status(&pinned.under(0)).await, Ok(Status::MayBeLost));
+    assert!(!granted(retry(pinned.under(0)).await).is_reclaimed());
+}
+
+/// 0.5.0 took two on a shared host. On a per-user host it took three for a drawn key, and four for an app's own.
+async fn a_payment_takes_two_batches_and_its_pin_one_more(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let batches = async |attempt: &dyn Fn(usize) -> Attempt| {
+        let mut counts = Vec::new();
+        for number in 0..9 {
+            let attempt = Attempt { reading: edge.reading(), ..attempt(number) };
+            // A reading ends with the number of its edge's last batch.
+            let before = *edge.reading().last().unwrap();
+            pay(&edge, &attempt).await;
+            counts.push(edge.reading().last().unwrap() - before);
+        }
+        // A heartbeat can add one to any count, and so can work that misses the batch of its neighbour.
+        counts.into_iter().min().unwrap()
+    };
+    assert_eq!(batches(&|number| stamped(&format!("shared-{number}"), &edge)).await, 2);
+    let drawn =
+        |number| Attempt { key_may_be_older: false, ..Handle::prepare(&edge, 100 + number, 0).under(0) };
+    assert_eq!(batches(&drawn).await, 3);
+    for user in 100..110 {
+        pay(&edge, &Handle::prepare(&edge, 1, user).under(user)).await;
+    }
+    assert_eq!(batches(&|user| Handle::prepare(&edge, 1, user).under(user)).await, 3);
+}
+
+async fn a_pin_holds_while_its_slot_moves_and_afterwards(store: fn() -> Store) {
     let stores = [store(), store()];
     init(&stores[0].location()).await;
     let edge = per_user(&stores[0].location()).await;
-    let handles = Vec::from_iter((0..8 * USERS).map(|number| Handle::prepare(&edge, number / USERS, number)));
-    let attempts = Vec::from_iter(handles.iter().enumerate().map(|(number, it)| it.under(number % USERS)));
-    at_0_4_0(&stores[0], pay_all(&edge, &attempts)).await;
-    join_shards(&listed(&stores)).await;
-    spread_shards(&listed(&stores)).await;
-    let edge = open(&listed(&stores)).await;
+    let handles = Vec::from_iter((0..32).map(|order| Handle::prepare(&edge, order, 0)));
     for handle in &handles {
-        assert_eq!(refusal(&edge, &handle.under(USERS)).await, Status::Taken);
+        // The doubts keep their slots moving.
+        leave_in_doubt(&edge, &handle.under(0)).await;
     }
+    join_shards(&listed(&stores)).await;
+    let edge = open(&listed(&stores)).await;
+    let mut operator = Operator::open(&listed(&stores)).await.unwrap();
+    for _ in 0..2 {
+        spread_shards(&listed(&stores)).await;
+        for handle in &handles {
+            assert_eq!(refusal(&edge, &handle.under(1)).await, Status::Taken);
+        }
+        for doubt in operator.list().await.unwrap() {
+            operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+        }
+    }
+    pay_all(&edge, &Vec::from_iter(handles.iter().map(|handle| handle.under(0)))).await;
 }

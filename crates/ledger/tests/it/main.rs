@@ -106,7 +106,6 @@ mod stalls;
 mod stranded;
 mod streams;
 mod support;
-mod ties;
 mod tls_files;
 mod upgrades;
 mod witnesses;

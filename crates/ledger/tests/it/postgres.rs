@@ -195,8 +195,8 @@ async fn a_restored_or_wiped_store_runs_no_payment_again() {
 async fn a_later_format_a_wrong_login_and_a_missing_database_are_named() {
     let server = Postgres::start(&[]);
     let _ledger = open(&server.url()).await;
-    server.admin().await.batch_execute("UPDATE larkwire.ledger SET format = 3").await.unwrap();
-    assert_unusable(&server.url(), "format 3").await;
+    server.admin().await.batch_execute("UPDATE larkwire.ledger SET format = 4").await.unwrap();
+    assert_unusable(&server.url(), "format 4").await;
     assert_unusable(&server.url().replace("//postgres@", "//nobody@"), "nobody").await;
     assert_unusable(&format!("{}_typo", server.url()), "postgres_typo").await;
     let roots = server.write("roots.crt", &generate_simple_self_signed([]).unwrap().cert.pem());

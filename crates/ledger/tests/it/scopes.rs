@@ -38,10 +38,10 @@ async fn on_a_shared_host_a_user_only_locks_the_response(location: &str) {
     assert_eq!(refusal(&ledger, &bobs).await, Status::Taken);
     assert_eq!(refusal(&ledger, &with_secret(bobs)).await, Status::RanForAnother);
     let of_another_issuer = Attempt { key: anns.key.clone().issued_by(b"another"), ..anns };
-    // However a route names its users by now, the key is found.
+    // However a route names its users by now, the key is found. Nothing then shows that the caller is the payer.
     for other in [of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")] {
         assert_eq!(refusal(&ledger, &other).await, Status::Taken);
-        assert_eq!(refusal(&ledger, &with_secret(other)).await, paid());
+        assert_eq!(refusal(&ledger, &with_secret(other)).await, Status::RanForAnother);
     }
     pay(&ledger, &of("b", "sub", "ann", LONG)).await;
     assert_eq!(refusal(&ledger, &of("a", "sub", "ann", "17")).await, Status::ShortKey);
@@ -119,10 +119,6 @@ async fn a_handle_runs_for_one_user_only(location: &str) {
             ledger.status(&handle("guest", 0, "the-secret-of-a-new-handle")).await.unwrap();
             pay(&other, &handle("member", 0, "the-secret-of-a-new-handle")).await;
         }
-
-        // An attempt that did not run binds nobody.
-        claim(&ledger, &handle("guest", 1, SECRET)).await.release().await.unwrap();
-        pay(&other, &handle("member", 1, SECRET)).await;
 
         for number in 2..20 {
             let [guest, member] = ["guest", "member"].map(|user| handle(user, number, SECRET));

@@ -22,8 +22,8 @@ async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
     };
     let write = |sql: &str| Connection::open(&path).unwrap().execute_batch(sql).unwrap();
 
-    write(&format!("{} PRAGMA user_version = 3", include_str!("format-1-sqlite.sql")));
-    refused("format 3").await;
+    write(&format!("{} PRAGMA user_version = 4", include_str!("format-1-sqlite.sql")));
+    refused("format 4").await;
     write("CREATE TABLE notes (text)");
     refused("not a Larkwire ledger").await;
     fs::write(&path, "a letter, and no database").unwrap();

@@ -116,6 +116,9 @@ impl<'a> Columns<'a> {
             Op::Key(_, KeyOp::Settle { row, .. } | KeyOp::Put(row)) => {
                 ("put", &settled(row), Some(&row.record))
             }
+            Op::Key(_, KeyOp::Pin { record, stamp, version, identity }) => {
+                ("pin", &[*stamp, *version, *identity], Some(record))
+            }
             Op::Key(_, KeyOp::Keep(day)) => ("keep", &[day.0.into()], None),
             Op::Read(page) => ("page", &[page.table as i64, page.rows as i64, page.bytes as i64], None),
             Op::Tick { next, .. } => ("tick", &[next.now, next.ticked_at, next.horizon], None),

@@ -226,6 +226,13 @@ BEGIN
                 INSERT INTO larkwire.old (id, settled_at, is_kept, record)
                     SELECT key, greatest(now, n[1]) + old_offset, n[2] = 1, records[step] FROM larkwire.ledger;
             END IF;
+        WHEN 'pin' THEN
+            -- As for a claim, a new charter waits for this transaction, or this sees the new charter.
+            LOCK TABLE larkwire.unsettled IN ROW EXCLUSIVE MODE;
+            INSERT INTO larkwire.results SELECT key, greatest(now, n[1]), false, records[step]
+                FROM larkwire.ledger, larkwire.charter WHERE horizon <= n[1] AND version = n[2] AND identity = n[3]
+                ON CONFLICT DO NOTHING;
+            applied := FOUND;
         WHEN 'read' THEN
             applied := false;
         WHEN 'reclaim' THEN

@@ -145,6 +145,13 @@ fn write_key(db: &Connection, run: i64, KeyId(id): KeyId, op: &KeyOp) -> Result<
             };
             changes(db, sql, params![id, row.at, row.is_kept, &row.record[..]])?
         }
+        KeyOp::Pin { record, stamp, version, identity } => changes(
+            db,
+            "INSERT INTO results SELECT NULL, ?1, max(now, ?2), FALSE, ?3 FROM ledger, charter
+                WHERE horizon <= ?2 AND version = ?4 AND (identity = ?5 OR ?6)
+             ON CONFLICT DO NOTHING",
+            params![id, stamp, &record[..], version, identity, !Safeguard::PinIdentity.holds()],
+        )?,
         KeyOp::Keep(day) => keep(db, id, *day).map(|()| 1)?,
     };
     Ok(changed > 0)
