@@ -28,6 +28,8 @@ pub mod relays;
 #[doc(hidden)]
 pub mod rewritten;
 #[doc(hidden)]
+pub mod safeguard;
+#[doc(hidden)]
 pub mod semantics;
 #[doc(hidden)]
 pub mod shedding;

@@ -1,0 +1,217 @@
+//! The faults. A seed picks some kinds, and plays them at random moments, so that several are often under way at once.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::draw::{self, below, one_in, pick, spell, up_to};
+use crate::kernel::{self, Machine};
+use crate::story::{self, WORLD};
+use crate::world::edge::Signal;
+use crate::world::net::Node;
+use crate::world::{CALM_AT, backend, is_stormy, ledger, world};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    KillEdge,
+    PauseEdge,
+    StopEdge,
+    ReloadEdge,
+    /// It is cut off and killed, so nobody hears that its connections have closed.
+    EdgeLosesPower,
+    SlowEdgeDisk,
+    FullEdgeDisk,
+    CutEdgeOff,
+    /// From one phone, backend or store, and perhaps in one direction alone.
+    CutEdgeFromOne,
+    KillBackend,
+    PauseBackend,
+    StopBackend,
+    CutBackendOff,
+    Backend(backend::Ailment),
+    CutStoreOff,
+    Store(ledger::Ailment),
+    GrowLedger,
+    RestoreShard,
+    KillCommand,
+    KillApp,
+    SuspendApp,
+    Tunnel,
+    NatForgets,
+    SwitchNetwork,
+    /// The wall clock of a phone is set, by up to a day.
+    SetPhoneClock,
+}
+
+const ALL: &[Fault] = &[
+    Fault::KillEdge,
+    Fault::PauseEdge,
+    Fault::StopEdge,
+    Fault::ReloadEdge,
+    Fault::EdgeLosesPower,
+    Fault::SlowEdgeDisk,
+    Fault::FullEdgeDisk,
+    Fault::CutEdgeOff,
+    Fault::CutEdgeFromOne,
+    Fault::KillBackend,
+    Fault::PauseBackend,
+    Fault::StopBackend,
+    Fault::CutBackendOff,
+    Fault::Backend(backend::Ailment::Slow),
+    Fault::Backend(backend::Ailment::Refusing),
+    Fault::Backend(backend::Ailment::Hanging),
+    Fault::Backend(backend::Ailment::Breaking),
+    Fault::Backend(backend::Ailment::Proxied),
+    Fault::CutStoreOff,
+    Fault::Store(ledger::Ailment::SlowDisk),
+    Fault::Store(ledger::Ailment::FullDisk),
+    Fault::Store(ledger::Ailment::Flaky),
+    Fault::GrowLedger,
+    Fault::RestoreShard,
+    Fault::KillCommand,
+    Fault::KillApp,
+    Fault::SuspendApp,
+    Fault::Tunnel,
+    Fault::NatForgets,
+    Fault::SwitchNetwork,
+    Fault::SetPhoneClock,
+];
+
+/// Returns once the last has ended.
+pub(crate) async fn play() {
+    let mut kinds = draw::some_of(ALL);
+    while one_in(2) {
+        kinds = draw::some_of(&kinds);
+    }
+    let longest_gap = pick(&[1000, 3000, 10_000]);
+    let mut faults = JoinSet::new();
+    loop {
+        // One fault often brings another.
+        sleep(if one_in(4) { spell(300) } else { up_to(longest_gap) }).await;
+        if !is_stormy() {
+            break;
+        }
+        if !kinds.is_empty() {
+            faults.spawn_local(pick(&kinds).play());
+        }
+    }
+    faults.join_all().await;
+}
+
+impl Fault {
+    async fn play(self) {
+        let world = world();
+        let length =
+            pick(&[spell(2000), up_to(8000), up_to(25_000)]).min(CALM_AT.saturating_sub(kernel::elapsed()));
+        let [e, b, s, p] =
+            [world.edges.len(), world.backends.len(), world.ledger.shards.get(), world.phones.len()]
+                .map(below);
+        let edge = &world.edges[e];
+        let backend = &world.backends[b];
+        let phone = &world.phones[p];
+        story::count(format_args!("fault: {self:?}"));
+        let at = |node: Node| note!(WORLD, "{self:?} at {node}");
+        let lasts = |node: Node| note!(WORLD, "{self:?} at {node}, for {length:.3?}");
+        let cut_off = |node| {
+            lasts(node);
+            world.cuts.add_both_ways(node, None, length);
+        };
+        match self {
+            Self::KillEdge => self.kill(&edge.machine),
+            Self::KillBackend => self.kill(&backend.machine),
+            Self::KillCommand => self.kill(&world.operator.machine),
+            Self::KillApp => self.kill(&phone.machine),
+            Self::PauseEdge => self.pause(&edge.machine, length),
+            Self::PauseBackend => self.pause(&backend.machine, length),
+            Self::SuspendApp => self.pause(&phone.machine, length),
+            Self::CutEdgeOff => cut_off(Node::Edge(e)),
+            Self::CutBackendOff => cut_off(Node::Backend(b)),
+            Self::CutStoreOff => cut_off(Node::Store(s)),
+            Self::Tunnel => cut_off(Node::Phone(p)),
+            Self::StopEdge => {
+                at(Node::Edge(e));
+                edge.signal(Signal::Stop);
+            }
+            Self::ReloadEdge => {
+                at(Node::Edge(e));
+                edge.signal(Signal::Reload);
+            }
+            Self::EdgeLosesPower => {
+                cut_off(Node::Edge(e));
+                edge.machine.processes().iter().for_each(|process| process.kill());
+            }
+            Self::SlowEdgeDisk => {
+                lasts(Node::Edge(e));
+                edge.machine.disk_delay.set(spell(3000));
+                sleep(length).await;
+                edge.machine.disk_delay.set(Duration::ZERO);
+            }
+            Self::FullEdgeDisk => {
+                lasts(Node::Edge(e));
+                edge.machine.is_disk_full.set(true);
+                sleep(length).await;
+                edge.machine.is_disk_full.set(false);
+            }
+            Self::CutEdgeFromOne => {
+                let one = Node::Edge(e);
+                let other = pick(&[Node::Phone(p), Node::Backend(b), Node::Store(s)]);
+                for (from, to) in pick(&[&[(one, other)][..], &[(other, one)], &[(one, other), (other, one)]])
+                {
+                    note!(WORLD, "nothing gets from {from} to {to}, for {length:.3?}");
+                    world.cuts.add(Some(*from), Some(*to), length);
+                }
+            }
+            Self::StopBackend => {
+                at(Node::Backend(b));
+                backend.stop();
+            }
+            Self::Backend(ailment) => {
+                lasts(Node::Backend(b));
+                backend.afflict(ailment, length);
+            }
+            Self::Store(ailment) => {
+                lasts(Node::Store(s));
+                world.ledger.afflict(s, ailment, length);
+            }
+            Self::GrowLedger => world.operator.grow().await,
+            Self::RestoreShard => world.operator.restore().await,
+            Self::NatForgets => {
+                at(Node::Phone(p));
+                phone.radio.expire_mappings();
+            }
+            Self::SwitchNetwork => {
+                at(Node::Phone(p));
+                phone.radio.switch_network();
+                if one_in(2) {
+                    phone.network_changed.notify_one();
+                }
+            }
+            Self::SetPhoneClock => {
+                let skew = draw::size(86_400_000) as i64 * pick(&[-1, 1]);
+                note!(WORLD, "the clock of phone-{p} is set {skew} ms ahead");
+                phone.machine.skew.set(skew);
+            }
+        }
+    }
+
+    fn kill(self, machine: &Rc<Machine>) {
+        if let Some(process) = any_process(machine) {
+            note!(WORLD, "{self:?}: process {} at {}", process.id, machine.name);
+            process.kill();
+        }
+    }
+
+    fn pause(self, machine: &Rc<Machine>, length: Duration) {
+        if let Some(process) = any_process(machine) {
+            note!(WORLD, "{self:?}: process {} at {}, for {length:.3?}", process.id, machine.name);
+            process.pause(length);
+        }
+    }
+}
+
+fn any_process(machine: &Rc<Machine>) -> Option<Rc<kernel::Process>> {
+    let all = machine.processes();
+    (!all.is_empty()).then(|| pick(&all))
+}

@@ -1,0 +1,80 @@
+//! A run from its start to its end: a minute of requests and faults, and then a calm in which everything must end.
+
+use std::time::Duration;
+
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::draw::up_to;
+use crate::faults;
+use crate::kernel::{self, Machine};
+use crate::story::{self, WORLD};
+use crate::world::requests::payment;
+use crate::world::{CALM_AT, World, requests, world};
+
+/// How long the calm may last. An edge's longest wait is a minute, and a call's is 75 s.
+const PATIENCE: Duration = Duration::from_secs(400);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A backend that was sick is tried again within this time, and so is an edge that was dead.
+const RECOVERY: Duration = Duration::from_secs(30);
+
+pub(crate) fn play(seed: u64) {
+    kernel::start(seed);
+    Machine::named("world".into()).spawn(async {
+        World::make();
+        note!(WORLD, "{:?}", world().settings);
+        spawn_local(lose_patience());
+        start().await;
+        faults::play().await;
+        note!(WORLD, "the faults have ended");
+        wait_for_all().await;
+        sleep((CALM_AT + RECOVERY).saturating_sub(kernel::elapsed())).await;
+        requests::call_last_round().await;
+        wait_for_all().await;
+        story::pass()
+    });
+    kernel::run()
+}
+
+async fn start() {
+    let world = world();
+    world.operator.init().await;
+    for backend in &world.backends {
+        spawn_local(backend.supervise(requests::serve_others));
+    }
+    for edge in &world.edges {
+        spawn_local(edge.supervise());
+    }
+    for phone in &world.phones {
+        spawn_local(phone.supervise(requests::run_app));
+    }
+    // With `settle_path`, nobody has to.
+    if !world.settings.settles {
+        spawn_local(async {
+            loop {
+                sleep(up_to(20_000)).await;
+                world.operator.resolve_doubts().await;
+            }
+        });
+    }
+}
+
+/// Waits until every request has ended, every edge serves, and every doubt has settled.
+async fn wait_for_all() {
+    let world = world();
+    while world.oldest_open().is_some() || !world.edges.iter().all(|edge| edge.is_at_rest()) {
+        sleep(LOOK_EVERY).await;
+    }
+    while let Some(doubt) = world.operator.list().await.first() {
+        let subject = payment::subject_of(&doubt.key);
+        note!(subject, "its claim is {:?}", doubt.state);
+        let _open = world.open(&subject);
+        sleep(10 * LOOK_EVERY).await;
+    }
+}
+
+async fn lose_patience() {
+    sleep(CALM_AT + PATIENCE).await;
+    let subject = world().oldest_open().unwrap_or(WORLD.into());
+    story::fail(&subject, format_args!("it has not ended, {PATIENCE:?} after the last fault"));
+}

@@ -1,0 +1,105 @@
+//! The ledger's stores, which are SQLite in memory, and what becomes of each batch on its way to them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkwire_ledger::simulation::{Simulated, Trip};
+use rusqlite::Connection;
+use rusqlite::backup::Backup;
+
+use crate::draw::{one_in, pick, spell, up_to};
+use crate::kernel;
+use crate::world::net::Node;
+use crate::world::world;
+
+/// Those that are not shards at first are there to grow into.
+pub(crate) const STORES: usize = 4;
+/// No batch arrives later than this after it was sent.
+pub(crate) const LATEST_ARRIVAL: Duration = Duration::from_secs(4);
+
+pub(crate) struct Ledger {
+    pub(crate) stores: Simulated,
+    /// So many of the stores are listed in the settings.
+    pub(crate) shards: Cell<usize>,
+    /// The same stores, as each node reaches them.
+    ways: RefCell<BTreeMap<Node, Simulated>>,
+    /// Of each store, and until when.
+    ailments: [Cell<Option<(Ailment, Duration)>>; STORES],
+    /// Whether a restore has been begun. Some payments can then never be answered.
+    pub(crate) has_lost: Cell<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Ailment {
+    SlowDisk,
+    FullDisk,
+    /// Batches and their answers are lost, and some arrive after their senders have gone on.
+    Flaky,
+}
+
+impl Ledger {
+    pub(crate) fn new(shards: usize) -> Self {
+        let stores = Simulated::new(STORES);
+        stores.stay_on_this_runtime();
+        Self {
+            stores,
+            shards: shards.into(),
+            ways: RefCell::default(),
+            ailments: Default::default(),
+            has_lost: false.into(),
+        }
+    }
+
+    pub(crate) fn location_from(&self, node: Node) -> String {
+        self.location_of(node, self.shards.get())
+    }
+
+    pub(crate) fn location_of(&self, node: Node, shards: usize) -> String {
+        let reach = || self.stores.by_way_of(move |store| world().ledger.next_trip(node, store));
+        self.ways.borrow_mut().entry(node).or_insert_with(reach).location_of(0..shards)
+    }
+
+    pub(crate) fn afflict(&self, store: usize, ailment: Ailment, length: Duration) {
+        self.ailments[store].set(Some((ailment, kernel::elapsed() + length)));
+    }
+
+    pub(crate) fn back_up(&self, store: usize) -> Connection {
+        let mut copy = Connection::open_in_memory().expect("a database can be made");
+        self.stores
+            .with_database(store, |db| Backup::new(db, &mut copy)?.step(-1))
+            .expect("it can be copied");
+        copy
+    }
+
+    pub(crate) fn restore(&self, store: usize, backup: Connection) {
+        self.has_lost.set(true);
+        backup.set_prepared_statement_cache_capacity(64);
+        self.stores.with_database(store, |db| *db = backup);
+    }
+
+    fn next_trip(&self, from: Node, store: usize) -> Trip {
+        let cuts = &world().cuts;
+        if !kernel::current().is_alive() {
+            return Trip::Never;
+        }
+        if !cuts.joins(from, Node::Store(store)) {
+            return Trip::Failed {
+                wait: spell(8000),
+                arrives: cuts.passes(from, Node::Store(store)).then(|| up_to(2)),
+            };
+        }
+        let spent = match self.ailments[store].get().filter(|(_, until)| kernel::elapsed() < *until) {
+            Some((Ailment::FullDisk, _)) => return Trip::Failed { wait: up_to(5), arrives: None },
+            Some((Ailment::Flaky, _)) if one_in(3) => {
+                return Trip::Failed {
+                    wait: up_to(100),
+                    arrives: pick(&[None, Some(Duration::ZERO), Some(up_to(3000))]),
+                };
+            }
+            Some((Ailment::SlowDisk, _)) => spell(3000),
+            _ => up_to(2),
+        };
+        Trip::Answered { there: up_to(2), spent, back: up_to(2) }
+    }
+}

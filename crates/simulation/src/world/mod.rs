@@ -1,0 +1,134 @@
+//! All that outlives a process: the machines, and the truth against which answers are checked.
+//!
+//! Real [phones](phone) send [`requests`] over the [`net`], through real [edges](edge) that keep a real [`ledger`], to
+//! scripted [backends](backend). Each [`call`] is checked at both of its ends.
+
+pub(crate) mod backend;
+pub(crate) mod call;
+pub(crate) mod edge;
+pub(crate) mod ledger;
+pub(crate) mod net;
+pub(crate) mod operator;
+pub(crate) mod phone;
+pub(crate) mod requests;
+pub(crate) mod settings;
+pub(crate) mod users;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::fs;
+use std::rc::Rc;
+use std::time::Duration;
+
+use self::backend::Backend;
+use self::call::{Answer, Call};
+use self::edge::Edge;
+use self::ledger::Ledger;
+use self::net::Cuts;
+use self::operator::Operator;
+use self::phone::Phone;
+use self::requests::Kind;
+use self::settings::{PER_USER_HOST, SHARED_HOST, Settings};
+use self::users::Issuer;
+use crate::{draw, kernel};
+
+const EDGES: usize = 3;
+/// Requests and faults begin until this time, and every fault has ended by then.
+pub(crate) const CALM_AT: Duration = Duration::from_secs(60);
+
+pub(crate) struct World {
+    pub(crate) settings: Settings,
+    pub(crate) kinds: Vec<Kind>,
+    pub(crate) certificate: String,
+    pub(crate) issuer: Issuer,
+    pub(crate) cuts: Cuts,
+    pub(crate) phones: Vec<Phone>,
+    pub(crate) edges: Vec<Edge>,
+    pub(crate) backends: Vec<Backend>,
+    pub(crate) ledger: Ledger,
+    pub(crate) operator: Operator,
+    pub(crate) calls: RefCell<Vec<Rc<Call>>>,
+    pub(crate) answers: RefCell<Vec<Rc<Answer>>>,
+    pub(crate) records: requests::Records,
+    /// The subject of each thing that has to end, and has not.
+    open: RefCell<Vec<Rc<str>>>,
+    subjects: Cell<usize>,
+}
+
+/// While one of these lives, the run has not ended.
+pub(crate) struct Open(Rc<str>);
+
+thread_local! {
+    static WORLD: OnceCell<&'static World> = const { OnceCell::new() };
+}
+
+pub(crate) fn world() -> &'static World {
+    WORLD.with(|world| *world.get().expect("the world has been made"))
+}
+
+/// Whether requests and faults may still begin.
+pub(crate) fn is_stormy() -> bool {
+    kernel::elapsed() < CALM_AT
+}
+
+impl World {
+    pub(crate) fn make() {
+        let settings = Settings::draw();
+        let made = rcgen::generate_simple_self_signed([SHARED_HOST, PER_USER_HOST].map(String::from));
+        let made = made.expect("a certificate can be made");
+        let issuer = Issuer::new();
+        let files = [
+            ("cert.pem", made.cert.pem()),
+            ("key.pem", made.signing_key.serialize_pem()),
+            ("keys.json", issuer.key_set()),
+        ];
+        for (name, text) in files {
+            fs::write(name, text).expect("the folder can be written in");
+        }
+        let world = Self {
+            kinds: draw::some_of(requests::ALL),
+            certificate: made.cert.pem(),
+            issuer,
+            cuts: Cuts::default(),
+            phones: (0..settings.phones).map(Phone::new).collect(),
+            edges: (0..EDGES).map(Edge::new).collect(),
+            backends: (0..settings.backends).map(Backend::new).collect(),
+            ledger: Ledger::new(settings.shards),
+            operator: Operator::new(),
+            calls: RefCell::default(),
+            answers: RefCell::default(),
+            records: requests::Records::default(),
+            open: RefCell::default(),
+            subjects: 0.into(),
+            settings,
+        };
+        WORLD.with(|slot| _ = slot.set(Box::leak(Box::new(world))));
+    }
+
+    /// A name for the story, such as `upload 7`.
+    pub(crate) fn new_subject(&self, kind: &str) -> Rc<str> {
+        format!("{kind} {}", self.subjects.replace(self.subjects.get() + 1)).into()
+    }
+
+    pub(crate) fn open(&self, subject: &Rc<str>) -> Open {
+        self.open.borrow_mut().push(subject.clone());
+        Open(subject.clone())
+    }
+
+    pub(crate) fn oldest_open(&self) -> Option<Rc<str>> {
+        self.open.borrow().first().cloned()
+    }
+}
+
+impl Open {
+    pub(crate) fn subject(&self) -> &Rc<str> {
+        &self.0
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        let mut open = world().open.borrow_mut();
+        let place = open.iter().position(|subject| *subject == self.0).expect("it is open");
+        open.remove(place);
+    }
+}

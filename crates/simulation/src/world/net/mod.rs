@@ -1,0 +1,104 @@
+//! The network: [`datagrams`] over each phone's radio, [`streams`] from edges to backends, and cuts in either.
+
+pub(crate) mod datagrams;
+pub(crate) mod streams;
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::time::Duration;
+use std::{fmt, io};
+
+use futures_util::future::BoxFuture;
+use larkwire::net::{Network, Socket, Stream};
+
+use crate::kernel;
+
+/// A machine's place on the network. It is also the [`Network`] that the product has on that machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Node {
+    Phone(usize),
+    Edge(usize),
+    Backend(usize),
+    Store(usize),
+    Operator,
+}
+
+#[derive(Default)]
+pub(crate) struct Cuts(RefCell<Vec<Cut>>);
+
+/// An end that is `None` stands for every node.
+struct Cut {
+    from: Option<Node>,
+    to: Option<Node>,
+    until: Duration,
+}
+
+impl Node {
+    pub(crate) fn address(self) -> SocketAddr {
+        match self {
+            Self::Edge(index) => ([192, 0, 2, 1 + index as u8], 443).into(),
+            Self::Backend(index) => ([198, 51, 100, 1 + index as u8], 80).into(),
+            _ => unreachable!("nobody dials {self}"),
+        }
+    }
+
+    fn index_at(address: SocketAddr) -> usize {
+        let SocketAddr::V4(address) = address else { unreachable!("nobody has {address}") };
+        usize::from(address.ip().octets()[3] - 1)
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Phone(index) => write!(f, "phone-{index}"),
+            Self::Edge(index) => write!(f, "edge-{index}"),
+            Self::Backend(index) => write!(f, "backend-{index}"),
+            Self::Store(index) => write!(f, "store-{index}"),
+            Self::Operator => f.write_str("operator"),
+        }
+    }
+}
+
+impl Network for Node {
+    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        Ok(match *self {
+            Self::Phone(phone) => Box::new(datagrams::PhoneSocket::open(phone)),
+            Self::Edge(edge) => Box::new(datagrams::EdgeSocket::open(edge)),
+            _ => unreachable!("{self} has no UDP"),
+        })
+    }
+
+    fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let from = *self;
+        Box::pin(async move {
+            match from {
+                Self::Edge(_) => Ok(Box::new(streams::connect(from, Node::index_at(remote)).await?) as _),
+                // The edges serve no TCP here.
+                _ => std::future::pending().await,
+            }
+        })
+    }
+}
+
+impl Cuts {
+    /// Loses what is sent in this one direction.
+    pub(crate) fn add(&self, from: Option<Node>, to: Option<Node>, length: Duration) {
+        self.0.borrow_mut().push(Cut { from, to, until: kernel::elapsed() + length });
+    }
+
+    pub(crate) fn add_both_ways(&self, one: Node, other: Option<Node>, length: Duration) {
+        self.add(Some(one), other, length);
+        self.add(other, Some(one), length);
+    }
+
+    pub(crate) fn passes(&self, from: Node, to: Node) -> bool {
+        let mut cuts = self.0.borrow_mut();
+        cuts.retain(|cut| cut.until > kernel::elapsed());
+        !cuts.iter().any(|cut| cut.from.is_none_or(|it| it == from) && cut.to.is_none_or(|it| it == to))
+    }
+
+    pub(crate) fn joins(&self, one: Node, other: Node) -> bool {
+        self.passes(one, other) && self.passes(other, one)
+    }
+}

@@ -1,0 +1,164 @@
+//! The operator's commands. The operator follows the manual, and states only what is true.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkwire_ledger::operator::{self, Resolution, State, Unsettled};
+use larkwire_ledger::{Error, Growth};
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::sleep;
+
+use crate::draw::{below, spell, up_to};
+use crate::kernel::{self, Machine};
+use crate::story::{self, WORLD};
+use crate::world::edge::Signal;
+use crate::world::ledger::{LATEST_ARRIVAL, STORES};
+use crate::world::net::Node;
+use crate::world::requests::payment;
+use crate::world::settings::PER_USER_HOST;
+use crate::world::world;
+
+pub(crate) struct Operator {
+    pub(crate) machine: Rc<Machine>,
+    /// The stores get one change at a time.
+    change: Mutex<()>,
+    is_restoring: Cell<bool>,
+}
+
+impl Operator {
+    pub(crate) fn new() -> Self {
+        Self {
+            machine: Machine::named(Node::Operator.to_string()),
+            change: Mutex::new(()),
+            is_restoring: false.into(),
+        }
+    }
+
+    pub(crate) async fn init(&self) {
+        let hosts = || [(PER_USER_HOST.to_owned(), "sub".to_owned())];
+        let shards = world().ledger.shards.get();
+        self.insist("init", shards, async move |location| larkwire_ledger::init(&location, &hosts()).await)
+            .await;
+    }
+
+    /// The claims that have no outcome.
+    pub(crate) async fn list(&self) -> Vec<Unsettled> {
+        let list = async |location: String| operator::Operator::open(&location).await?.list().await;
+        self.insist("list", world().ledger.shards.get(), list).await
+    }
+
+    /// Settles each doubt by the backends' records, where those are sure to stay as they are.
+    pub(crate) async fn resolve_doubts(&self) {
+        let resolve = async |location: String| {
+            let mut operator = operator::Operator::open(&location).await?;
+            for doubt in operator.list().await?.iter().filter(|doubt| doubt.state != State::Running) {
+                let edge = doubt.claimant.id();
+                // An edge that has died since can send nothing more, but one that dies after the look may have.
+                let dead_edge = (!kernel::is_alive(edge)).then_some(edge);
+                let subject = payment::subject_of(&doubt.key);
+                let resolution = match payment::look_up(&doubt.key) {
+                    payment::Finding::Ran(response) => Resolution::Ran(response),
+                    payment::Finding::DidNotRun => Resolution::DidNotRun { dead_edge },
+                    payment::Finding::MayYetRun => continue,
+                };
+                let what = if matches!(resolution, Resolution::Ran(_)) { "ran" } else { "did not run" };
+                note!(
+                    subject,
+                    "finds the claim of process {edge} {:?}, and says that it {what}",
+                    doubt.state
+                );
+                let resolved = operator.resolve(doubt, resolution).await;
+                note!(subject, "that has given {resolved:?}");
+                if resolved.is_ok() {
+                    story::count(format_args!("the operator resolves that a payment {what}"));
+                }
+            }
+            Ok(())
+        };
+        if !self.is_restoring.get() {
+            self.command(world().ledger.shards.get(), resolve).await;
+        }
+    }
+
+    /// Adds a shard, restarts the edges with the longer list, and spreads the keys.
+    pub(crate) async fn grow(&self) {
+        let world = world();
+        let Ok(_alone) = self.change.try_lock() else { return };
+        let shards = world.ledger.shards.get() + 1;
+        if shards > STORES || world.ledger.has_lost.get() {
+            return;
+        }
+        self.insist("join", shards, async |location| Growth::open(&location).await?.join(None).await).await;
+        world.ledger.shards.set(shards);
+        for edge in &world.edges {
+            for process in edge.machine.processes() {
+                while process.is_alive() {
+                    edge.signal(Signal::Stop);
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }
+        }
+        let spread = async |location: String| Growth::open_joined(&location).await?.spread().await;
+        // A doubt holds its slot where it is, so this may have to be run again another day.
+        let spread = self.command(shards, spread).await;
+        note!(WORLD, "`spread` has given {spread:?}");
+    }
+
+    /// Puts a shard back to a backup, with every edge stopped, and announces that.
+    pub(crate) async fn restore(&self) {
+        let world = world();
+        let Ok(_alone) = self.change.try_lock() else { return };
+        let shards = world.ledger.shards.get();
+        let shard = below(shards);
+        let backup = world.ledger.back_up(shard);
+        sleep(up_to(10_000)).await;
+        note!(WORLD, "kills the edges, to restore shard {shard}");
+        for edge in &world.edges {
+            edge.is_held.set(true);
+            edge.machine.processes().iter().for_each(|process| process.kill());
+        }
+        self.is_restoring.set(true);
+        self.machine.processes().iter().for_each(|process| process.kill());
+        sleep(LATEST_ARRIVAL).await;
+        world.ledger.restore(shard, backup);
+        let announce = async move |location: String| {
+            operator::Operator::after_restore(&location, &[shard]).await.map(drop)
+        };
+        self.insist("identity --change", shards, announce).await;
+        self.is_restoring.set(false);
+        world.edges.iter().for_each(|edge| edge.is_held.set(false));
+    }
+
+    /// Runs a command in a process of its own, on so many stores. It gives nothing if that is killed.
+    async fn command<T: 'static>(
+        &self,
+        shards: usize,
+        command: impl AsyncFnOnce(String) -> Result<T, Error> + 'static,
+    ) -> Option<Result<T, Error>> {
+        let location = world().ledger.location_of(Node::Operator, shards);
+        let (sender, result) = oneshot::channel();
+        self.machine.spawn(async move { _ = sender.send(command(location).await) });
+        result.await.ok()
+    }
+
+    /// Runs it again until it succeeds.
+    async fn insist<T: 'static>(
+        &self,
+        name: &str,
+        shards: usize,
+        command: impl AsyncFnOnce(String) -> Result<T, Error> + Clone + 'static,
+    ) -> T {
+        loop {
+            match self.command(shards, command.clone()).await {
+                Some(Ok(value)) => {
+                    note!(WORLD, "`{name}` has succeeded");
+                    return value;
+                }
+                Some(Err(error)) => note!(WORLD, "`{name}` has failed: {error}"),
+                None => note!(WORLD, "`{name}` was killed"),
+            }
+            sleep(Duration::from_millis(500) + spell(3000)).await;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A phone, and the app that runs the real client on it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{HeaderMap, HeaderName, HeaderValue};
+use larkwire::Client;
+use larkwire::client::SavedState;
+use larkwire_lab::link::LinkSpec;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::draw::{self, below, one_in, pick, spell};
+use crate::kernel::Machine;
+use crate::story::WORLD;
+use crate::world::net::Node;
+use crate::world::net::datagrams::Radio;
+use crate::world::settings::SHARED_HOST;
+use crate::world::users::Login;
+use crate::world::{is_stormy, world};
+
+pub(crate) struct Phone {
+    pub(crate) index: usize,
+    pub(crate) machine: Rc<Machine>,
+    pub(crate) radio: Radio,
+    pub(crate) user: Rc<str>,
+    token_lifetime: Duration,
+    /// The headers that all of its requests have.
+    device: HeaderMap,
+    saved: RefCell<Option<SavedState>>,
+    /// The system tells the app of a new network.
+    pub(crate) network_changed: Notify,
+    /// Has the app show that the system works.
+    pub(crate) last_round: Notify,
+}
+
+/// One run of the app.
+#[derive(Clone)]
+pub(crate) struct App {
+    pub(crate) phone: &'static Phone,
+    pub(crate) client: Client,
+    login: Rc<RefCell<Login>>,
+}
+
+impl Phone {
+    pub(crate) fn new(index: usize) -> Self {
+        let (name, preset) = pick(&[
+            ("clean", LinkSpec::clean as fn() -> LinkSpec),
+            ("city", LinkSpec::city),
+            ("fading", LinkSpec::fading),
+            ("rural", LinkSpec::rural),
+        ]);
+        let link = LinkSpec { seed: rand::random(), duplicate: pick(&[0.0, 0.05]), ..preset() };
+        let token_lifetime = Duration::from_secs(pick(&[8, 30, 3600]));
+        note!(WORLD, "phone-{index} has a {name} link, and tokens for {token_lifetime:?}");
+        let tag = |tag| (field_name(format!("x-device-{tag}")), field_value(draw::text(draw::size(150))));
+        Self {
+            index,
+            machine: Machine::named(Node::Phone(index).to_string()),
+            radio: Radio::new(link),
+            user: format!("user-{index}").into(),
+            token_lifetime,
+            device: (0..below(20)).map(tag).collect(),
+            saved: None.into(),
+            network_changed: Notify::new(),
+            last_round: Notify::new(),
+        }
+    }
+
+    /// Starts the app again whenever it has been killed.
+    pub(crate) async fn supervise<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {
+        loop {
+            self.machine.spawn(self.run(main)).ended().await;
+            sleep(spell(8000)).await;
+        }
+    }
+
+    async fn run<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {
+        let world = world();
+        let is_standard = one_in(5);
+        note!(WORLD, "the app starts{}", if is_standard { ", with standard HTTP/3" } else { "" });
+        let mut builder = Client::builder()
+            .server_name(SHARED_HOST)
+            .root_pem(&world.certificate)
+            .network(Arc::new(Node::Phone(self.index)))
+            .standard(is_standard)
+            .tcp_fallback(one_in(2));
+        for edge in 0..world.edges.len() {
+            builder = builder.edge(Node::Edge(edge).address());
+        }
+        if let Some(saved) = self.saved.take() {
+            builder = builder.restore(saved);
+        }
+        let login = Rc::new(world.issuer.log_in(&self.user, self.token_lifetime).into());
+        let app = App { phone: self, client: builder.build().expect("the settings are valid"), login };
+        spawn_local(main(app.clone()));
+        loop {
+            self.network_changed.notified().await;
+            app.client.network_changed();
+        }
+    }
+}
+
+impl App {
+    /// Now and then it has expired a short while ago.
+    pub(crate) fn login(&self) -> Login {
+        if self.login.borrow().has_expired() && (one_in(2) || !is_stormy()) {
+            self.log_in();
+        }
+        self.login.borrow().clone()
+    }
+
+    pub(crate) fn log_in(&self) {
+        let lifetime = if is_stormy() { self.phone.token_lifetime } else { Duration::from_secs(3600) };
+        self.login.replace(world().issuer.log_in(&self.phone.user, lifetime));
+    }
+
+    /// Most of them repeat, some change in part, and a few are new.
+    pub(crate) fn add_headers(&self, headers: &mut HeaderMap) {
+        headers.extend(self.phone.device.clone());
+        headers.insert("traceparent", field_value(format!("00-{}-{}-01", draw::text(32), draw::text(16))));
+        headers.insert("x-battery", below(8).into());
+        while one_in(8) {
+            headers.append(
+                field_name(format!("x-flag-{}", below(4))),
+                field_value(draw::text(draw::size(3000) - 1)),
+            );
+        }
+    }
+
+    /// Saves the client's state for the app's next start.
+    pub(crate) fn save(&self) {
+        self.phone.saved.replace(Some(self.client.save()));
+    }
+}
+
+fn field_name(text: String) -> HeaderName {
+    text.try_into().expect("it is a name")
+}
+
+fn field_value(text: String) -> HeaderValue {
+    text.try_into().expect("it is a value")
+}

@@ -1,0 +1,66 @@
+//! Payments: what an [`app`] does to get its receipt, and how the backends' [`till`] takes the money.
+
+mod app;
+mod till;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkwire::payment::Handle;
+use larkwire_ledger::Key;
+
+pub(crate) use self::app::resume_all;
+pub(super) use self::app::{buy, meddle, must_pay};
+pub(crate) use self::till::{Finding, look_up, settle};
+use crate::world::call::Answer;
+use crate::world::settings::PER_USER_HOST;
+use crate::world::users::Login;
+use crate::world::{Open, world};
+
+#[derive(Default)]
+pub(super) struct Records {
+    purchases: RefCell<Vec<Rc<Purchase>>>,
+    attempts: till::Attempts,
+}
+
+/// One thing that a user means to pay for once, in however many calls.
+struct Purchase {
+    subject: Rc<str>,
+    phone: usize,
+    host: &'static str,
+    body: Bytes,
+    made: Duration,
+    /// The app's own key. Without one, the client draws it.
+    own_key: Option<String>,
+    /// Whether the app stores a handle before it sends.
+    prepares: bool,
+    /// On the phone's disk.
+    handle: RefCell<Option<Handle>>,
+    /// Until the app has its outcome, or has lost its only way to ask.
+    open: RefCell<Option<Open>>,
+    first_login: OnceCell<Login>,
+    /// Whether it has been sent under credentials that an edge cannot know to be of one caller.
+    has_two_callers: Cell<bool>,
+    /// As soon as anyone knows it.
+    key: RefCell<Option<Bytes>>,
+    /// The backends' record that it ran.
+    charge: RefCell<Option<Rc<Answer>>>,
+}
+
+fn purchase_with(key: &Key) -> Option<Rc<Purchase>> {
+    let is_it = |purchase: &&Rc<Purchase>| {
+        // Users share only the keys of their own that they send with no handle.
+        let may_be_shared =
+            purchase.host == PER_USER_HOST && purchase.own_key.is_some() && !purchase.prepares;
+        let is_of_user = key.user() == Some(world().phones[purchase.phone].user.as_bytes());
+        purchase.key.borrow().as_deref() == Some(key.text()) && (is_of_user || !may_be_shared)
+    };
+    world().records.payments.purchases.borrow().iter().find(is_it).cloned()
+}
+
+pub(crate) fn subject_of(key: &Key) -> Rc<str> {
+    purchase_with(key)
+        .map_or_else(|| format!("key {}", key.text().escape_ascii()).into(), |it| it.subject.clone())
+}

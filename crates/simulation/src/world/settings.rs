@@ -1,0 +1,189 @@
+//! What a seed settles before anything runs, and the edge's file that follows from it.
+
+use std::time::Duration;
+
+use crate::draw::{below, one_in, pick, up_to};
+use crate::world::net::Node;
+
+pub(crate) const SHARED_HOST: &str = "api.test";
+/// Each of its users has keys of their own.
+pub(crate) const PER_USER_HOST: &str = "users.test";
+pub(crate) const SETTLE_PATH: &str = "/settle";
+
+/// What holds for the whole fleet and the whole run. The backends really are as these say.
+#[derive(Debug)]
+pub(crate) struct Settings {
+    pub(crate) phones: usize,
+    pub(crate) backends: usize,
+    pub(crate) shards: usize,
+    /// The most that a packet takes from an edge to a backend.
+    pub(crate) backend_distance: Duration,
+    pub(crate) backend_scheme: &'static str,
+    pub(crate) key_retention: Duration,
+    /// Whether the shared host's payments and tiles have a `user`.
+    pub(crate) checks_users: bool,
+    pub(crate) backend_is_direct: bool,
+    pub(crate) backend_deduplicates: bool,
+    pub(crate) settles: bool,
+}
+
+/// What one process of an edge keeps from its start to its end.
+#[derive(Clone, Debug)]
+pub(crate) struct Build {
+    workers: usize,
+    table_bytes: usize,
+    blocked_streams: usize,
+    is_standard: bool,
+    memory_mib: usize,
+    cache_kib: usize,
+    drain_seconds: u64,
+}
+
+/// What a reload may change.
+#[derive(Debug)]
+pub(crate) struct Rules {
+    backends: Vec<usize>,
+    has_health_path: bool,
+    hedges: bool,
+    reads_body_first: bool,
+    head_seconds: u64,
+    running_wait_millis: u64,
+}
+
+impl Settings {
+    pub(crate) fn draw() -> Self {
+        Self {
+            phones: 2 + below(5),
+            backends: 1 + below(3),
+            shards: 1 + below(3),
+            backend_distance: up_to(pick(&[1, 1, 30])),
+            backend_scheme: pick(&["http", "h2c"]),
+            key_retention: Duration::from_secs(pick(&[20, 86_400, 86_400, 86_400])),
+            checks_users: one_in(2),
+            backend_is_direct: one_in(3),
+            backend_deduplicates: one_in(4),
+            settles: one_in(2),
+        }
+    }
+
+    pub(crate) fn checks_user_at(&self, host: &str) -> bool {
+        self.checks_users || host == PER_USER_HOST
+    }
+
+    pub(crate) fn edge_file(&self, edge: usize, ledger: &str, build: &Build, rules: &Rules) -> String {
+        let ledger = Vec::from_iter(ledger.lines());
+        let Self { backend_scheme, backend_is_direct, backend_deduplicates, .. } = self;
+        let Build {
+            workers,
+            table_bytes,
+            blocked_streams,
+            is_standard,
+            memory_mib,
+            cache_kib,
+            drain_seconds,
+        } = build;
+        let Rules { hedges, reads_body_first, head_seconds, running_wait_millis, .. } = rules;
+        let listen = Node::Edge(edge).address();
+        let retention = self.key_retention.as_secs();
+        let url = |backend: &usize| format!("{backend_scheme}://{}", Node::Backend(*backend).address());
+        let backends = Vec::from_iter(rules.backends.iter().map(url));
+        let line_if = |is_on: bool, line: &str| if is_on { line.to_owned() } else { String::new() };
+        let health_path = line_if(rules.has_health_path, "health_path = '/health'");
+        let settle_path = line_if(self.settles, &format!("settle_path = '{SETTLE_PATH}'"));
+        let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
+        let payments = |host| {
+            format!(
+                "[[route]]
+                host = '{host}'
+                path = '/payments'
+                head_timeout = '{head_seconds}s'
+                require_key = true
+                refused_statuses = [401]
+                caller_headers = ['authorization']
+                running_wait = '{running_wait_millis}ms'
+                backend_reads_body_first = {reads_body_first}
+                backend_is_direct = {backend_is_direct}
+                backend_deduplicates = {backend_deduplicates}
+                {settle_path}
+                {}",
+                user(host)
+            )
+        };
+        format!(
+            "listen = '{listen}'
+            cert = '../cert.pem'
+            key = '../key.pem'
+            edge_id = {edge}
+            ledger = {ledger:?}
+            key_retention = '{retention}s'
+            workers = {workers}
+            memory_budget = '{memory_mib}MiB'
+            cache_budget = '{cache_kib}KiB'
+            spool_dir = '.'
+            spool_budget = '16MiB'
+            drain_timeout = '{drain_seconds}s'
+            [http3]
+            table_bytes = {table_bytes}
+            blocked_streams = {blocked_streams}
+            standard = {is_standard}
+            [pool.main]
+            backends = {backends:?}
+            {health_path}
+            [[route]]
+            host = '{SHARED_HOST}'
+            hedge = {hedges}
+            head_timeout = '{head_seconds}s'
+            [[route]]
+            host = '{SHARED_HOST}'
+            path = '/tiles'
+            cache = true
+            hedge = {hedges}
+            head_timeout = '{head_seconds}s'
+            {}
+            {}
+            {}",
+            user(SHARED_HOST),
+            payments(SHARED_HOST),
+            payments(PER_USER_HOST),
+        )
+    }
+}
+
+impl Build {
+    pub(crate) fn draw() -> Self {
+        Self {
+            workers: pick(&[1, 1, 2, 3]),
+            table_bytes: pick(&[0, 512, 4096, 16_384, 16_384]),
+            blocked_streams: pick(&[0, 2, 16, 512]),
+            is_standard: one_in(4),
+            memory_mib: pick(&[24, 64, 1024]),
+            cache_kib: pick(&[1024, 65_536]),
+            drain_seconds: pick(&[2, 10, 30]),
+        }
+    }
+
+    pub(crate) fn blocked_streams(&self) -> usize {
+        self.blocked_streams
+    }
+
+    pub(crate) fn decoder_memory_bound(&self) -> usize {
+        let mut protocol = larkwire_h3::Config::server();
+        protocol.headers.table_bytes = self.table_bytes;
+        protocol.headers.blocked_streams = self.blocked_streams;
+        protocol.decoder_memory_bound()
+    }
+}
+
+impl Rules {
+    pub(crate) fn draw(settings: &Settings) -> Self {
+        let surely = below(settings.backends);
+        Self {
+            backends: (0..settings.backends).filter(|backend| *backend == surely || !one_in(4)).collect(),
+            has_health_path: one_in(2),
+            hedges: one_in(2),
+            reads_body_first: one_in(2),
+            head_seconds: pick(&[3, 10, 60]),
+            running_wait_millis: pick(&[100, 5000]),
+        }
+    }
+}
