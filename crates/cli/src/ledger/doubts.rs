@@ -1,6 +1,6 @@
 //! The commands that find payments in doubt and settle them.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::num::ParseIntError;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,15 +9,15 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail, ensure};
 use bstr::ByteVec;
 use bytes::Bytes;
-use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, StoredError, Unsettled};
-use larkwire_ledger::{Key, Options, Response};
+use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, Unsettled};
+use larkwire_ledger::{AttemptId, Key, Options, Response};
 use serde_json::{Value, json};
 
 use crate::{process, values};
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
-    /// List the payments in doubt, oldest first
+    /// List the payments in doubt, oldest first. Exits with 1 if a shard is out of reach
     List {
         /// Include those that are still running
         #[arg(long)]
@@ -25,7 +25,7 @@ pub(super) enum Command {
     },
     /// Show what the ledger holds for a key
     Show(Selector),
-    /// Settle a payment in doubt, or correct a stored error, once the backend's own records say what became of it
+    /// Settle a payment in doubt, once the backend's own records say what became of it
     Resolve(Resolve),
 }
 
@@ -46,20 +46,20 @@ pub(super) struct Selector {
 pub(super) struct Resolve {
     #[command(flatten)]
     selector: Selector,
-    /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled.
-    /// --did-not-run needs it once the ledger has expired a key, or has been migrated, restored or moved
-    #[arg(long, value_name = "ID", value_parser = parse_id)]
-    claim: Option<u64>,
+    /// The attempt that was looked into, by the claim or the attempt that `list` and `show` print. No later attempt is
+    /// then settled. --did-not-run needs it
+    #[arg(long, alias = "attempt", value_name = "ID", value_parser = parse_name)]
+    claim: Option<Name>,
     /// It ran. Retries get --body if it is given, and otherwise an error --status alone, or are told that it is done
     #[arg(long, group = "outcome")]
     ran: bool,
     /// It did not run, so a retry may run it. If its edge is silent, this needs --dead-edge
     #[arg(long, group = "outcome", conflicts_with_all = ["status", "body", "header"])]
     did_not_run: bool,
-    /// The response's status, for a doubt 200 by default. A stored error's own, with no --body, confirms it as it is
+    /// The response's status [default: 200]
     #[arg(long, value_parser = clap::value_parser!(u16).range(200..600))]
     status: Option<u16>,
-    /// A file with the response's body. It is stored unencrypted
+    /// A file with the response's body. It is stored so that only the payer can read it
     #[arg(long, value_name = "FILE")]
     body: Option<PathBuf>,
     /// A header of that response
@@ -73,8 +73,17 @@ pub(super) struct Resolve {
     destroyed_machine: Option<String>,
 }
 
+/// Either ID of a claim.
+#[derive(Clone, Copy)]
+enum Name {
+    Claim(u64),
+    Attempt(AttemptId),
+}
+
 pub(super) async fn run(command: Command, location: &str, json: bool) -> anyhow::Result<ExitCode> {
-    let mut operator = Operator::open(location).await?;
+    let mut operator = Operator::open_in_reach(location).await?;
+    // One key is on one shard, so only a list is the worse for another's absence.
+    let is_whole = tell_of_shards_out_of_reach(&operator) || !matches!(command, Command::List { .. });
     let lines: Vec<(Value, String)> = match command {
         Command::List { all } => {
             let mut claims = operator.list().await?;
@@ -92,7 +101,8 @@ pub(super) async fn run(command: Command, location: &str, json: bool) -> anyhow:
         }
     };
     if lines.is_empty() {
-        eprintln!("No payment is in doubt in {}.", operator.name());
+        let part = if is_whole { "" } else { "the other shards of " };
+        eprintln!("No payment is in doubt in {part}{}.", operator.name());
     } else if !json {
         eprintln!("Ledger: {}", operator.name());
     }
@@ -100,7 +110,16 @@ pub(super) async fn run(command: Command, location: &str, json: bool) -> anyhow:
         value["ledger"] = operator.name().into();
         process::print(if json { value.to_string() } else { text } + "\n")?;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Names them on standard error. Returns whether there are none.
+pub(super) fn tell_of_shards_out_of_reach(operator: &Operator) -> bool {
+    let missing = operator.out_of_reach();
+    for (shard, error) in &missing {
+        eprintln!("Shard {shard} is out of reach, so its payments are left out: {error}");
+    }
+    missing.is_empty()
 }
 
 impl Selector {
@@ -110,9 +129,9 @@ impl Selector {
 
     async fn find(&self, operator: &mut Operator) -> anyhow::Result<Vec<Entry>> {
         let users =
-            self.user.as_ref().map_or(vec![None], |user| readings(user).into_iter().map(Some).collect());
+            self.user.as_ref().map_or(vec![None], |user| readings(user.as_encoded_bytes()).into_iter().map(Some).collect());
         let (mut anywhere, mut chosen) = (Vec::new(), Vec::new());
-        for text in readings(&self.key) {
+        for text in readings(self.key.as_encoded_bytes()) {
             anywhere.extend(operator.find(&text).await?);
             let Some(host) = &self.host else { continue };
             // The ledger holds nothing under a name that is no key.
@@ -141,15 +160,14 @@ impl Selector {
 }
 
 /// What a key or user on the command line can stand for: itself, and the bytes that `list` prints in that way.
-fn readings(text: &OsStr) -> Vec<Vec<u8>> {
-    let text = text.as_encoded_bytes();
+pub(super) fn readings(text: &[u8]) -> Vec<Vec<u8>> {
     let mut readings = vec![text.to_vec(), unescaped(text)];
     readings.dedup();
     readings
 }
 
 /// Undoes [`escaped`].
-pub(super) fn unescaped(text: &[u8]) -> Vec<u8> {
+fn unescaped(text: &[u8]) -> Vec<u8> {
     str::from_utf8(text).map_or_else(|_| text.to_vec(), Vec::unescape_bytes)
 }
 
@@ -183,82 +201,52 @@ pub(super) fn may_have_settled(key: &[u8], id: u64, error: larkwire_ledger::Erro
         .context(format!("it is not known whether claim {id:016x} on {} was settled", escaped(key)))
 }
 
-/// An attempt that an operator's word can end.
-enum Target {
-    Doubt(Box<Unsettled>),
-    Error(StoredError),
-}
-
-impl Target {
-    fn of(entry: Entry) -> Option<Self> {
-        match entry {
-            Entry::Unsettled(claim) => Some(Self::Doubt(claim)),
-            Entry::Settled { error, .. } => error.map(Self::Error),
-            Entry::Forgotten => None,
-        }
-    }
-
-    fn id(&self) -> u64 {
+impl Name {
+    fn is_of(self, claim: &Unsettled) -> bool {
         match self {
-            Self::Doubt(claim) => claim.id(),
-            Self::Error(error) => error.id(),
+            Self::Claim(id) => id == claim.id(),
+            Self::Attempt(attempt) => attempt == claim.attempt(),
         }
     }
 }
 
 impl Resolve {
     async fn settle(&self, operator: &mut Operator) -> anyhow::Result<()> {
-        let (key, resolution) = (self.selector.name(), self.resolution()?);
+        let key = self.selector.name();
+        let resolution = self.resolution()?;
         let entries = self.selector.find(operator).await?;
-        let mut targets: Vec<_> = entries.into_iter().filter_map(Target::of).collect();
-        ensure!(!targets.is_empty(), "{key} is already settled");
-        if let Some(id) = self.claim {
-            targets.retain(|target| target.id() == id);
-            ensure!(
-                !targets.is_empty(),
-                "claim {id:016x} has ended: {key} now has a result, or is held by another attempt, or the ledger has been \
-                 restored or moved; look it up in the backend's records again"
+        let has_an_error = entries.iter().any(|entry| matches!(entry, Entry::Settled { status: 400.., .. }));
+        let mut claims = Vec::from_iter(entries.into_iter().filter_map(Entry::into_unsettled));
+        if claims.is_empty() && has_an_error {
+            bail!(
+                "{key} is already settled, and a stored error is final; pay with a new key, and if that status comes \
+                 before a handler acts, list it in the route's `refused_statuses`"
             );
         }
-        let target = &targets[0];
-        if self.claim.is_none() {
-            // The operator may mean a doubt, whose edge has answered since.
-            let Target::Doubt(claim) = target else {
-                bail!(
-                    "{key} has an error as its result; if that is wrong by the backend's records, name it with --claim as \
-                     `show` prints it"
-                )
-            };
-            let is_used_elsewhere = operator.is_used_elsewhere(&claim.key).await?;
-            let was_freed = operator.was_freed(&claim.key).await?;
-            ensure!(
-                targets.len() == 1 && (self.selector.host.is_some() || !is_used_elsewhere),
-                "{key} is in use on several hosts or by several users; choose with --claim, or with --host and --user"
-            );
-            ensure!(
-                self.ran || !was_freed,
-                "{key} was freed before, so this may be a later attempt, and it may have run; look it up in the backend's \
-                 records again, and name it with --claim as `show` prints it"
-            );
-            ensure!(
-                self.ran || !operator.has_gaps().await?,
-                "the ledger cannot tell whether {key} was freed before, so this may be a later attempt; name the one that \
-                 you looked into with --claim, as `show` prints it"
-            );
-        }
-        let result = match target {
-            Target::Doubt(claim) => operator.resolve(claim, resolution).await,
-            Target::Error(error) => {
+        ensure!(!claims.is_empty(), "{key} is already settled");
+        match self.claim {
+            Some(name) => claims.retain(|claim| name.is_of(claim)),
+            None if self.did_not_run => bail!(
+                "a later attempt at {key} may have run; name the one that you looked into with --claim, as `list` and \
+                 `show` print it"
+            ),
+            None => {
+                let is_used_elsewhere = operator.is_used_elsewhere(&claims[0].key).await?;
                 ensure!(
-                    self.did_not_run || self.status.is_some(),
-                    "{key} has an error as its result; give --status, with the same to confirm it or another to replace it"
+                    claims.len() == 1 && (self.selector.host.is_some() || !is_used_elsewhere),
+                    "{key} is in use on several hosts or by several users; choose with --claim, or with --host and --user"
                 );
-                operator.correct(error, resolution).await
             }
+        }
+        let Some(claim) = claims.first() else {
+            bail!(
+                "that claim has ended: {key} now has a result, or is held by another attempt, or the ledger has been \
+                 restored or moved; look it up in the backend's records again"
+            )
         };
-        match result {
+        match operator.resolve(claim, resolution).await {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
-                Err(may_have_settled(self.selector.key.as_encoded_bytes(), target.id(), error))
+                Err(may_have_settled(self.selector.key.as_encoded_bytes(), claim.id(), error))
             }
             result => result.with_context(|| format!("cannot settle {key}")),
         }
@@ -301,18 +289,14 @@ fn describe(key: &str, entry: &Entry) -> (Value, String) {
             json!({ "key": key, "state": "forgotten" }),
             format!("{key}  completed; the response has expired, and the key stays used"),
         ),
-        Entry::Settled { status, replayable, by_operator, ref error } => {
+        Entry::Settled { status, replayable, by_operator, payment } => {
             let who = if by_operator { "settled by an operator" } else { "completed" };
             let kept = if replayable { "is stored" } else { "was not kept" };
-            let mut value = json!({
+            let value = json!({
                 "key": key, "state": "completed", "status": status, "replayable": replayable, "by_operator": by_operator,
+                "payment": payment.to_string(),
             });
-            let mut text = format!("{key}  {who} with status {status}; the response {kept}");
-            if let Some(id) = error.as_ref().map(|error| format!("{:016x}", error.id())) {
-                text += &format!("\n    claim {id}; `resolve` can free or replace it");
-                value["claim"] = id.into();
-            }
-            (value, text)
+            (value, format!("{key}  {who} with status {status}; the response {kept}\n    payment {payment}"))
         }
     }
 }
@@ -321,11 +305,15 @@ pub(super) fn parse_id(id: &str) -> Result<u64, ParseIntError> {
     u64::from_str_radix(id, 16)
 }
 
+fn parse_name(id: &str) -> Result<Name, ParseIntError> {
+    id.parse().map(Name::Attempt).or_else(|_| parse_id(id).map(Name::Claim))
+}
+
 pub(super) fn refuse_machine(_: &str) -> Result<String, &'static str> {
     Err("a machine's next edge has the same host name, so name the edge itself with --dead-edge ID")
 }
 
-pub(super) fn claim_id(claim: &Unsettled) -> String {
+fn claim_id(claim: &Unsettled) -> String {
     format!("{:016x}", claim.id())
 }
 
@@ -336,6 +324,8 @@ pub(super) fn claim_json(claim: &Unsettled) -> Value {
         "user": claim.key.user().map(printable),
         "request": claim.request,
         "claim": claim_id(claim),
+        "attempt": claim.attempt().to_string(),
+        "payment": claim.payment().to_string(),
         "state": state_words(claim.state).0,
         "claimed_at": claim.claimed_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
         "machine": claim.claimant.machine,
@@ -348,7 +338,7 @@ pub(super) fn claim_json(claim: &Unsettled) -> Value {
 fn claim_text(claim: &Unsettled) -> String {
     let user = claim.key.user().map(|user| format!(" by {}", escaped(user))).unwrap_or_default();
     format!(
-        "{}  {} on {}{user}\n    claim {}, made {} s ago by edge {:016x}, process {} on {}; {}",
+        "{}  {} on {}{user}\n    claim {}, made {} s ago by edge {:016x}, process {} on {}; {}\n    attempt {} at payment {}",
         escaped(claim.key.text()),
         claim.request.escape_debug(),
         claim.key.host().escape_debug(),
@@ -358,10 +348,12 @@ fn claim_text(claim: &Unsettled) -> String {
         claim.claimant.pid,
         claim.claimant.machine.escape_debug(),
         state_words(claim.state).1,
+        claim.attempt(),
+        claim.payment(),
     )
 }
 
-pub(super) fn state_words(state: State) -> (&'static str, &'static str) {
+fn state_words(state: State) -> (&'static str, &'static str) {
     match state {
         State::Running => ("running", "still running"),
         State::Abandoned => ("abandoned", "in doubt: the backend gave no answer"),

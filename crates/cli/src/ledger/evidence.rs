@@ -1,180 +1,159 @@
-//! Gathers what an export says of each doubt.
+//! What a backend's records say of each doubt. It does no I/O.
+//!
+//! Only a record that names the attempt in doubt frees its key, or gives it an error as its result. Any other record of
+//! the key may be of an earlier attempt. It can show that the payment ran, and never that it did not.
 
 use std::collections::HashMap;
-use std::path::Path;
 
-use anyhow::Result;
-use larkwire_ledger::Key;
-use larkwire_ledger::operator::{Operator, Resolution, Unsettled};
+use larkwire_ledger::operator::{Resolution, Unsettled};
+use larkwire_ledger::{AttemptId, Response};
 
-use super::doubts::printable;
-use super::export::Extent;
-use super::records::{Record, Records, Says, SignOfRun};
+use super::doubts::{is_spelling, printable};
+use super::records::{Record, Says};
 
-/// How many keys the ledger is asked about at once.
-const PAGE: usize = 256;
+const BOTH: &str = "its records say both that it ran and that it did not; look it up by hand and use `resolve`";
+const DIFFERENT: &str = "its records give different responses; look it up by hand and use `resolve`";
+const OTHER_KEY: &str = "a record gives its attempt with another key; export each attempt with its own";
+const OTHER_ATTEMPT: &str = "its key ran in another attempt, whose response may be another caller's; use `resolve --ran`";
+const OTHER_SCOPE: &str = "the records of its key name another `host` or `user`";
+const NO_SCOPE: &str = "a record says that its key ran, and not whose it was; add `attempt`, or `host` and on a per-user \
+                        host `user`, or give --host";
+const NO_ATTEMPT: &str = "a failure that names no attempt may be an earlier one's; export the request's `larkwire-attempt` \
+                          as `attempt`, or look it up by hand and use `resolve`";
+const TURNED_AWAY: &str = "its record has a status that asks for another attempt; if that came before the handler acted, \
+                           export it with `ran` false";
 
-/// What an export says.
-pub(super) struct Gathered {
-    /// Of each doubt, in their order.
-    pub(super) evidence: Vec<Evidence>,
-    pub(super) extent: Extent,
-    /// The key of a run that the ledger does not hold. It may be any doubt's, which the export has changed.
-    pub(super) stray: Option<Vec<u8>>,
+/// The doubts, and what has been said of each so far.
+pub(super) struct Inquiry<'a> {
+    doubts: &'a [Unsettled],
+    by_attempt: HashMap<AttemptId, usize>,
+    by_key: HashMap<Vec<u8>, Vec<usize>>,
+    evidence: Vec<Evidence>,
 }
 
-/// All that the rows say of one doubt.
 #[derive(Default)]
-pub(super) struct Evidence {
+struct Evidence {
     ran: Option<Resolution>,
     did_not_run: bool,
-    /// The backend has recorded that since this attempt began.
-    has_failed: bool,
-    /// A record has no end, so its attempt may have run.
-    is_open: bool,
-    turned_away: bool,
-    /// Why a record that may be about it cannot be used.
-    unclear: Option<&'static str>,
-    /// A record names its host, and its user if it has one. The others with its key are then of other payments.
-    names_scope: bool,
-    /// A record that was used could as well be about another payment with the same key.
-    lacks_scope: bool,
-    /// Such a record names a user, and the doubt is an earlier release's that has none.
-    pub(super) adds_a_user: bool,
-    other_scope: bool,
-    /// Its key may have run for another user, which may have been its own handle under another login.
-    pub(super) may_have_run_for_another: bool,
-    /// Its key may have run for another user, and the ledger lacks that. So nothing ties its handle to that run.
-    has_lost_run: bool,
+    /// Why the records cannot be believed at all.
+    conflict: Option<&'static str>,
+    /// Why a record may be of a run of this payment, although it settles nothing.
+    may_have_run: Option<&'static str>,
+    /// Why a record with its key was of no use.
+    hint: Option<&'static str>,
 }
 
 pub(super) enum Finding {
     Ran(Resolution),
-    Failed,
-    /// It is said not to have run, as a search that missed it would say too.
-    NotFound,
+    DidNotRun,
     Unclear(&'static str),
     /// No record is about it.
     Lacking,
 }
 
-/// `host` is that of records which name none. Strays are looked for only if the export answers a list, and so may free a key.
-pub(super) async fn gather(
-    path: &Path,
-    host: Option<&str>,
-    doubts: &[Unsettled],
-    sign: SignOfRun,
-    operator: &mut Operator,
-) -> Result<Gathered> {
-    let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
-    for (index, claim) in doubts.iter().enumerate() {
-        let mut spellings = vec![claim.key.text().to_vec(), printable(claim.key.text()).into_bytes()];
-        spellings.dedup();
-        spellings.into_iter().for_each(|spelling| by_key.entry(spelling).or_default().push(index));
-    }
-    let mut evidence: Vec<_> = doubts.iter().map(|_| Evidence::default()).collect();
-    let may_free = sign == SignOfRun::Nothing;
-    let mut records = Records::read(path, sign);
-    let mut unchecked = Vec::new();
-    let mut stray = None;
-    while let Some(mut record) = records.next().await {
-        record.host = record.host.or_else(|| host.map(String::from));
-        let same_key = by_key.get(&record.key).map_or(&[][..], Vec::as_slice);
-        let fitting = same_key.iter().filter(|&&index| record.fits(&doubts[index].key)).count();
-        let mut is_lost = HashMap::new();
-        for &index in same_key {
-            evidence[index].add(&record, &doubts[index], fitting);
-            let key = &doubts[index].key;
-            if may_free && is_run_of_another_user(&record, key) {
-                if !is_lost.contains_key(key.host()) {
-                    is_lost.insert(key.host(), !is_held_for(record.user.as_deref(), key, operator).await?);
-                }
-                evidence[index].may_have_run_for_another = true;
-                evidence[index].has_lost_run |= is_lost[key.host()];
-            }
-        }
-        if may_free && stray.is_none() && same_key.is_empty() && matches!(record.says, Says::Ran(_)) {
-            unchecked.push(record.key);
-        }
-        if unchecked.len() == PAGE {
-            stray = operator.not_held(std::mem::take(&mut unchecked)).await?.pop();
-        }
-    }
-    let extent = records.finish()?;
-    let stray = stray.or(operator.not_held(unchecked).await?.pop());
-    Ok(Gathered { evidence, extent, stray })
+/// Whose key a record has, to a doubt with the same text.
+#[derive(PartialEq, Eq)]
+enum Scope {
+    Same,
+    Unnamed,
+    Other,
 }
 
-/// Whether `record` says that `key` may have run for another user of its host.
-fn is_run_of_another_user(record: &Record, key: &Key) -> bool {
-    // As for the doubt's own user, only a recorded failure rules out a run.
-    let has_failed = matches!(record.says, Says::DidNotRun(Some(_)));
-    !has_failed && record.host.as_ref().is_none_or(|host| host == key.host()) && !record.fits(key)
-}
+impl<'a> Inquiry<'a> {
+    pub(super) fn new(doubts: &'a [Unsettled]) -> Self {
+        let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
+        for (index, claim) in doubts.iter().enumerate() {
+            let mut spellings = vec![claim.key.text().to_vec(), printable(claim.key.text()).into_bytes()];
+            spellings.dedup();
+            spellings.into_iter().for_each(|spelling| by_key.entry(spelling).or_default().push(index));
+        }
+        let by_attempt = doubts.iter().enumerate().map(|(index, claim)| (claim.attempt(), index)).collect();
+        Self { doubts, by_attempt, by_key, evidence: doubts.iter().map(|_| Evidence::default()).collect() }
+    }
 
-async fn is_held_for(user: Option<&[u8]>, key: &Key, operator: &mut Operator) -> Result<bool> {
-    Ok(match Key::new(key.host(), user, key.text()) {
-        Ok(other) => operator.get(&other).await?.is_some(),
-        Err(_) => false,
-    })
+    pub(super) fn hear(&mut self, record: &Record) {
+        let named = record.attempt.and_then(|attempt| self.by_attempt.get(&attempt).copied());
+        if let Some(index) = named {
+            return self.evidence[index].add_own(record, &self.doubts[index]);
+        }
+        let same_key = record.key.as_ref().and_then(|key| self.by_key.get(key));
+        for &index in same_key.into_iter().flatten() {
+            self.evidence[index].add_by_key(record, &self.doubts[index]);
+        }
+    }
+
+    /// One for each doubt, in their order.
+    pub(super) fn findings(self) -> impl Iterator<Item = Finding> {
+        self.evidence.into_iter().map(Evidence::weigh)
+    }
 }
 
 impl Evidence {
-    /// `fitting` counts the doubts that the record could be about.
-    fn add(&mut self, record: &Record, claim: &Unsettled, fitting: usize) {
-        if !record.fits(&claim.key) {
-            self.other_scope = true;
-        } else if record.user.is_none() && claim.key.user().is_some() {
-            self.unclear = Some("its key belongs to a user, and the record names none");
-        } else if fitting > 1 {
-            self.unclear = Some("its key is in doubt on several hosts, and the record names none");
-        } else {
-            // Today a host has one scope, so a user that its keys do not belong to says nothing.
-            let adds_a_user = claim.is_old && record.user.is_some() && claim.key.user().is_none();
-            let names_scope = record.host.is_some() && !adds_a_user;
-            *(if names_scope { &mut self.names_scope } else { &mut self.lacks_scope }) = true;
-            self.adds_a_user |= adds_a_user;
-            match &record.says {
-                Says::Ran(outcome) if self.ran.as_ref().is_some_and(|known| known != outcome) => {
-                    self.unclear = Some("its records give different responses; keep only the last attempt's");
-                }
-                Says::Ran(outcome) => self.ran = Some(outcome.clone()),
-                Says::DidNotRun(failed_at) => {
-                    self.did_not_run = true;
-                    self.is_open |= failed_at.is_none();
-                    self.has_failed |= failed_at.is_some_and(|time| time >= claim.claimed_at);
-                }
-                Says::TurnedAway => self.turned_away = true,
-            }
+    fn add_own(&mut self, record: &Record, claim: &Unsettled) {
+        if record.key.as_ref().is_some_and(|key| !is_spelling(key, claim.key.text())) {
+            self.conflict = Some(OTHER_KEY);
+        }
+        match &record.says {
+            Says::Ran(outcome) => self.add_run(outcome),
+            Says::DidNotRun => self.did_not_run = true,
+            Says::TurnedAway => self.may_have_run = Some(TURNED_AWAY),
         }
     }
 
-    /// Whether it holds only if no other payment has the same key.
-    pub(super) fn lacks_scope(&self) -> bool {
-        self.lacks_scope
+    fn add_by_key(&mut self, record: &Record, claim: &Unsettled) {
+        let success = match &record.says {
+            Says::Ran(outcome) if !is_an_error(outcome) => Some(outcome),
+            _ => None,
+        };
+        match (scope(record, claim), success, record.attempt) {
+            (Scope::Other, _, None) => self.hint = self.hint.or(Some(OTHER_SCOPE)),
+            (Scope::Other, _, Some(_)) | (_, None, Some(_)) => {}
+            (_, None, None) => self.hint = Some(NO_ATTEMPT),
+            (Scope::Unnamed, Some(_), _) => self.may_have_run = Some(NO_SCOPE),
+            (Scope::Same, Some(_), Some(_)) => self.may_have_run = Some(OTHER_ATTEMPT),
+            (Scope::Same, Some(outcome), None) => self.add_run(outcome),
+        }
     }
 
-    pub(super) fn weigh(self) -> Finding {
-        match self {
-            Self { unclear: Some(why), .. } => Finding::Unclear(why),
-            Self { ran: Some(_), did_not_run: true, .. } => Finding::Unclear(
-                "its records say both that it ran and that it did not, so one may be of another key; look it up by \
-                 hand and use `resolve`",
-            ),
-            Self { ran: Some(outcome), .. } => Finding::Ran(outcome),
-            Self { other_scope: true, names_scope: false, .. } => Finding::Unclear(
-                "a record has its key with another `host` or `user`; if that column means something else, leave it out",
-            ),
-            Self { has_lost_run: true, .. } => Finding::Unclear(
-                "its key may have run for another user, which the ledger does not hold; if that was this payment under \
-                 another login, use `resolve --ran`",
-            ),
-            Self { turned_away: true, .. } => Finding::Unclear(
-                "its record has a status that asks for another attempt, so it may be of an earlier one",
-            ),
-            Self { has_failed: true, is_open: false, .. } => Finding::Failed,
-            Self { did_not_run: true, .. } => Finding::NotFound,
-            Self { .. } => Finding::Lacking,
+    fn add_run(&mut self, outcome: &Resolution) {
+        if self.ran.get_or_insert_with(|| outcome.clone()) != outcome {
+            self.conflict = Some(DIFFERENT);
         }
+    }
+
+    fn weigh(self) -> Finding {
+        if let Some(why) = self.conflict {
+            return Finding::Unclear(why);
+        }
+        match (self.ran, self.may_have_run) {
+            (Some(_), _) if self.did_not_run => Finding::Unclear(BOTH),
+            (Some(outcome), Some(why)) if is_an_error(&outcome) => Finding::Unclear(why),
+            (Some(outcome), _) => Finding::Ran(outcome),
+            (None, Some(why)) => Finding::Unclear(why),
+            (None, None) if self.did_not_run => Finding::DidNotRun,
+            (None, None) => self.hint.map_or(Finding::Lacking, Finding::Unclear),
+        }
+    }
+}
+
+fn scope(record: &Record, claim: &Unsettled) -> Scope {
+    let user = match (&record.user, claim.key.user()) {
+        (Some(named), Some(user)) if !is_spelling(named, user) => Scope::Other,
+        (None, Some(_)) => Scope::Unnamed,
+        // In format 1, a route's users had keys of their own on any host.
+        (Some(_), None) if claim.is_old => Scope::Unnamed,
+        _ => Scope::Same,
+    };
+    match &record.host {
+        Some(host) if host == claim.key.host() => user,
+        None if user != Scope::Other => Scope::Unnamed,
+        _ => Scope::Other,
+    }
+}
+
+fn is_an_error(outcome: &Resolution) -> bool {
+    match outcome {
+        Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status) => *status >= 400,
+        Resolution::DidNotRun { .. } => true,
     }
 }

@@ -3,7 +3,7 @@
 mod doubts;
 mod evidence;
 mod export;
-mod listing;
+mod import;
 mod locations;
 mod reconcile;
 mod records;
@@ -16,7 +16,6 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use larkwire_ledger::Gatherer;
-use larkwire_ledger::operator::Operator;
 use serde_json::Value;
 
 use self::locations::Locations;
@@ -43,6 +42,8 @@ enum Command {
     Doubts(doubts::Command),
     /// Settle every payment in doubt that a file of the backend's records speaks of
     Reconcile(reconcile::Args),
+    /// Add the keys that a backend has paid, so that a ledger which has lost them does not run them again
+    Import(import::Args),
     #[command(flatten)]
     Setup(setup::Command),
     #[command(flatten)]
@@ -81,9 +82,8 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
         .context("there is no home folder; give --ledger")?;
     let lines = match command {
         Command::Doubts(command) => return doubts::run(command, &location, json).await,
-        Command::Reconcile(args) => {
-            return reconcile::run(&args, &mut Operator::open(&location).await?, json).await;
-        }
+        Command::Reconcile(args) => return reconcile::run(&args, &location, json).await,
+        Command::Import(args) => import::run(&args, &location).await?,
         Command::Setup(command) => setup::run(command, &location).await?,
         Command::Upkeep(command) => upkeep::run(command, &location).await?,
         Command::Voids(args) => voids::run(args, &location).await?,

@@ -1,27 +1,21 @@
 //! What one row of a backend's export says of a payment.
 
-use std::path::Path;
-use std::thread::JoinHandle;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::Resolution;
-use larkwire_ledger::{Key, Response};
+use larkwire_ledger::{AttemptId, Key, Response};
 use serde::de::IgnoredAny;
-use tokio::sync::mpsc;
 
-use super::doubts::{host_name, is_spelling, parse_header, ran_with};
-use super::export::{self, Extent, Field, KEY_COLUMNS, Row, utf8};
+use super::doubts::{host_name, parse_header, ran_with};
+use super::export::{Field, KEY_COLUMNS, Row, utf8};
 
-/// These ask for the request to be sent again (RFC 9110 section 15, RFC 6585, RFC 8470). So a record with one may be
-/// of an attempt before the one that is in doubt.
+/// These ask for the request to be sent again (RFC 9110 section 15, RFC 6585, RFC 8470). None is a payment's result.
 const ASKS_AGAIN: [u16; 14] = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
-const READ_AHEAD: usize = 1024;
 
 pub(super) struct Record {
     /// Without its quotes.
-    pub(super) key: Vec<u8>,
+    pub(super) key: Option<Vec<u8>>,
+    pub(super) attempt: Option<AttemptId>,
     pub(super) host: Option<String>,
     pub(super) user: Option<Vec<u8>>,
     pub(super) says: Says,
@@ -29,106 +23,50 @@ pub(super) struct Record {
 
 pub(super) enum Says {
     Ran(Resolution),
-    /// With the time of the backend's record of that. A search that found nothing has none.
-    DidNotRun(Option<SystemTime>),
+    DidNotRun,
     TurnedAway,
 }
 
-/// What shows that a record with no `ran` is of a payment that ran, in a file where none has that field.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum SignOfRun {
-    /// Nothing does, since the export answers a list of doubts.
-    Nothing,
-    Status,
-    OperatorsWord,
-}
-
-/// An export that is being read. That takes a thread, so that the ledger can be asked about its records meanwhile.
-pub(super) struct Records {
-    records: mpsc::Receiver<Record>,
-    reader: JoinHandle<Result<Extent>>,
-}
-
-impl Records {
-    pub(super) fn read(path: &Path, sign: SignOfRun) -> Self {
-        let (path, (sender, records)) = (path.to_owned(), mpsc::channel(READ_AHEAD));
-        let read = move || {
-            let mut first_has_ran = None;
-            export::read(&path, |row| {
-                let has_ran = row.field("ran")?.is_some();
-                ensure!(
-                    *first_has_ran.get_or_insert(has_ran) == has_ran,
-                    "only some of the records have `ran`; export it in each, also where it is false"
-                );
-                Ok(sender.blocking_send(Record::new(row, sign)?)?)
-            })
-        };
-        Self { records, reader: std::thread::spawn(read) }
-    }
-
-    pub(super) async fn next(&mut self) -> Option<Record> {
-        self.records.recv().await
-    }
-
-    /// After the last record, says whether that was the file's end.
-    pub(super) fn finish(self) -> Result<Extent> {
-        self.reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    }
-}
-
 impl Record {
-    fn new(row: &Row<'_>, sign: SignOfRun) -> Result<Self> {
+    /// `host` is that of a row which names none.
+    pub(super) fn new(row: &Row<'_>, host: Option<&str>) -> Result<Self> {
         let key = key(row)?;
-        let has_run = has_run(row, sign)?;
-        let status = match row.text("status")? {
-            None => 200,
-            Some(status) => {
-                (status.parse().ok().filter(|status| (200..600).contains(status))).with_context(|| {
-                    format!("`status` is {status:?}, and not an HTTP status; leave it out or rename it")
-                })?
-            }
+        let attempt = row.text("attempt")?.map(|attempt| {
+            attempt.parse().ok().with_context(|| {
+                format!("`attempt` is {attempt:?}, and not the 32 digits of a `larkwire-attempt`; leave it out or rename it")
+            })
+        });
+        let attempt = attempt.transpose()?;
+        ensure!(key.is_some() || attempt.is_some(), "it has no `key`, `idempotency_key` or `attempt`");
+        let status = row.text("status")?.map(|status| {
+            (status.parse().ok().filter(|status| (200..600).contains(status))).with_context(|| {
+                format!("`status` is {status:?}, and not an HTTP status; leave it out or rename it")
+            })
+        });
+        let says = match (ran(row)?, status.transpose()?) {
+            (None, None) => bail!("it has no `ran` and no `status`; export `ran` in each record, as true or false"),
+            (Some(false), _) => Says::DidNotRun,
+            (_, Some(status)) if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
+            (_, status) => Says::Ran(outcome(row, status.unwrap_or(200))?),
         };
-        let says = match has_run {
-            false => Says::DidNotRun(row.text("failed_at")?.and_then(past_time)),
-            true if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
-            true => Says::Ran(outcome(row, status)?),
-        };
-        Ok(Self { key, host: row.text("host")?.map(host_name), user: row.word("user")?.map(Vec::from), says })
-    }
-
-    /// Whether it names no host or user but the key's.
-    pub(super) fn fits(&self, key: &Key) -> bool {
-        self.host.as_ref().is_none_or(|host| host == key.host())
-            && self.user.as_ref().zip(key.user()).is_none_or(|(named, user)| is_spelling(named, user))
+        let host = row.text("host")?.or(host).map(host_name);
+        Ok(Self { key, attempt, host, user: row.word("user")?.map(Vec::from), says })
     }
 }
 
-fn has_run(row: &Row<'_>, sign: SignOfRun) -> Result<bool> {
+/// `None` only if the row has no such field.
+pub(super) fn ran(row: &Row<'_>) -> Result<Option<bool>> {
     if row.field("ran")?.is_none() {
-        return match sign {
-            SignOfRun::Nothing => {
-                bail!("it has no `ran`; with --list, export that in each record, as true or false")
-            }
-            SignOfRun::Status if row.text("status")?.is_none() => bail!(
-                "it has no `ran` and no `status`; export one, or give --all-ran if the file holds only payments that ran"
-            ),
-            SignOfRun::Status | SignOfRun::OperatorsWord => Ok(true),
-        };
+        return Ok(None);
     }
     match &*row.text("ran")?.unwrap_or_default().to_lowercase() {
-        "true" | "t" | "yes" | "1" => Ok(true),
-        "false" | "f" | "no" | "0" => Ok(false),
+        "true" | "t" | "yes" | "1" => Ok(Some(true)),
+        "false" | "f" | "no" | "0" => Ok(Some(false)),
         other => bail!("`ran` is {other:?}, and not true or false"),
     }
 }
 
-/// A time that has yet to come is in another unit or zone, or stands for none.
-fn past_time(seconds: &str) -> Option<SystemTime> {
-    let time = UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds.parse().ok()?).ok()?)?;
-    (time <= SystemTime::now()).then_some(time)
-}
-
-fn key(row: &Row<'_>) -> Result<Vec<u8>> {
+pub(super) fn key(row: &Row<'_>) -> Result<Option<Vec<u8>>> {
     let name = KEY_COLUMNS[usize::from(row.field(KEY_COLUMNS[0])?.is_none())];
     let key = match row.field(name)? {
         Some(Field::Json(source)) if source.parse::<f64>().is_ok() => {
@@ -140,7 +78,7 @@ fn key(row: &Row<'_>) -> Result<Vec<u8>> {
         }
         _ => row.word(name)?,
     };
-    let key = Key::bare_text(key.context("it has no `key` or `idempotency_key`")?);
+    let Some(key) = key.map(Key::bare_text) else { return Ok(None) };
     let text = String::from_utf8_lossy(&key);
     ensure!(
         !key.iter().any(u8::is_ascii_control),
@@ -151,7 +89,7 @@ fn key(row: &Row<'_>) -> Result<Vec<u8>> {
         "its key {text} is a rounded number; export the keys as text"
     );
     ensure!(key.len() <= Key::MAX_BYTES, "its key is over {} bytes", Key::MAX_BYTES);
-    Ok(key)
+    Ok(Some(key))
 }
 
 fn outcome(row: &Row<'_>, status: u16) -> Result<Resolution> {

@@ -5,14 +5,12 @@ use std::time::{Duration, SystemTime};
 use crate::claimant::Claimant;
 use crate::clock::View;
 use crate::format1::{OldClaim, OldLock, OldResult};
-use crate::hash::hash;
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
-use crate::seal::Lock;
 use crate::store::{ClaimRow, KeyOp, Row, Settled};
 use crate::token::Token;
-use crate::{Error, Key, Response, Stamp};
+use crate::{AttemptId, Error, Key, PaymentId, Response};
 
 /// A key's record, as far as it can be read without the caller's credentials.
 #[derive(Debug)]
@@ -27,8 +25,8 @@ pub enum Entry {
         replayable: bool,
         /// Whether an operator settled it.
         by_operator: bool,
-        /// The result, if it can be [corrected](super::Operator::correct).
-        error: Option<StoredError>,
+        /// Its address.
+        payment: PaymentId,
     },
     /// It was used, and all but its address has expired.
     Forgotten,
@@ -55,20 +53,7 @@ pub struct Unsettled {
     pub(super) address: KeyId,
     pub(super) token: Token,
     pub(super) era: u64,
-    /// Its edge got as far as finding that the handle had run for no other user. Edges up to 0.4.0 did not look.
-    pub(super) has_looked_under_others: bool,
-    /// No attempt at the key is older.
-    pub(super) stamp: Option<Stamp>,
     heritage: Heritage,
-}
-
-/// A backend's result with a status from 400 up, which was stored since any migration.
-#[derive(Debug)]
-pub struct StoredError {
-    pub(super) address: KeyId,
-    pub(super) text: Vec<u8>,
-    pub(super) row: Settled,
-    pub(super) era: u64,
 }
 
 /// What a claim hands on to its result.
@@ -142,7 +127,6 @@ impl Entry {
         view: &View,
         era: u64,
         id: KeyId,
-        text: &[u8],
         row: Row,
     ) -> Result<Option<Self>, Error> {
         let row = match row {
@@ -155,19 +139,13 @@ impl Entry {
         };
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
-        let error = (result.can_be_corrected() && !row.is_old).then(|| StoredError {
-            address: id,
-            text: text.to_vec(),
-            row,
-            era,
-        });
         let SettledRecord { status, response, is_confirmed, .. } = result;
         let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
         Ok(Some(Self::Settled {
             status,
             replayable,
             by_operator: is_confirmed || matches!(response, Stored::ByOperator(_)),
-            error,
+            payment: PaymentId::new(id),
         }))
     }
 
@@ -193,30 +171,17 @@ pub(super) fn is_copy(row: &Row) -> Result<bool, Error> {
     }
 }
 
-impl StoredError {
-    /// Tells it from an earlier or later result of the same key.
-    pub fn id(&self) -> u64 {
-        u64::from_be_bytes(*hash("result", [&self.row.record[..]]).first_chunk().expect("32 bytes"))
-            ^ self.era
-    }
-}
-
 impl Unsettled {
     fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
-        let mut has_looked_under_others = false;
-        let mut dated = None;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
             (Heritage::Old(lock), key, summary, claimant, latest(claimed_at, None), reclaimed)
         } else {
-            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, stamp, .. } =
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } =
                 ClaimRecord::read(&row.record)?;
-            dated = stamp.map(|(ledger, time)| Stamp { ledger, time });
-            // A claim is written before that look, and abandoned only after it.
-            has_looked_under_others = row.abandoned && nanos.is_some();
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
         };
         let state = match (row.abandoned, view.is_silent(row.last_heard)) {
@@ -236,8 +201,6 @@ impl Unsettled {
             address,
             token: row.token,
             era,
-            has_looked_under_others,
-            stamp: dated,
             heritage,
         })
     }
@@ -246,6 +209,16 @@ impl Unsettled {
     /// the original may have been freed, and a retry may have run.
     pub fn id(&self) -> u64 {
         self.token.0.cast_unsigned() ^ self.era
+    }
+
+    /// What the backend was told in `larkwire-attempt`. Edges of 0.5.0 and earlier told it nothing.
+    pub fn attempt(&self) -> AttemptId {
+        AttemptId::new(self.address, self.token)
+    }
+
+    /// The same for `larkwire-payment`.
+    pub fn payment(&self) -> PaymentId {
+        PaymentId::new(self.address)
     }
 
     /// Whether [`Operator::resolve`](super::Operator::resolve) would take `resolution`.
@@ -278,15 +251,4 @@ impl Unsettled {
         KeyOp::Settle { token: self.token, row }
     }
 
-    /// A claim from before the migration does not say.
-    pub(super) fn is_undated(&self) -> bool {
-        matches!(&self.heritage, Heritage::Terms(terms) if terms.is_kept)
-    }
-
-    pub(super) fn lock(&self) -> Lock {
-        match &self.heritage {
-            Heritage::Terms(terms) => terms.lock.clone(),
-            Heritage::Old(old) => old.lock.clone(),
-        }
-    }
 }

@@ -1,26 +1,24 @@
 //! Finding and settling payments in doubt, and stating what only an operator can know.
 
-mod correction;
 mod entry;
+mod import;
 mod reading;
 mod voids;
 
 use std::time::{Duration, SystemTime};
 
-pub use self::entry::{Entry, Resolution, ResolveError, State, StoredError, Unsettled};
+pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
+pub use self::import::{NoUser, PaidKeys};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
-use crate::record::{Freeing, FreeingOf, Stored};
-use crate::seal::Lock;
+use crate::record::Stored;
 use crate::shards::Stores;
-use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome, Row, Settled, Table};
-use crate::token::Token;
-use crate::{Error, Options, Stamp, clock, record};
+use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome};
+use crate::{Error, Options, Stamp, clock};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
     stores: Stores,
-    location: String,
     name: String,
 }
 
@@ -38,9 +36,19 @@ impl Operator {
     pub async fn open(location: &str) -> Result<Self, Error> {
         Ok(Self {
             stores: Stores::open_whole(location).await?,
-            location: location.into(),
             name: store::name(location)?,
         })
+    }
+
+    /// The same, but it does without the shards that are [out of reach](Self::out_of_reach). It can then find and settle
+    /// the keys of the others, and nothing else.
+    pub async fn open_in_reach(location: &str) -> Result<Self, Error> {
+        Ok(Self { stores: Stores::open_in_reach(location).await?, name: store::name(location)? })
+    }
+
+    /// The shards that it does without, each with the reason.
+    pub fn out_of_reach(&self) -> Vec<(usize, Error)> {
+        self.stores.out_of_reach()
     }
 
     /// Connects to a ledger of which `shards` were restored, or all if none is named, and
@@ -49,7 +57,6 @@ impl Operator {
     pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
         let mut operator = Self {
             stores: Stores::open(location, IfMissing::Fail).await?,
-            location: location.into(),
             name: store::name(location)?,
         };
         operator.take_back(shards).await?;
@@ -67,12 +74,6 @@ impl Operator {
         Ok(self.stores.layout()?.stamp(|_| true))
     }
 
-    /// Whether something may have happened to a key without leaving a record: the ledger has expired or lost one, or
-    /// was migrated or copied. Ask after reading the key.
-    pub async fn has_gaps(&mut self) -> Result<bool, Error> {
-        Ok(self.stores.on_all(&[]).await?.iter().any(|view| view.has_gaps) || self.stores.is_copy())
-    }
-
     /// Settles a claim in doubt. Its edge can no longer end it.
     pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
         claim.allows(&resolution)?;
@@ -80,19 +81,11 @@ impl Operator {
             Resolution::Ran(response) => claim.settle(response.status, Stored::ByOperator(Some(response))),
             Resolution::RanUnstored(status) => claim.settle(status, Stored::ByOperator(None)),
             Resolution::DidNotRun { .. } => {
-                let now = self.stamp_within(claim.era).await?;
-                match self.stores.apply(claim.shard, Op::Key(claim.address, KeyOp::Read)).await?.into_row() {
-                    Some(Row::Claim(row)) if row.token == claim.token => {}
-                    _ => return Err(Error::Superseded.into()),
+                // What the operator has looked up says nothing of a loss since the claim was read.
+                self.stores.commit(claim.shard, &[]).await?;
+                if self.stores.era()? != claim.era {
+                    return Err(Error::Superseded.into());
                 }
-                let lock = (claim.address, claim.lock());
-                let (id, places) = self.places(&claim.key)?;
-                let is_shared = !self.stores.charter()?.per_user.contains_key(claim.key.host());
-                let alone_since = match is_shared || claim.has_looked_under_others {
-                    true => Some(i64::MIN),
-                    false => self.alone_since(claim.key.text(), places.own(), claim.is_undated()).await?,
-                };
-                self.note_freeing(id, now, Some(claim.token), lock, alone_since).await?;
                 KeyOp::Release { token: claim.token }
             }
         };
@@ -100,94 +93,6 @@ impl Operator {
             Outcome::Applied => Ok(()),
             _ => Err(Error::Superseded.into()),
         }
-    }
-
-    /// Whether an attempt before `claim` may have reached a backend, as far as the notes within the retention tell.
-    pub async fn was_forwarded_before(&mut self, claim: &Unsettled) -> Result<bool, Error> {
-        let (id, _) = self.places(&claim.key)?;
-        let notes = [id.of_refusal(), id.of_freeing()].map(|note| note..=note);
-        for held in self.read(&[Table::Results], |_| notes.to_vec()).await? {
-            let Row::Settled(note) = held.row else { return Err(Error::Damaged) };
-            if held.id == id.of_refusal()
-                || record::read::<FreeingOf>(&note.record)?.claim != Some(claim.token)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether every attempt before `claim` would have left a note that still stands. Ask after reading the notes.
-    pub async fn has_every_note(&mut self, claim: &Unsettled) -> Result<bool, Error> {
-        let mut last_unnoted = 0;
-        for shard in self.stores.shards() {
-            let heard = self.stores.apply(shard, Op::LastUnnoted).await?.into_numbers()?.pop();
-            last_unnoted = last_unnoted.max(heard.ok_or(Error::Damaged)?);
-        }
-        if last_unnoted == 0 && !self.has_gaps().await? {
-            return Ok(true);
-        }
-        let Some(stamp) = claim.stamp else { return Ok(false) };
-        let horizon = self.horizon().await?;
-        let charter = self.stores.charter()?;
-        let whole_since = horizon.max(last_unnoted).max(charter.migration.map_or(0, |old| old.until));
-        // Stamps come from the latest of the shards' clocks, and a note is dated by its own shard's.
-        let slack = if charter.shards.len() > 1 { clock::MAX_LEAD } else { clock::SILENCE };
-        // A loss or a copy begins another era.
-        Ok(stamp.ledger == self.stores.era()? && stamp.millis() > whole_since + slack)
-    }
-
-    /// [`FreeingOf::alone_since`] for a row at one of the `own` addresses, whose edge may not have looked under other users.
-    /// Ask after taking the freeing's stamp, so that any later run outlasts that.
-    async fn alone_since(
-        &mut self,
-        text: &[u8],
-        own: impl IntoIterator<Item = KeyId>,
-        is_undated: bool,
-    ) -> Result<Option<i64>, Error> {
-        // Expiry keeps the addresses of an app's own key, so an edge can look for those itself.
-        if is_undated || self.has_records_beside(text, own).await? {
-            return Ok(None);
-        }
-        Ok(Some(self.horizon().await?))
-    }
-
-    /// Nothing that is dated from then on had expired at any earlier read.
-    async fn horizon(&mut self) -> Result<i64, Error> {
-        let views = self.stores.on_all(&[]).await?;
-        Ok(views.iter().map(|view| view.clock.horizon).fold(self.stores.charter()?.horizon, i64::max))
-    }
-
-    /// For a row that was read in `era`. What the operator has looked up since says nothing of a later loss.
-    async fn stamp_within(&mut self, era: u64) -> Result<Stamp, Error> {
-        let stamp = self.stores.earliest_stamp().await?;
-        if self.stores.era()? == era { Ok(stamp) } else { Err(Error::Superseded) }
-    }
-
-    /// Notes a stamp from when the key's row still stood, so that it can run whatever has become of its own.
-    async fn note_freeing(
-        &mut self,
-        id: KeyId,
-        Stamp { ledger, time }: Stamp,
-        claim: Option<Token>,
-        lock: (KeyId, Lock),
-        alone_since: Option<i64>,
-    ) -> Result<(), Error> {
-        let note = Settled {
-            record: record::write(&FreeingOf {
-                freeing: Freeing { time, ledger },
-                claim,
-                lock: Some(lock),
-                alone_since,
-            }),
-            at: 0,
-            is_kept: false,
-            is_old: false,
-        };
-        for shard in self.holders(id)? {
-            self.stores.apply(shard, Op::Key(id.of_freeing(), KeyOp::Put(note.clone()))).await?;
-        }
-        Ok(())
     }
 
     /// The hosts whose keys belong to users, each with the claim that names those.

@@ -20,11 +20,11 @@ pub(super) struct Held {
 }
 
 impl Operator {
-    /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
+    /// Every unsettled claim in reach, oldest first. The number of settled keys does not slow it.
     pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
         let (held, _) = self.claims().await?;
         let mut claims =
-            Vec::from_iter(self.entries(&[], held)?.into_iter().filter_map(Entry::into_unsettled));
+            Vec::from_iter(self.entries(held)?.into_iter().filter_map(Entry::into_unsettled));
         claims.sort_by_key(|claim| claim.claimed_at);
         Ok(claims)
     }
@@ -46,7 +46,7 @@ impl Operator {
                 }
             }
         }
-        self.entries(key.text(), rows)
+        self.entries(rows)
     }
 
     /// The records of the key with this text, bare or in quotes, under any host and user.
@@ -54,7 +54,7 @@ impl Operator {
         let mut entries: Vec<Entry> = Vec::new();
         for range in self.in_any_scope(text)? {
             let rows = self.read(&Table::ALL, |_| vec![range.clone()]).await?;
-            let mut found = self.entries(text, rows)?;
+            let mut found = self.entries(rows)?;
             // A result does not say whose it is, so its other spelling is known by looking alike.
             found.retain(|entry| !entries.iter().any(|known| entry.is_settled_like(known)));
             entries.extend(found);
@@ -65,46 +65,11 @@ impl Operator {
     /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
     pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
         let (_, places) = self.places(key)?;
-        self.has_records_beside(key.text(), places.own()).await
-    }
-
-    pub(super) async fn has_records_beside(
-        &mut self,
-        text: &[u8],
-        own: impl IntoIterator<Item = KeyId>,
-    ) -> Result<bool, Error> {
-        let ranges = self.in_any_scope(text)?;
+        let ranges = self.in_any_scope(key.text())?;
         let mut rows = self.read(&Table::ALL, |_| ranges.clone()).await?;
-        let own = BTreeSet::from_iter(own);
+        let own = BTreeSet::from_iter(places.own());
         rows.retain(|held| !own.contains(&held.id));
-        Ok(!self.entries(text, rows)?.is_empty())
-    }
-
-    /// Those of `texts` that are the key of no record, under any host or user.
-    pub async fn not_held(&mut self, mut texts: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>, Error> {
-        let layout = self.stores.layout()?;
-        for shard in self.stores.shards() {
-            let mut asked = Vec::new();
-            let mut ranges = Vec::new();
-            for text in &texts {
-                for range in self.in_any_scope(text)? {
-                    if layout.route(range.start().slot()).holders().any(|holder| holder == shard) {
-                        asked.push(text.clone());
-                        ranges.push(range);
-                    }
-                }
-            }
-            let found = asked.into_iter().zip(self.stores.first_rows(shard, &ranges).await?);
-            let held = BTreeSet::from_iter(found.filter(|(_, rows)| !rows.is_empty()).map(|(text, _)| text));
-            texts.retain(|text| !held.contains(text));
-        }
-        Ok(texts)
-    }
-
-    /// Whether an operator has freed `key`, or begun to, within the retention.
-    pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
-        let note = self.places(key)?.0.of_freeing();
-        Ok(!self.read(&[Table::Results], |_| vec![note..=note]).await?.is_empty())
+        Ok(!self.entries(rows)?.is_empty())
     }
 
     /// Removes the claims that a backup has brought back to a shard which their slots have left since. A slot leaves
@@ -136,10 +101,6 @@ impl Operator {
         Ok(spellings.iter().map(|text| KeyId::in_any_scope(text)).collect())
     }
 
-    pub(super) fn holders(&self, id: KeyId) -> Result<Vec<usize>, Error> {
-        Ok(self.stores.layout()?.route(id.slot()).holders().collect())
-    }
-
     /// Every row in the `ranges` of each table. No range may span slots.
     pub(super) async fn read(
         &mut self,
@@ -158,7 +119,7 @@ impl Operator {
                 }
             }
             // Otherwise an answer has brought a newer charter.
-            if self.stores.shards().all(|shard| before.covers(shard, &self.stores.view(shard))) {
+            if self.stores.in_reach().into_iter().all(|shard| before.covers(shard, &self.stores.view(shard))) {
                 return Ok(rows);
             }
         }
@@ -167,7 +128,7 @@ impl Operator {
     /// The claims on shards that hold their slots, and then the others.
     async fn claims(&mut self) -> Result<(Vec<Held>, Vec<Held>), Error> {
         let mut rows = Vec::new();
-        for shard in self.stores.shards() {
+        for shard in self.stores.in_reach() {
             let found = self.stores.scan(shard, Table::Unsettled, KeyId::ALL).await?;
             rows.extend(found.into_iter().map(|(id, row)| Held { shard, id, row }));
         }
@@ -177,13 +138,13 @@ impl Operator {
             .partition(|held| layout.route(held.id.slot()).holders().any(|it| it == held.shard)))
     }
 
-    /// One for each address, and one for all that have expired, which nothing tells apart. Only results need their key's `text`.
-    fn entries(&self, text: &[u8], rows: Vec<Held>) -> Result<Vec<Entry>, Error> {
+    /// One for each address, and one for all that have expired, which nothing tells apart.
+    fn entries(&self, rows: Vec<Held>) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         let mut known = BTreeSet::new();
         let era = self.stores.era()?;
         for Held { shard, id, row } in rows {
-            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, text, row)?
+            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, row)?
                 && known.insert(id)
             {
                 entries.push(entry);

@@ -2,6 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use futures_util::future::join_all;
+
 use super::layout::Layout;
 use crate::charter::{Charter, Membership, PerUser, SLOTS, Seat, Slot, host_name};
 use crate::clock::{Clock, MAX_LEAD, View};
@@ -12,8 +14,8 @@ use crate::{Error, Stamp, record};
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
-    /// As its last batch left each.
-    seen: Vec<Seen>,
+    /// As its last batch left each, or why it is [out of reach](Self::open_in_reach).
+    seen: Vec<Result<Seen, Error>>,
     /// The newest when they were opened, or that this has written since.
     charter: Option<Charter>,
     /// The version that each had then. A change fails if someone else has made one meanwhile.
@@ -23,21 +25,53 @@ pub(crate) struct Stores {
 impl Stores {
     /// Connects to stores that are the shards of one ledger, or are not shards yet.
     pub(crate) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let mut sessions = Vec::new();
-        let mut seen = Vec::new();
-        for location in shard_locations(location)? {
-            let mut session = Session::new(location, if_missing)?;
+        let stores = Self::reach(location, if_missing).await?;
+        stores.check_all_in_reach()?;
+        Ok(stores)
+    }
+
+    /// Connects to those shards of a ledger that answer and are in their places. All work on any other fails.
+    pub(crate) async fn open_in_reach(location: &str) -> Result<Self, Error> {
+        let mut stores = Self::reach(location, IfMissing::Fail).await?;
+        if stores.charter.is_none() {
+            stores.check_all_in_reach()?;
+        }
+        let layout = stores.layout()?;
+        for shard in stores.shards() {
+            if let Err(error) = layout.check_place(shard) {
+                stores.seen[shard] = Err(error);
+            }
+        }
+        Ok(stores)
+    }
+
+    async fn reach(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
+        let open = |location| Session::new(location, if_missing);
+        let mut sessions = shard_locations(location)?.into_iter().map(open).collect::<Result<Vec<_>, _>>()?;
+        let greet = async |session: &mut Session| {
             // A deposed primary may answer first. The second try prefers the other servers.
             let (first, _) = match session.commit(&[]).await {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
-            sessions.push(session);
-            seen.push(first);
-        }
-        let versions = seen.iter().map(|seen| seen.view.version).collect();
-        let charter = Layout::new(seen.iter().cloned().map(Some).collect())?.map(|it| it.charter().clone());
-        Ok(Self { sessions, seen, charter, versions })
+            Ok(first)
+        };
+        let seen: Vec<Result<Seen, Error>> = join_all(sessions.iter_mut().map(greet)).await;
+        let versions = seen.iter().map(|seen| seen.as_ref().map_or(0, |seen| seen.view.version)).collect();
+        let layout = Layout::new(seen.iter().cloned().map(Result::ok).collect())?;
+        Ok(Self { sessions, seen, charter: layout.map(|it| it.charter().clone()), versions })
+    }
+
+    pub(crate) fn in_reach(&self) -> Vec<usize> {
+        self.shards().filter(|&shard| self.seen[shard].is_ok()).collect()
+    }
+
+    pub(crate) fn out_of_reach(&self) -> Vec<(usize, Error)> {
+        self.shards().filter_map(|shard| Some((shard, self.seen[shard].as_ref().err()?.clone()))).collect()
+    }
+
+    fn check_all_in_reach(&self) -> Result<(), Error> {
+        self.out_of_reach().into_iter().next().map_or(Ok(()), |(_, error)| Err(error))
     }
 
     /// Connects to a whole ledger: every shard that holds keys.
@@ -57,11 +91,11 @@ impl Stores {
     }
 
     pub(crate) fn view(&self, shard: usize) -> View {
-        self.seen[shard].view
+        self.seen[shard].as_ref().expect("the shard has answered").view
     }
 
     pub(crate) fn is_member(&self, shard: usize) -> bool {
-        self.seen[shard].membership.is_some()
+        self.seen[shard].as_ref().is_ok_and(|seen| seen.membership.is_some())
     }
 
     pub(crate) fn charter(&self) -> Result<&Charter, Error> {
@@ -69,34 +103,21 @@ impl Stores {
     }
 
     pub(crate) fn layout(&self) -> Result<Layout, Error> {
-        Layout::new(self.seen.iter().cloned().map(Some).collect())?.ok_or_else(not_opened)
+        Layout::new(self.seen.iter().cloned().map(Result::ok).collect())?.ok_or_else(not_opened)
     }
 
-    pub(crate) fn is_copy(&self) -> bool {
-        self.sessions[0].copy_mark().is_some()
-    }
-
-    /// The ledger's identity by the stores' own word.
-    fn identity(&self) -> Result<i64, Error> {
-        let layout = self.layout()?;
-        Ok(layout.charter().identity(|shard| layout.identity_of(shard)))
-    }
-
-    /// A number that changes whenever the ledger stops honouring its stamps.
+    /// The ledger's identity by the stores' own word. It changes with each loss or copy.
     pub(crate) fn era(&self) -> Result<u64, Error> {
-        Ok((self.identity()? ^ self.sessions[0].copy_mark().unwrap_or(0)).cast_unsigned())
-    }
-
-    /// A stamp that the ledger honours for the rest of this era. No shard can date a later result earlier.
-    pub(crate) async fn earliest_stamp(&mut self) -> Result<Stamp, Error> {
-        let now = self.on_all(&[]).await?.iter().map(|view| view.clock.now).min().unwrap_or(0);
-        let giver = if self.sessions[0].is_file() { self.seen[0].batch.run } else { self.identity()? };
-        Ok(Stamp::new(giver, now))
+        let layout = self.layout()?;
+        Ok(layout.charter().identity(|shard| layout.identity_of(shard)).cast_unsigned())
     }
 
     pub(crate) async fn commit(&mut self, shard: usize, ops: &[Op]) -> Result<Vec<Outcome>, Error> {
+        if let Err(error) = &self.seen[shard] {
+            return Err(error.clone());
+        }
         let (seen, outcomes) = self.sessions[shard].commit(ops).await?;
-        self.seen[shard] = seen;
+        self.seen[shard] = Ok(seen);
         Ok(outcomes)
     }
 
@@ -114,7 +135,7 @@ impl Stores {
         for shard in self.shards() {
             self.commit(shard, ops).await?;
         }
-        Ok(self.seen.iter().map(|seen| seen.view).collect())
+        Ok(self.shards().map(|shard| self.view(shard)).collect())
     }
 
     /// Every row of `table` in `range`.
@@ -134,31 +155,19 @@ impl Stores {
         Ok(all)
     }
 
-    /// For each of `ranges`, the first row that each table has in it.
-    pub(crate) async fn first_rows(
-        &mut self,
-        shard: usize,
-        ranges: &[RangeInclusive<KeyId>],
-    ) -> Result<Vec<Vec<(KeyId, Row)>>, Error> {
-        let mut all = Vec::new();
-        for ranges in ranges.chunks(64) {
-            let reads = |range: &RangeInclusive<_>| {
-                Table::ALL.map(|table| Op::Read(Page { rows: 1, ..Page::new(table, range.clone()) }))
-            };
-            let outcomes = self.commit(shard, &Vec::from_iter(ranges.iter().flat_map(reads))).await?;
-            let pages = outcomes.into_iter().map(Outcome::into_rows).collect::<Result<Vec<_>, _>>()?;
-            all.extend(pages.chunks(Table::ALL.len()).map(<[_]>::concat));
-        }
-        Ok(all)
-    }
-
     pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
-        Ok(self.first_rows(shard, &[KeyId::ALL]).await?.iter().all(Vec::is_empty))
+        let reads = Table::ALL.map(|table| Op::Read(Page { rows: 1, ..Page::new(table, KeyId::ALL) }));
+        for outcome in self.commit(shard, &reads).await? {
+            if !outcome.into_rows()?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Gives a store the ledger's retention, and its time, which is `now`. The store's results age by that.
     pub(super) async fn bring_in_step(&mut self, shard: usize, now: i64) -> Result<(), Error> {
-        let least = self.seen.iter().map(|seen| seen.view.retention).max().unwrap_or(0);
+        let least = self.shards().map(|shard| self.view(shard).retention).max().unwrap_or(0);
         self.commit(shard, &[Op::BoundRetention { least, most: i64::MAX }]).await?;
         self.set_clock(shard, now).await
     }
@@ -172,6 +181,7 @@ impl Stores {
 
     /// Makes `charter` the next version, on every shard. The caller has made sure that each store belongs in its place.
     pub(crate) async fn change(&mut self, charter: Charter) -> Result<(), Error> {
+        self.check_all_in_reach()?;
         self.change_to(self.next_version(&charter), charter).await
     }
 
@@ -182,8 +192,8 @@ impl Stores {
     async fn change_to(&mut self, version: i64, mut charter: Charter) -> Result<(), Error> {
         charter.check_all_listed(self.sessions.len())?;
         self.note_lost_slots(&mut charter);
-        for (seat, seen) in charter.shards.iter_mut().zip(&self.seen) {
-            seat.identity = seen.view.identity;
+        for (seat, shard) in charter.shards.iter_mut().zip(self.shards()) {
+            seat.identity = self.view(shard).identity;
         }
         let mut open_losses = Vec::new();
         for shard in self.shards() {
@@ -225,6 +235,7 @@ impl Stores {
     /// Gives the newest charter to each shard that lacks it. The first shard has it first, so of two operators who
     /// change it at once, one fails before any other shard has heard of it.
     pub(crate) async fn publish(&mut self) -> Result<(), Error> {
+        self.check_all_in_reach()?;
         let charter = self.charter()?.clone();
         for (index, seat) in charter.shards.iter().enumerate().take(self.sessions.len()) {
             let previous = self.versions[index];
@@ -253,6 +264,7 @@ impl Stores {
     /// Takes the stores that are listed as `shards` to be those shards, less some commits. Any other store that has held
     /// such a place is shut out.
     pub(crate) async fn seat(&mut self, mut charter: Charter, shards: &[usize]) -> Result<(), Error> {
+        self.check_all_in_reach()?;
         charter.check_all_listed(self.sessions.len())?;
         let now = self.layout()?.now();
         // A loss that an edge has found counts on every shard, also once it has been announced.

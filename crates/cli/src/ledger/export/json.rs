@@ -7,19 +7,19 @@ use anyhow::{Context, Result, ensure};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::{Extent, Field, Row, column};
+use super::{Field, Row, column};
 
-pub(super) fn read(input: impl Read, take: &mut impl FnMut(&Row<'_>) -> Result<()>) -> Result<Extent> {
-    let (mut rows, mut values, mut is_array) = (0, 0, false);
+pub(super) fn read(input: impl Read, take: &mut impl FnMut(&Row<'_>) -> Result<()>) -> Result<()> {
+    let mut rows = 0;
     for value in serde_json::Deserializer::from_reader(input).into_iter::<Box<RawValue>>() {
         let value = value?;
-        (values, is_array) = (values + 1, value.get().starts_with('['));
-        for object in if is_array { serde_json::from_str(value.get())? } else { vec![&*value] } {
+        let objects = if value.get().starts_with('[') { serde_json::from_str(value.get())? } else { vec![&*value] };
+        for object in objects {
             rows += 1;
             read_object(object.get(), take).with_context(|| format!("record {rows}"))?;
         }
     }
-    Ok(Extent { rows, is_closed: is_array && values == 1 })
+    Ok(())
 }
 
 fn read_object(source: &str, take: &mut impl FnMut(&Row<'_>) -> Result<()>) -> Result<()> {

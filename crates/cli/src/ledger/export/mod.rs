@@ -2,12 +2,11 @@
 //!
 //! What could be read in two ways is refused, since a row that is misread can free a payment that ran.
 
+mod csv;
 mod json;
-mod table;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -21,7 +20,7 @@ pub(super) struct Row<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum Field<'a> {
     Text(&'a [u8]),
-    /// Text that the file's form may have changed, as by padding or escapes, and how.
+    /// Text that the file's form may have changed, as by escapes, and how.
     Inexact(&'a [u8], &'static str),
     /// A table's blank cell, which may be a null.
     Blank,
@@ -31,36 +30,30 @@ pub(super) enum Field<'a> {
     Unended,
 }
 
-pub(super) struct Extent {
-    pub(super) rows: u64,
-    /// Whether the file marks its own end. Any other could have been cut between two rows.
-    pub(super) is_closed: bool,
-}
-
-/// When a file was last written. Nothing dates what comes through a pipe.
-pub(super) fn written_at(path: &Path) -> Option<SystemTime> {
-    if path == Path::new("-") {
-        return None;
-    }
-    path.metadata().ok().filter(std::fs::Metadata::is_file)?.modified().ok()
+/// What a last line with no line end is taken for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LastLine {
+    /// A sign that its last field may be cut.
+    MustEnd,
+    MayBeOpen,
 }
 
 /// Hands over the rows one by one. `-` is standard input.
-pub(super) fn read(path: &Path, mut take: impl FnMut(&Row<'_>) -> Result<()>) -> Result<Extent> {
+pub(super) fn read(path: &Path, last_line: LastLine, mut take: impl FnMut(&Row<'_>) -> Result<()>) -> Result<()> {
     let mut read = || {
         let input: Box<dyn Read> = match path.to_str() {
             Some("-") => Box::new(std::io::stdin()),
             _ => Box::new(std::fs::File::open(path)?),
         };
         let (mut input, mut start) = (BufReader::new(input), Vec::new());
-        while table::first_line(&start).is_none() && input.read_until(b'\n', &mut start)? > 0 {
+        while csv::first_line(&start).is_none() && input.read_until(b'\n', &mut start)? > 0 {
             start = start.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&start).into();
         }
         ensure!(!start.contains(&0), "it is UTF-16 or binary; save it as UTF-8");
-        let (first, input) = (table::first_line(&start).unwrap_or_default(), (&start[..]).chain(input));
+        let (first, input) = (csv::first_line(&start).unwrap_or_default(), (&start[..]).chain(input));
         match first.trim_ascii_start().first() {
             Some(b'{' | b'[') => json::read(input, &mut take),
-            _ => table::read(input, first, &mut take),
+            _ => csv::read(input, first, last_line, &mut take),
         }
     };
     read().with_context(|| format!("cannot use {}", path.display()))
@@ -105,7 +98,7 @@ fn column(name: &[u8]) -> String {
     match &*name {
         "idempotencykey" => "idempotency_key".into(),
         "contenttype" => "content_type".into(),
-        "failedat" => "failed_at".into(),
+        "larkwire_attempt" => "attempt".into(),
         _ => name,
     }
 }

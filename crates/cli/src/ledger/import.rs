@@ -1,0 +1,74 @@
+//! `larkwire ledger import`: adds the keys that a backend has paid, so that none of them runs again.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Key, KeyError};
+use serde_json::json;
+
+use super::Line;
+use super::doubts::{escaped, host_name, readings};
+use super::export::{self, LastLine, Row};
+use super::records;
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// The keys, or - for standard input: one on each line, CSV with a heading, or JSON objects. The fields are key, and
+    /// if need be host and user. A row whose `ran` is false is left out
+    keys: PathBuf,
+    /// The host of the keys, if they have no `host` column
+    #[arg(long)]
+    host: Option<String>,
+    /// Read the file, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
+    let mut operator = Operator::open(location).await?;
+    eprintln!("Ledger: {}", operator.name());
+    // The file is read whole first, so that a bad line changes nothing.
+    let mut keys = operator.paid_keys()?;
+    let mut rows = 0_u64;
+    export::read(&args.keys, LastLine::MayBeOpen, |row| {
+        if records::ran(row)? != Some(false) {
+            rows += 1;
+            for key in args.keys_of(row)? {
+                keys.add(&key).map_err(|error| anyhow::anyhow!("{error}; export it as `user`"))?;
+            }
+        }
+        Ok(())
+    })?;
+    ensure!(rows > 0, "{} holds no paid key", args.keys.display());
+    if !args.dry_run {
+        operator.import(keys).await.context("some of the keys may not have been imported")?;
+    }
+    let verb = if args.dry_run { "Would import" } else { "Imported" };
+    Ok(vec![Line { json: json!({ "keys": rows, "dry_run": args.dry_run }), text: format!("{verb} {rows} keys.") }])
+}
+
+impl Args {
+    /// A key with a backslash may be as it was sent, or as `list` prints it. Keeping both is safe.
+    fn keys_of(&self, row: &Row<'_>) -> Result<Vec<Key>> {
+        let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
+        let host = row.text("host")?.or(self.host.as_deref()).context("it has no `host`; export that, or give --host")?;
+        let host = host_name(host);
+        ensure!(host.parse::<http::uri::Authority>().is_ok(), "{host:?} is not a host; write its name alone");
+        let user = row.word("user")?;
+        let mut keys = Vec::new();
+        for spelling in readings(&text) {
+            match Key::new(&host, user, &spelling) {
+                Ok(key) => keys.push(key),
+                Err(_) if spelling != text => {}
+                Err(KeyError::TooShort) => bail!(
+                    "its key {} is under {} bytes, as only a user's can be; export `user` with it, or leave it out",
+                    escaped(&text),
+                    Key::MIN_BYTES
+                ),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(keys)
+    }
+}
