@@ -11,7 +11,7 @@ use crate::history::History;
 use crate::key::KeyId;
 use crate::record::{Record, Tail};
 use crate::safeguard::Safeguard;
-use crate::{Error, Key, random};
+use crate::{Error, Key, random, signs};
 
 /// How many slots the keys hash to, whatever the number of shards.
 pub const SLOTS: usize = 1024;
@@ -217,11 +217,12 @@ impl Charter {
         self.shards.get(shard).is_some_and(|seat| seat.identity == identity)
     }
 
-    /// Whether a command has announced the loss of a store with that identity. Edges that were running find the same loss
-    /// afterwards, and change the identity again.
-    pub(crate) fn has_announced(&self, shard: usize, identity: i64) -> bool {
+    /// Whether the loss of a store with that identity is known to be its own: it is a copy's, or a command has announced
+    /// it. Edges that were running find an announced loss afterwards, and change the identity again.
+    pub(crate) fn confines_loss(&self, shard: usize, identity: i64) -> bool {
         let Some(seat) = self.shards.get(shard) else { return false };
         seat.term == identity
+            || signs::is_of_a_copy(identity)
             || seat.announced_in() == self.version
             || self.open_losses.as_ref().is_some_and(|open| open.contains(&identity))
     }

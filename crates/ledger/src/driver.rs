@@ -17,6 +17,7 @@ use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
 use crate::pace::Pace;
+use crate::signs::LONGEST_GAP;
 use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, Site, batch_len};
 use crate::witness::{Keeper, Testimony};
 use crate::{Error, Options, random};
@@ -272,7 +273,7 @@ impl Worker {
         tokio::select! {
             biased;
             () = self.serve(opened) => {}
-            () = stop.notified() => self.session.empty_log(),
+            () = stop.notified() => self.session.end_use(),
         }
     }
 
@@ -383,6 +384,10 @@ impl Worker {
             self.health.lock().waiting_since = Some(Instant::now());
         }
         if let Some(op) = upkeep {
+            // Until the clock has been moved, the note would show a gap to the next process.
+            if view.wall - view.clock.ticked_at < LONGEST_GAP / 2 {
+                self.session.note_use();
+            }
             self.plan_upkeep(view, op.as_ref().zip(outcomes.get(jobs.len())));
         }
         if run.is_none() {

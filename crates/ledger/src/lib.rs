@@ -63,6 +63,7 @@ mod safeguard;
 mod seal;
 mod settling;
 mod shards;
+mod signs;
 #[cfg(any(test, feature = "simulation"))]
 pub mod simulation {
     //! Stores in memory, for tests.

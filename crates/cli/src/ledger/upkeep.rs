@@ -10,8 +10,8 @@ use serde_json::json;
 
 use super::Line;
 
-pub(super) const AFTER_LOSSES: &str = "Commits were lost, so new keys of third-party clients, and those that apps choose, are \
-    refused until you run `larkwire ledger identity --accept-loss`.";
+pub(super) const AFTER_LOSSES: &str = "Commits were lost, or the ledger is a copy or may be a backup. So new keys of \
+    third-party clients, and those that apps choose, are refused until you run `larkwire ledger identity --accept-loss`.";
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
@@ -23,8 +23,9 @@ pub(super) enum Command {
         /// Only this shard was restored, counted from 0. Repeat it for each one
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
-        /// After commits were lost, let third-party clients, and apps that choose their own keys, pay again. Their
-        /// retries of lost keys then run twice. This also states that no edge can pay at a store that was replaced
+        /// After a loss, a move or a long unclean stop, let third-party clients, and apps that choose their own keys, pay
+        /// again. Their retries of lost keys then run twice. This also states that no edge can pay at a store that was
+        /// replaced or copied
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
         #[arg(long, hide = true)]

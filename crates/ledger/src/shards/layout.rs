@@ -177,7 +177,7 @@ impl Layout {
     /// The shards whose loss an edge has found, and no operator has announced or accepted.
     pub(crate) fn noticed_losses(&self) -> impl Iterator<Item = usize> {
         (0..self.stores.len()).filter(|&shard| match self.view(shard) {
-            Some(view) => view.is_lost && !self.charter().has_announced(shard, view.identity),
+            Some(view) => view.is_lost && !self.charter().confines_loss(shard, view.identity),
             None => self.witnessed_losses.contains(&shard),
         })
     }

@@ -124,8 +124,8 @@ impl Shards {
                 }
                 troubles.extend(layout.lost_shards().into_iter().map(|shard| {
                     format!(
-                        "shard {shard} has lost commits, so it refuses apps' own keys and those with no stamp until \
-                         `larkwire ledger identity --accept-loss`"
+                        "shard {shard} has lost commits, is a copy or may be a backup, so it refuses apps' own keys and those \
+                         with no stamp until `larkwire ledger identity --accept-loss`"
                     )
                 }));
                 if self.drivers.len() > 1 && layout.noticed_losses().next().is_some() {

@@ -10,7 +10,7 @@ use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
-use crate::{Error, Stamp, record};
+use crate::{Error, record, signs};
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
@@ -95,7 +95,11 @@ impl Stores {
     }
 
     pub(crate) fn is_member(&self, shard: usize) -> bool {
-        self.seen[shard].as_ref().is_ok_and(|seen| seen.membership.is_some())
+        self.membership(shard).is_some()
+    }
+
+    fn membership(&self, shard: usize) -> Option<&Membership> {
+        self.seen[shard].as_ref().ok()?.membership.as_deref()
     }
 
     pub(crate) fn charter(&self) -> Result<&Charter, Error> {
@@ -198,7 +202,7 @@ impl Stores {
         let mut open_losses = Vec::new();
         for shard in self.shards() {
             let view = self.view(shard);
-            if view.is_lost && charter.has_announced(shard, view.identity) {
+            if view.is_lost && charter.confines_loss(shard, view.identity) {
                 open_losses.push(view.identity);
             }
         }
@@ -222,7 +226,7 @@ impl Stores {
             self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
         let has_moved = charter.history.moved_at > 0 || charter.horizon > 0;
         let is_lost = |slot: Slot, shard: usize| {
-            let was_rolled_back = self.is_member(shard);
+            let was_rolled_back = self.is_member(shard) && !signs::is_of_a_copy(self.view(shard).identity);
             let may_have_left = has_moved && may_be_spread && was_rolled_back && slot.home > shard;
             may_have_left || slot.holders().any(|holder| holder == shard)
         };
@@ -246,7 +250,7 @@ impl Stores {
             }
             // The store may be a backup from before the migration.
             let has_format_3 =
-                self.seen[index].membership.as_ref().is_some_and(|own| own.charter.format_3.is_some());
+                self.membership(index).is_some_and(|own| own.charter.format_3.is_some());
             if charter.format_3.is_some() && !has_format_3 {
                 self.upgrade(index).await?;
             }

@@ -68,7 +68,7 @@ pub(crate) struct Seen {
     pub(crate) needs_name: bool,
 }
 
-/// The dump that a store was last restored from.
+/// The dump that a store was last restored from, if 0.5.0 noticed that. It left the identity as it was.
 #[derive(Clone, Copy)]
 pub(crate) struct Dump {
     /// The sender's last batch that came with it, or zero.
@@ -246,20 +246,22 @@ impl Session {
         matches!(&self.store, Store::Sqlite(store) if store.is_missing())
     }
 
-    /// What tells a SQLite file that has been copied from its original.
-    pub(crate) fn copy_mark(&self) -> Option<i64> {
-        if let Store::Sqlite(store) = &self.store { store.copy_mark() } else { None }
-    }
-
     /// Reads a whole SQLite file for damage, such as the log of another state of it leaves.
     pub(crate) fn check_intact(&mut self) -> Result<(), Error> {
         if let Store::Sqlite(store) = &mut self.store { store.check_intact() } else { Ok(()) }
     }
 
-    /// Moves SQLite's log into its file, if no reader is in the way.
-    pub(crate) fn empty_log(&mut self) {
+    /// Notes in a SQLite file that an edge is at work, so that a backup of it shows an [unclean end](crate::signs).
+    pub(crate) fn note_use(&mut self) {
         if let Store::Sqlite(store) = &mut self.store {
-            store.empty_log();
+            store.note_use();
+        }
+    }
+
+    /// Takes that note away, and moves SQLite's log into its file, if no reader is in the way.
+    pub(crate) fn end_use(&mut self) {
+        if let Store::Sqlite(store) = &mut self.store {
+            store.end_use();
         }
     }
 

@@ -235,7 +235,7 @@ impl Testimony {
     pub(crate) fn tells_of_a_loss(&self, charter: &Charter, shard: usize) -> bool {
         self.witnesses.lock().iter().any(|witness| {
             let is_current = witness.ledger == charter.name && witness.version >= charter.version;
-            is_current && witness.is_lost && !charter.has_announced(shard, witness.identity)
+            is_current && witness.is_lost && !charter.confines_loss(shard, witness.identity)
         })
     }
 

@@ -102,7 +102,7 @@ pub(super) struct Connection {
     pub(super) objection: Option<Error>,
     /// The server's settings `larkwire.zone` and `larkwire.region`.
     pub(super) site: Site,
-    /// The ledger was restored from a dump.
+    /// The ledger was restored from a dump, and 0.5.0 noticed that.
     is_copy: bool,
     login: Login,
     sweep: Statement,
@@ -184,6 +184,7 @@ impl Login {
         self,
         facts: &Facts,
         if_missing: IfMissing,
+        addresses: &[i64],
     ) -> Result<Connection, Error> {
         let settings = format!("{SESSION_SETTINGS} SET synchronous_commit = {}", commit_level(facts)?);
         let replicated = facts.waits_for_standby;
@@ -195,7 +196,7 @@ impl Login {
         let ((), is_copy, sweep, fingerprint, checked_streams) = tokio::try_join!(
             biased;
             client.batch_execute(&settings).map_err(query_error),
-            check_ledger(client, if_missing),
+            check_ledger(client, if_missing, addresses),
             client.prepare(&sweep).map_err(query_error),
             client.prepare(&fingerprint).map_err(query_error),
             async { if replicated { check_streams(client).await } else { Ok(String::new()) } },
@@ -395,8 +396,8 @@ pub(super) fn commit_level(facts: &Facts) -> Result<&str, Error> {
     }
 }
 
-/// Returns whether the ledger is a [copy](home).
-async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<bool, Error> {
+/// Returns whether the ledger is a dump that 0.5.0 [noticed](home::settle).
+async fn check_ledger(client: &Client, if_missing: IfMissing, addresses: &[i64]) -> Result<bool, Error> {
     let row = ask(client, &format!("SELECT {LEDGER_EXISTS}, {FOLLOWS_ANOTHER}")).await?;
     let exists: bool = row.get(0);
     if row.get(1) {
@@ -431,7 +432,7 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<bool, Er
     let (format, is_copy) = tokio::try_join!(
         biased;
         ask(client, "SELECT format FROM larkwire.ledger"),
-        home::settle(client).map_err(query_error),
+        home::settle(client, addresses).map_err(query_error),
     )?;
     check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
     Ok(is_copy)

@@ -1,109 +1,198 @@
-//! Tells a restored dump from its original. The tables are no part of the format, and 0.4.0 ignores them.
+//! Finds the [signs](crate::signs) of a copy or an old backup in a PostgreSQL ledger. The tables are no part of the format.
 //!
-//! A row's `xmin` names the transaction that wrote it. Standbys, `VACUUM FULL` and `pg_upgrade` keep that, and a restore
-//! does not. Two new servers can use the same numbers, so a home is two rows: one that the transaction which it names
-//! wrote, and one that a subtransaction did. A restore gives both the same `xmin`.
+//! **A dump.** A row's `xmin` names the transaction that wrote it. Standbys, `VACUUM FULL` and `pg_upgrade` keep that, and a
+//! restore does not. Two new servers can use the same numbers, so a home is two rows: one that the transaction which it
+//! names wrote, and one that a subtransaction did. A restore gives both the same `xmin`. OIDs and the system identifier
+//! would not do: see `journal/bugs/bug-F1166-live-copies.md`.
 //!
-//! OIDs and the system identifier would not do: see `journal/bugs/bug-F1166-live-copies.md`.
+//! **A copy of the blocks** looks like a restart or a failover from within. But those leave the ledger at an address that
+//! its clients have used. So it notes each address while the server runs, and after a start it expects one of them.
+//!
+//! **An unclean end** empties every unlogged table, and a base backup leaves them out.
 
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::LOCK_SCHEMA;
+use crate::signs::{self, IS_A_COPY, LONGEST_GAP, MAY_BE_A_BACKUP};
 use crate::store::{FORMAT, FORMER_FORMAT};
 
-/// After [`settle`] in one transaction, it says whether the store is a copy, and whether that is news.
-const FINDINGS: &str =
-    "SELECT current_setting('larkwire.is_copy', true), current_setting('larkwire.is_new_copy', true)";
+/// What [`settle`] has found, in the same transaction.
+const FINDINGS: &str = "SELECT current_setting('larkwire.was_copied', true), current_setting('larkwire.is_new_copy', true),
+    current_setting('larkwire.has_gap', true)";
 
-/// The last batch that the original had of the row of `runs`, as an expression. Only a copy may ask.
+/// The last batch that the original had of the row of `runs`, as an expression. Only a copy that 0.5.0 noticed may ask.
 pub(super) const COPIED: &str = "(SELECT sequence FROM larkwire.copied_runs WHERE id = runs.id)";
 
-/// When the copy was noticed, by the later of the ledger's clock and the machine's. No run has the ID zero.
+/// When 0.5.0 noticed the copy, by the later of the ledger's clock and the machine's. No run has the ID zero.
 pub(super) const COPIED_AT: &str = "(SELECT sequence FROM larkwire.copied_runs WHERE id = 0)";
 
 const HOME: &str = "SELECT is_copy FROM larkwire.homes GROUP BY mark, is_copy
     HAVING count(*) FILTER (WHERE xmin = written_by) = 1 LIMIT 1";
 
-/// Notes that the ledger is here. If it was elsewhere, it also notes which batches came with it.
+/// Names this database since its server started.
+const SERVER_RUN: &str = "(SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || oid FROM pg_database
+    WHERE datname = current_database())";
+
+const AS_THE_OWNER: &str =
+    "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
+
+/// Notes that the ledger is here, and declares the loss if it was elsewhere. `addresses` are hashes of the servers and the
+/// database in the client's URL. With none, it only looks for a dump.
 ///
-/// Returns whether it is a copy. A login that may not use the tables does without the sign.
-pub(super) async fn settle(client: &Client) -> Result<bool, tokio_postgres::Error> {
-    let said = client.simple_query(&format!("{}; {FINDINGS}", settling())).await?;
+/// Returns whether it is a dump that 0.5.0 noticed, which kept its identity. A login that may not use a sign's tables
+/// does without that sign.
+pub(super) async fn settle(client: &Client, addresses: &[i64]) -> Result<bool, tokio_postgres::Error> {
+    let places = if addresses.is_empty() { String::new() } else { look_at_places(addresses) };
+    let said = client.simple_query(&format!("{}; {places}; {FINDINGS}", look_for_a_dump())).await?;
     let is_true = |column: usize| {
         said.iter().any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(column) == Some("true")))
     };
     if is_true(1) {
-        tracing::warn!(
-            "the ledger is a restored dump, so it refuses earlier handles that it has no record of"
-        );
+        tracing::error!("{IS_A_COPY}");
+    } else if is_true(2) {
+        tracing::error!("{MAY_BE_A_BACKUP}");
     }
     Ok(is_true(0))
 }
 
-fn settling() -> String {
+fn look_for_a_dump() -> String {
+    let if_unknown_format = if_unknown_format();
+    let begin_writing = begin_writing();
+    let declare = declare_a_copy();
+    let share = share("larkwire.homes, larkwire.copied_runs");
     format!(
-        "DO $settle$ DECLARE
+        "DO $dump$ DECLARE
             has_tables boolean := to_regclass('larkwire.homes') IS NOT NULL;
             was_copied boolean;
             new_mark uuid := gen_random_uuid();
             writer xid;
             payer text;
         BEGIN
-            IF NOT EXISTS (SELECT FROM larkwire.ledger WHERE format IN ({FORMER_FORMAT}, {FORMAT})) THEN
-                RETURN;
-            ELSIF has_tables THEN
+            {if_unknown_format};
+            IF has_tables THEN
                 was_copied := ({HOME});
             END IF;
             IF was_copied IS NULL THEN
-                {LOCK_SCHEMA};
-                -- A restore makes a table's key after every table, and after its rows.
-                IF to_regclass('larkwire.runs_pkey') IS NULL THEN
-                    RAISE 'it lacks a primary key, so a restore is under way or was cut short';
-                END IF;
-                -- The first batch's commit covers this one.
-                SET LOCAL synchronous_commit = local;
+                {begin_writing};
                 has_tables := EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'homes');
                 IF has_tables THEN
                     was_copied := ({HOME});
                 ELSE
-                    PERFORM set_config('role', tableowner, true) FROM pg_tables
-                        WHERE schemaname = 'larkwire' AND tablename = 'ledger';
+                    {AS_THE_OWNER};
                     CREATE TABLE larkwire.homes (mark uuid NOT NULL, is_copy boolean NOT NULL, written_by xid);
                     ALTER TABLE larkwire.homes REPLICA IDENTITY FULL;
                     CREATE TABLE larkwire.copied_runs (id bigint PRIMARY KEY, sequence bigint NOT NULL);
-                    -- Whoever could dump the ledger still can.
-                    GRANT SELECT ON larkwire.homes, larkwire.copied_runs TO PUBLIC;
-                    -- Whoever can pay at a copy must note it first, or its handles would count as the original's.
-                    FOR payer IN SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
-                        FROM pg_class, aclexplode(relacl)
-                        WHERE oid = 'larkwire.runs'::regclass AND privilege_type = 'UPDATE'
-                    LOOP
-                        EXECUTE 'GRANT INSERT, UPDATE, DELETE ON larkwire.homes, larkwire.copied_runs TO ' || payer;
-                    END LOOP;
+                    {share};
                 END IF;
             END IF;
             IF was_copied IS NULL THEN
-                was_copied := has_tables;
-                IF was_copied THEN
-                    IF to_regclass('larkwire.copied_runs_pkey') IS NULL THEN
+                was_copied := false;
+                IF has_tables THEN
+                    IF num_nulls(to_regclass('larkwire.copied_runs_pkey'), to_regclass('larkwire.ledger_pkey')) > 0 THEN
                         RAISE 'it lacks a primary key, so a restore is under way or was cut short';
                     END IF;
                     DELETE FROM larkwire.copied_runs;
-                    INSERT INTO larkwire.copied_runs SELECT id, sequence FROM larkwire.runs WHERE id <> 0;
-                    INSERT INTO larkwire.copied_runs SELECT 0, greatest(now, larkwire.wall()) FROM larkwire.ledger;
-                    PERFORM set_config('larkwire.is_new_copy', 'true', true);
+                    {declare};
                 END IF;
                 DELETE FROM larkwire.homes;
                 -- Each block with a handler is a subtransaction, whose ID only a row shows.
-                INSERT INTO larkwire.homes VALUES (new_mark, was_copied) RETURNING xmin INTO writer;
+                INSERT INTO larkwire.homes VALUES (new_mark, false) RETURNING xmin INTO writer;
                 UPDATE larkwire.homes SET written_by = writer;
                 BEGIN
-                    INSERT INTO larkwire.homes VALUES (new_mark, was_copied, writer);
+                    INSERT INTO larkwire.homes VALUES (new_mark, false, writer);
                 EXCEPTION WHEN OTHERS THEN RAISE;
                 END;
             END IF;
-            PERFORM set_config('larkwire.is_copy', was_copied::text, true);
+            PERFORM set_config('larkwire.was_copied', was_copied::text, true);
         EXCEPTION WHEN insufficient_privilege THEN
-        END $settle$"
+        END $dump$"
+    )
+}
+
+fn look_at_places(addresses: &[i64]) -> String {
+    let if_unknown_format = if_unknown_format();
+    let begin_writing = begin_writing();
+    let declare = declare_a_copy();
+    let share = share("larkwire.places, larkwire.unbroken");
+    let addresses = Vec::from_iter(addresses.iter().map(i64::to_string)).join(",");
+    format!(
+        "DO $places$ DECLARE
+            own bigint[] := '{{{addresses}}}';
+            this_run text := {SERVER_RUN};
+            payer text;
+        BEGIN
+            {if_unknown_format};
+            IF to_regclass('larkwire.places') IS NOT NULL THEN
+                IF own <@ ARRAY(SELECT address FROM larkwire.places WHERE run = this_run)
+                    AND EXISTS (SELECT FROM larkwire.unbroken)
+                THEN
+                    RETURN;
+                END IF;
+            END IF;
+            {begin_writing};
+            IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'places') THEN
+                {AS_THE_OWNER};
+                CREATE TABLE larkwire.places (address bigint NOT NULL, run text NOT NULL);
+                ALTER TABLE larkwire.places REPLICA IDENTITY FULL;
+                CREATE UNLOGGED TABLE larkwire.unbroken AS SELECT true AS is_unbroken;
+                {share};
+            END IF;
+
+            IF EXISTS (SELECT FROM larkwire.places)
+                AND NOT EXISTS (SELECT FROM larkwire.places WHERE run = this_run OR address = ANY (own))
+            THEN
+                DELETE FROM larkwire.places;
+                IF current_setting('larkwire.is_new_copy', true) IS DISTINCT FROM 'true' THEN
+                    {declare};
+                END IF;
+            END IF;
+            UPDATE larkwire.places SET run = this_run WHERE run <> this_run;
+            INSERT INTO larkwire.places
+                SELECT address, this_run FROM (SELECT unnest(own) EXCEPT SELECT address FROM larkwire.places) AS new (address);
+
+            IF NOT EXISTS (SELECT FROM larkwire.unbroken) THEN
+                INSERT INTO larkwire.unbroken VALUES (true);
+                -- With standbys, an election decides which disk is current. Only an edge gives a ledger a retention.
+                UPDATE larkwire.ledger SET is_lost = true
+                    WHERE larkwire.wall() - ticked_at > {LONGEST_GAP} AND retention > 0
+                        AND current_setting('synchronous_standby_names') = '';
+                PERFORM set_config('larkwire.has_gap', FOUND::text, true);
+            END IF;
+        EXCEPTION WHEN insufficient_privilege THEN
+        END $places$"
+    )
+}
+
+fn if_unknown_format() -> String {
+    format!("IF NOT EXISTS (SELECT FROM larkwire.ledger WHERE format IN ({FORMER_FORMAT}, {FORMAT})) THEN RETURN; END IF")
+}
+
+/// A restore makes a table's key after every table, and after its rows. The first batch's commit covers this one.
+fn begin_writing() -> String {
+    format!(
+        "{LOCK_SCHEMA};
+        IF to_regclass('larkwire.runs_pkey') IS NULL THEN
+            RAISE 'it lacks a primary key, so a restore is under way or was cut short';
+        END IF;
+        SET LOCAL synchronous_commit = local"
+    )
+}
+
+fn declare_a_copy() -> String {
+    format!(
+        "UPDATE larkwire.ledger SET {}; PERFORM set_config('larkwire.is_new_copy', 'true', true)",
+        signs::declare_a_copy()
+    )
+}
+
+/// Whoever could dump the ledger still can. Whoever can pay at a copy must be able to note it first.
+fn share(tables: &str) -> String {
+    format!(
+        "GRANT SELECT ON {tables} TO PUBLIC;
+        FOR payer IN SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+            FROM pg_class, aclexplode(relacl) WHERE oid = 'larkwire.runs'::regclass AND privilege_type = 'UPDATE'
+        LOOP
+            EXECUTE 'GRANT INSERT, UPDATE, DELETE ON {tables} TO ' || payer;
+        END LOOP"
     )
 }

@@ -44,6 +44,8 @@ const READ_ONLY: &str = "it is a standby, or read-only";
 pub(super) struct Servers {
     target: Arc<Target>,
     if_missing: IfMissing,
+    /// Those by which the ledger [knows itself](super::home).
+    addresses: Vec<i64>,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
     /// Where the primary that was found last is.
@@ -72,6 +74,7 @@ impl Servers {
         let target = Target::parse(url)?;
         let watches = target.servers.iter().map(|_| Mutex::default()).collect();
         Ok(Self {
+            addresses: target.addresses(),
             target: target.into(),
             if_missing,
             suspect: None,
@@ -81,6 +84,11 @@ impl Servers {
             unsafe_standby: Mutex::default(),
             owes_a_note: false.into(),
         })
+    }
+
+    /// For a gatherer, which names one server in its own way. No edge comes through it before it has come directly.
+    pub(super) fn without_addresses(self) -> Self {
+        Self { addresses: Vec::new(), ..self }
     }
 
     pub(super) async fn connect_to_primary(&mut self) -> Result<Connection, Error> {
@@ -112,7 +120,7 @@ impl Servers {
                 self.check_is_alone(facts.standby.as_deref())?;
                 noted?;
             }
-            login.into_connection(&facts, self.if_missing).await
+            login.into_connection(&facts, self.if_missing, &self.addresses).await
         };
         with_timeout(&self.target.servers[server].to_string(), connect).await
     }

@@ -19,6 +19,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use super::dial::Turn;
 use super::url::{Settings, Url};
 use crate::Error;
+use crate::hash::hash;
 
 pub(super) struct Target {
     pub(super) servers: Vec<Server>,
@@ -65,6 +66,23 @@ impl Target {
         Ok(target)
     }
 
+    /// A hash of each server's address with the database. The usual names of this machine are one address.
+    pub(super) fn addresses(&self) -> Vec<i64> {
+        let address = |server: &Server| {
+            let place = match &server.host {
+                Host::Tcp(name) if ["127.0.0.1", "::1"].contains(&&**name) => format!("localhost:{}", server.port),
+                _ => server.to_string().to_ascii_lowercase(),
+            };
+            let digest = hash("address", [place.as_bytes(), self.database().as_bytes()]);
+            i64::from_be_bytes(*digest.first_chunk().expect("32 bytes"))
+        };
+        self.servers.iter().map(address).collect()
+    }
+
+    fn database(&self) -> &str {
+        self.config.get_dbname().or(self.config.get_user()).unwrap_or_default()
+    }
+
     /// Each connection reads the files anew, since certificates are renewed.
     pub(super) fn tls(&self) -> Result<MakeRustlsConnect, Error> {
         self.read_tls_files().map(MakeRustlsConnect::new).map_err(Error::Unusable)
@@ -84,13 +102,9 @@ impl Target {
 
 /// The URL without its account and its parameters, either of which may hold a password.
 pub(crate) fn name(url: &str) -> Result<String, Error> {
-    let Target { servers, config, .. } = Target::parse(url)?;
-    let servers: Vec<_> = servers.iter().map(Server::to_string).collect();
-    Ok(format!(
-        "postgres://{}/{}",
-        servers.join(","),
-        config.get_dbname().or(config.get_user()).unwrap_or_default()
-    ))
+    let target = Target::parse(url)?;
+    let servers: Vec<_> = target.servers.iter().map(Server::to_string).collect();
+    Ok(format!("postgres://{}/{}", servers.join(","), target.database()))
 }
 
 /// The URL with the relative paths of its TLS files starting at `folder`.

@@ -1,13 +1,12 @@
-//! What a SQLite ledger knows about its own file. The tables are no part of the format, and 0.4.0 ignores them.
-//!
-//! A sign of a copy can be wrong, so all that it does is to end the stamps from before it. The identity stays, keys that
-//! the ledger holds are answered, and new payments run.
+//! Finds the [signs](crate::signs) of a copy or an old backup in a SQLite ledger. The tables are no part of the format.
 
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
 use rusqlite::{Connection, OptionalExtension, Result, TransactionBehavior};
+
+use crate::signs::{self, IS_A_COPY, LONGEST_GAP, MAY_BE_A_BACKUP};
 
 /// Where a ledger is opened. What the system does not tell is empty.
 #[derive(PartialEq, Eq)]
@@ -28,27 +27,33 @@ impl Home {
         Self { file, machine: id("/etc/machine-id"), boot: id("/proc/sys/kernel/random/boot_id") }
     }
 
-    /// Notes that the ledger is here. If it was elsewhere, its original may yet run the keys of its stamps.
-    pub(super) fn settle(&self, db: &mut Connection) -> Result<()> {
+    /// Notes that the ledger is here, and declares what its signs show. `wall` is the machine's time.
+    pub(super) fn settle(&self, db: &mut Connection, wall: i64) -> Result<()> {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         tx.execute_batch("CREATE TABLE IF NOT EXISTS last_home (file TEXT, machine TEXT, boot TEXT)")?;
-        tx.execute_batch("CREATE TABLE IF NOT EXISTS copies (mark INTEGER)")?;
+        tx.execute_batch("CREATE TABLE IF NOT EXISTS in_use (mark INTEGER PRIMARY KEY)")?;
         let read =
             |row: &rusqlite::Row| Ok(Self { file: row.get(0)?, machine: row.get(1)?, boot: row.get(2)? });
         let last = tx.query_row("SELECT * FROM last_home", [], read).optional()?;
-        if last.as_ref() == Some(self) {
-            return tx.commit();
+        let is_a_copy = last.as_ref().is_some_and(|last| self.is_copied_from(last));
+        if is_a_copy {
+            tx.execute(&format!("UPDATE ledger SET {}", signs::declare_a_copy()), [])?;
         }
-        if last.is_some_and(|last| self.is_copied_from(&last)) {
-            tracing::warn!(
-                "the ledger's file is a copy, so it refuses earlier handles that it has no record of"
-            );
-            tx.execute("UPDATE runs SET identity = 0", [])?;
-            tx.execute("INSERT INTO copies VALUES (?)", [crate::random::identity()])?;
+        if last.as_ref() != Some(self) {
+            tx.execute("DELETE FROM last_home", [])?;
+            tx.execute("INSERT INTO last_home VALUES (?, ?, ?)", [&self.file, &self.machine, &self.boot])?;
         }
-        tx.execute("DELETE FROM last_home", [])?;
-        tx.execute("INSERT INTO last_home VALUES (?, ?, ?)", [&self.file, &self.machine, &self.boot])?;
-        tx.commit()
+        let has_gap = tx.execute("DELETE FROM in_use WHERE ? - (SELECT ticked_at FROM ledger) > ?", [wall, LONGEST_GAP])? > 0;
+        if has_gap {
+            tx.execute("UPDATE ledger SET is_lost = TRUE", [])?;
+        }
+        tx.commit()?;
+        if is_a_copy {
+            tracing::error!("{IS_A_COPY}");
+        } else if has_gap {
+            tracing::error!("{MAY_BE_A_BACKUP}");
+        }
+        Ok(())
     }
 
     /// Containers that share a volume may differ in their machine IDs, but share their kernel's boot.
@@ -58,9 +63,13 @@ impl Home {
     }
 }
 
-/// What tells a copy from its original, and from other copies.
-pub(super) fn copy_mark(db: &Connection) -> Result<Option<i64>> {
-    db.query_row("SELECT mark FROM copies ORDER BY rowid DESC LIMIT 1", [], |row| row.get(0)).optional()
+/// Notes whether an edge is at work. One that ends cleanly takes the note away, and any other puts it back within a
+/// heartbeat. Only a change is written.
+pub(super) fn note_use(db: &Connection, is_in_use: bool) -> Result<()> {
+    if db.prepare_cached("SELECT 1 FROM in_use")?.exists([])? == is_in_use {
+        return Ok(());
+    }
+    db.execute(if is_in_use { "INSERT OR IGNORE INTO in_use VALUES (1)" } else { "DELETE FROM in_use" }, []).map(drop)
 }
 
 /// Marks a new ledger as one that takes undated keys only from an edge that names it.

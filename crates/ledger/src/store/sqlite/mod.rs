@@ -39,7 +39,6 @@ struct Open {
     /// Whether the disk has failed a call since the log was last emptied.
     log_is_suspect: bool,
     needs_name: bool,
-    copy_mark: Option<i64>,
 }
 
 /// A file as it was when SQLite opened it.
@@ -61,10 +60,6 @@ impl Sqlite {
 
     pub(super) fn needs_name(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.needs_name)
-    }
-
-    pub(super) fn copy_mark(&self) -> Option<i64> {
-        self.open.as_ref()?.copy_mark
     }
 
     /// The next call opens whichever file is there by then.
@@ -118,9 +113,14 @@ impl Sqlite {
         )))
     }
 
-    pub(super) fn empty_log(&mut self) {
+    pub(super) fn note_use(&mut self) {
+        // The next heartbeat tries again.
+        let _ = self.with_connection(|db| home::note_use(db, true));
+    }
+
+    pub(super) fn end_use(&mut self) {
         // A log that stays is whole, and the next process reads it.
-        let _ = self.with_connection(|db| empty_log(db));
+        let _ = self.with_connection(|db| home::note_use(db, false).and_then(|()| empty_log(db)));
     }
 
     pub(crate) fn with_connection<T>(
@@ -174,11 +174,9 @@ impl Open {
         empty_log(&connection).map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
-        let mut copy_mark = None;
         if if_missing != IfMissing::Ignore {
             let file = fs::metadata(path).map_err(|error| file_error(path, &error))?;
-            Home::of(&file).settle(&mut connection).map_err(failed)?;
-            copy_mark = home::copy_mark(&connection).map_err(failed)?;
+            Home::of(&file).settle(&mut connection, wall()).map_err(failed)?;
         }
         let needs_name = home::needs_name(&connection).map_err(failed)?;
         let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
@@ -192,7 +190,6 @@ impl Open {
             files: [database, side("-wal")?, side("-shm")?],
             log_is_suspect: false,
             needs_name,
-            copy_mark,
         })
     }
 

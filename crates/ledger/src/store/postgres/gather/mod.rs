@@ -75,7 +75,7 @@ impl Gatherer {
                 "edges cannot connect to {address}; listen on an address at which they reach this machine"
             )));
         }
-        let mut servers = Servers::new(url, IfMissing::Fail)?;
+        let mut servers = Servers::new(url, IfMissing::Fail)?.without_addresses();
         if let Err(error @ Error::Unusable(_)) = servers.connect_to_primary().await {
             return Err(error);
         }
