@@ -18,7 +18,6 @@ from functools import partial
 from pathlib import Path
 
 import edges
-import upgrade
 from nodes import HERE, USER, Cluster, ClusterError, Member, Node, Settings, Shard, retry
 from processes import Service, stat
 
@@ -69,7 +68,6 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--zones", help="the three nodes' `larkwire.zone`, with commas")
     start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
     start.add_argument("--etcd", action="append", default=[], metavar="NAME=VALUE", help="a flag of etcd's")
-    start.add_argument("--release", type=Path, metavar="FOLDER", help="begin on an earlier bin/ and patroni.yml")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
     down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
@@ -86,9 +84,6 @@ def parser() -> argparse.ArgumentParser:
     listing.add_argument("node", type=int, choices=range(3), nargs="?")
     verbs.add_parser("reset", help="break all connections and end every cut, dropping what was held back")
     verbs.add_parser("forget", help="delete one of the first shard's keys from etcd").add_argument("key")
-    upgrade_verb = verbs.add_parser("upgrade", help="upgrade each shard from --release; it can be run again")
-    upgrade_verb.add_argument("node", type=int, choices=range(3), nargs="?", help="where the command runs")
-    upgrade_verb.add_argument("--shard", type=int, help="only this one")
     restart = verbs.add_parser("start", help="start a killed node")
     restart.add_argument("node", type=int, choices=range(3))
     restart.add_argument("clock_offset", nargs="?", help="such as +5h; put -- before a negative one")
@@ -126,10 +121,6 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             start_relay(cluster)
         case "forget":
             cluster.local_nodes()[0].change_etcd("deleterange", key=f"/service/larkwire/{args.key}")
-        case "upgrade":
-            node = cluster.local_nodes()[0] if args.node is None else Node(cluster, args.node)
-            for shard in cluster.shards() if args.shard is None else [chosen_shard(cluster, args)]:
-                upgrade.run(Member(node, shard.index))
         case _ if args.node not in cluster.settings.local:
             raise ClusterError(f"node {args.node} is on another machine")
         case "cut" if not cluster.settings.relayed:
@@ -173,9 +164,8 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     relayed = not (args.hosts or args.direct)
     parameters, tags, etcd = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag, args.etcd))
     password = password or secrets.token_hex(12)
-    release = str(args.release.resolve()) if args.release else None
     settings = Settings(
-        hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, release, zones, etcd
+        hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, zones, etcd
     )
     cluster = Cluster(folder, settings)
     cluster.save()
@@ -267,11 +257,6 @@ def check_health(cluster: Cluster) -> None:
     for shard in cluster.shards():
         leader = primary(shard)
         replicas = leader.status().get("replication", [])
-        if leader.earlier_conf.exists() and not Path(cluster.settings.release or "", "bin").exists():
-            # That release has no guard, and one synchronous standby.
-            if sorted(row["sync_state"] for row in replicas) != ["async", "sync"]:
-                raise ClusterError(f"shard {shard.index} lacks a standby; the logs are in {cluster.folder}")
-            continue
         streaming = {row["application_name"] for row in replicas if row["sync_state"] == "quorum"}
         voters = [member for member in synchronous(shard) if member.node.name in streaming]
         if len(ready := [member.node.name for member in voters if member.sql(CAUGHT_UP) == "t"]) != 2:

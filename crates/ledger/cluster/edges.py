@@ -38,11 +38,8 @@ def start(cluster: Cluster, larkwire: Path, count: int) -> str:
 
 
 def create_ledger(cluster: Cluster, larkwire: Path) -> None:
-    """An earlier release has no such command, and its edges create the ledger."""
-    command = [str(larkwire), "ledger", "init"]
-    if subprocess.run([*command, "--help"], capture_output=True, check=False).returncode == 0:
-        environment = {**os.environ, "LARKWIRE_LEDGER": cluster.url()}
-        subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
+    environment = {**os.environ, "LARKWIRE_LEDGER": cluster.url()}
+    subprocess.run([str(larkwire), "ledger", "init"], env=environment, stdout=subprocess.DEVNULL, check=True)
 
 
 def stop(cluster: Cluster) -> None:

@@ -51,8 +51,6 @@ class Settings:
     disk_mb: int | None
     parameters: dict[str, str]
     tags: dict[str, str] = field(default_factory=dict)
-    # The folder with the patroni.yml, and any bin/, of the earlier release that the cluster began on.
-    release: str | None = None
     # Each node's, if they are named.
     zones: list[str] = field(default_factory=list)
     etcd_flags: dict[str, str] = field(default_factory=dict)
@@ -181,19 +179,14 @@ class Node:
 
     def link_programs(self, clock_offset: str | None) -> None:
         """Gives Patroni a folder of programs in which only PostgreSQL has the offset: it breaks Python's sleep."""
-        self.link_release(self.folder / "bin", DEPLOY, clock_offset)
-        if release := self.cluster.settings.release:
-            self.link_release(self.folder / "earlier-bin", Path(release), clock_offset)
-
-    def link_release(self, folder: Path, release: Path, clock_offset: str | None) -> None:
+        folder = self.folder / "bin"
         programs = postgres_programs()
         remove(folder)
         folder.mkdir()
         for path in programs.iterdir():
             (folder / path.name).symlink_to(path)
-        if (release / "bin").exists():
-            shutil.copytree(release / "bin", folder, dirs_exist_ok=True)
-            compileall.compile_dir(folder, quiet=1)
+        shutil.copytree(DEPLOY / "bin", folder, dirs_exist_ok=True)
+        compileall.compile_dir(folder, quiet=1)
         if clock_offset:
             library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
             if not library:
@@ -283,20 +276,14 @@ class Member:
     def conf(self) -> Path:
         return self.node.folder / self.own("conf")
 
-    @property
-    def earlier_conf(self) -> Path:
-        """The member runs the earlier release for as long as this exists."""
-        return self.node.folder / self.own("earlier-conf")
-
     def address(self, port: int) -> str:
         return f"{self.node.host}:{port + self.shard}"
 
     def start(self) -> None:
-        programs, conf = ("earlier-bin", self.earlier_conf) if self.earlier_conf.exists() else ("bin", self.conf)
-        self.patroni.start([program(str(PATRONI / "patroni")), str(conf)], USER, self.environment(programs))
+        self.patroni.start([program(str(PATRONI / "patroni")), str(self.conf)], USER, self.environment())
 
-    def environment(self, programs: str = "bin") -> dict[str, str]:
-        path = os.pathsep.join([str(self.node.folder / programs), str(PATRONI), os.defpath])
+    def environment(self) -> dict[str, str]:
+        path = os.pathsep.join([str(self.node.folder / "bin"), str(PATRONI), os.defpath])
         return {"HOME": str(self.node.folder), "no_proxy": "*", "PATH": path}
 
     def status(self, check: str = "patroni") -> dict[str, Any]:
@@ -314,13 +301,8 @@ class Member:
 
     def write_settings(self) -> None:
         settings = self.settings()
-        if (release := self.node.cluster.settings.release) and not self.conf.exists():
-            earlier = self.settings()
-            # Today's edges would take no payments under that release.
-            earlier["postgresql"]["parameters"]["larkwire.safe_failovers"] = "on"
-            write_conf(self.earlier_conf, Path(release), earlier)
         settings["postgresql"]["parameters"].setdefault("larkwire.members", "node0,node1,node2")
-        write_conf(self.conf, DEPLOY, settings)
+        write_conf(self.conf, settings)
 
     def settings(self) -> dict[str, Any]:
         node, settings = self.node, self.node.cluster.settings
@@ -356,9 +338,9 @@ class Member:
         }
 
 
-def write_conf(folder: Path, release: Path, settings: dict[str, Any]) -> None:
+def write_conf(folder: Path, settings: dict[str, Any]) -> None:
     folder.mkdir(exist_ok=True)
-    write_private(folder / "1-ledger.yml", (release / "patroni.yml").read_text())
+    write_private(folder / "1-ledger.yml", (DEPLOY / "patroni.yml").read_text())
     write_private(folder / "2-node.yml", json.dumps(settings, indent=2))
 
 

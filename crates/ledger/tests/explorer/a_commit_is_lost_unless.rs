@@ -1,7 +1,7 @@
 //! Each rule, taken out by itself.
 
 use crate::search::explore;
-use crate::{FAILOVERS, LOST_RECORD, OLD_DISKS, THREE_ELECTIONS, UPGRADE};
+use crate::{FAILOVERS, LOST_RECORD, OLD_DISKS, THREE_ELECTIONS, FOREIGN_DISKS};
 
 /// Makes a test of each rule: its name, a scenario, its text in `rules.py`, and the text that takes it out.
 macro_rules! rules {
@@ -63,14 +63,14 @@ rules! {
         "if self.unrecorded:" => "if False:";
     a_winner_has_reached_the_watermark: OLD_DISKS,
         " and not self.is_behind(name)" => "";
-    foreign_data_counts_as_none: UPGRADE,
+    foreign_data_counts_as_none: FOREIGN_DISKS,
         "return {} if report.origin == Origin.FOREIGN else report.ends" => "return report.ends";
-    inherited_data_has_replayed_this_very_upgrade: UPGRADE,
+    inherited_data_has_replayed_this_very_upgrade: FOREIGN_DISKS,
         "if self.record.upgrade and replayed_upgrade == self.record.upgrade:" => "if self.record.upgrade:";
-    only_native_data_streams: UPGRADE,
+    only_native_data_streams: FOREIGN_DISKS,
         "origin == Origin.NATIVE and " => "";
-    only_a_primary_is_streamed_from: UPGRADE,
+    only_a_primary_is_streamed_from: FOREIGN_DISKS,
         "SOURCES = \"primary\"" => "SOURCES = \"any\"";
-    inherited_data_stays_until_its_copy_is_whole: UPGRADE,
+    inherited_data_stays_until_its_copy_is_whole: FOREIGN_DISKS,
         "Origin.NATIVE:\n            return Replacement.BESIDE" => "Origin.NATIVE:\n            return Replacement.IN_PLACE";
 }

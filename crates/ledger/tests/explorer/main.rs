@@ -26,7 +26,7 @@ const FAILOVERS: Scenario = Scenario {
 const THREE_ELECTIONS: Scenario = Scenario { elections: 3, commits: 1, ..FAILOVERS };
 const LOST_RECORD: Scenario = Scenario { loses_record: true, ..FAILOVERS };
 const OLD_DISKS: Scenario = Scenario { spoils_all_disks: true, commits: 1, ..FAILOVERS };
-const UPGRADE: Scenario = Scenario { start: Shard::upgrading, commits: 1, ..FAILOVERS };
+const FOREIGN_DISKS: Scenario = Scenario { start: Shard::upgrading, commits: 1, ..FAILOVERS };
 
 fn assert_loses_nothing(scenario: Scenario) {
     let explored =
@@ -57,15 +57,14 @@ fn nothing_below_the_watermark_is_lost_however_many_disks_come_back_old() {
     assert_loses_nothing(OLD_DISKS);
 }
 
+/// A limit. Two disks that went back to just before a commit are the same as two that never had it, and so is etcd. Every
+/// member must be able to lead in the second case. An edge or a witness that saw the commit declares the loss.
 #[test]
-#[should_panic(expected = "known bug J105")]
-fn no_primary_lacks_a_commit_however_many_disks_come_back_old() {
-    if let Err(steps) = explore(Scenario { looks_past_the_watermark: true, ..OLD_DISKS }, None) {
-        panic!("known bug J105:\n{steps}");
-    }
+fn a_commit_above_the_watermark_is_lost_if_both_its_disks_come_back_old() {
+    assert!(explore(Scenario { looks_past_the_watermark: true, ..OLD_DISKS }, None).is_err());
 }
 
 #[test]
-fn an_upgrade_loses_nothing_whatever_the_earlier_release_has_left() {
-    assert_loses_nothing(UPGRADE);
+fn nothing_is_lost_to_a_disk_from_before_the_guard() {
+    assert_loses_nothing(FOREIGN_DISKS);
 }

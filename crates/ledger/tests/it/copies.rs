@@ -1,7 +1,5 @@
 //! A copy of a ledger, or a ledger that made itself, does not run what another may run too.
 
-use std::fs;
-
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Attempt, Decision, Ledger, Reclaim, Start, Status};
 
@@ -77,25 +75,6 @@ async fn an_edge_that_missed_a_shards_restore_gives_no_reading_of_its_past() {
     until("it has heard", async || giver.stamp().unwrap().ledger == new.ledger).await;
     let attempts = Vec::from_iter(many("new").into_iter().map(|it| with_reading(it, &giver)));
     pay_all(&open(&stores.location()).await, &attempts).await;
-}
-
-#[tokio::test]
-async fn a_copied_file_refuses_earlier_stamps_and_nothing_else() {
-    let [(_a, original), (_b, copy), (_c, renamed)] = [(); 3].map(|()| sqlite_file());
-    let edge = open(&original).await;
-    let [ran, waiting] = ["ran", "waiting"].map(|name| stamped(name, &edge));
-    pay(&edge, &ran).await;
-    edge.close().await.unwrap();
-    // Birth times are as coarse as the kernel's ticks.
-    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    fs::copy(&original, &copy).unwrap();
-    fs::rename(&original, &renamed).unwrap();
-
-    pay(&open(&renamed).await, &waiting).await;
-    let there = open(&copy).await;
-    assert_eq!([refusal(&there, &waiting).await, refusal(&there, &ran).await], [Status::WrongLedger, paid()]);
-    assert_eq!(there.identity(), edge.identity());
-    pay_all(&open(&copy).await, &[attempt("undated"), stamped("new", &there)]).await;
 }
 
 async fn open_unnamed(path: &str) -> Ledger {

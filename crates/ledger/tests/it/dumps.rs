@@ -1,7 +1,7 @@
-//! A restored dump refuses the handles from before it, and nothing else is taken for one.
+//! A copy of a PostgreSQL ledger counts as a loss, and nothing else is taken for one.
 
-use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Decision, Key, Ledger, Reclaim, Response, Start, Status};
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Attempt, Ledger, Start, Status};
 
 use crate::support::*;
 
@@ -16,61 +16,129 @@ fn copy_of(original: &Postgres) -> Postgres {
     copy
 }
 
-async fn free(server: &Postgres) {
-    let mut operator = Operator::open(&server.url()).await.unwrap();
-    let doubt = operator.list().await.unwrap().remove(0);
-    operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+/// Runs two keys at the original, and has a copy refuse them until its move is confirmed.
+async fn assert_fails_closed(original: &Ledger, earlier: &[Attempt], copy: &str, name: &str) {
+    let undated = attempt(&format!("undated-{name}"));
+    pay_all(original, &[earlier, std::slice::from_ref(&undated)].concat()).await;
+    let there = open(copy).await;
+    assert_eq!(refusal(&there, &undated).await, Status::MayBeLost, "{name}");
+    pay(&there, &handle(&format!("new-{name}"), &there)).await;
+    accept_loss(copy).await;
+    pay(&open(copy).await, &attempt(&format!("confirmed-{name}"))).await;
+    for handle in earlier {
+        assert_eq!(refusal(&there, handle).await, Status::WrongLedger, "{name}");
+    }
+    there.close().await.unwrap();
+}
+
+/// One with a reading, and one without.
+fn handles(name: &str, giver: &Ledger) -> [Attempt; 2] {
+    [handle(&format!("read-{name}"), giver), stamped(&format!("unread-{name}"), giver)]
 }
 
 /// The later copies are made in the same way on new servers, and so have the same OIDs.
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_restored_dump_refuses_earlier_handles_that_it_lacks() {
+async fn a_restored_dump_fails_closed_and_answers_what_it_holds() {
     let mut original = Postgres::start(&[]);
-    for round in 0..3 {
+    for round in ["0", "1", "2"] {
         let edge = open(&original.url()).await;
-        let waiting = handle(&format!("waiting-{round}"), &edge);
+        let ran = handle(&format!("ran-{round}"), &edge);
+        pay(&edge, &ran).await;
+        let earlier = handles(round, &edge);
         let copy = copy_of(&original);
-        pay(&edge, &waiting).await;
-
-        let there = open(&copy.url()).await;
-        assert_eq!(there.status(&waiting).await.unwrap(), Status::WrongLedger);
-        assert_eq!(refusal(&there, &waiting).await, Status::WrongLedger);
-        assert_eq!(there.identity(), edge.identity());
-        let new = [attempt(&format!("undated-{round}")), handle(&format!("new-{round}"), &there)];
-        pay_all(&open(&copy.url()).await, &new).await;
+        assert_fails_closed(&edge, &earlier, &copy.url(), round).await;
+        assert_eq!(refusal(&open(&copy.url()).await, &ran).await, paid());
         original = copy;
     }
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_restored_dump_answers_what_it_holds_and_runs_what_was_freed() {
+async fn a_base_backup_fails_closed() {
     let original = Postgres::start(&[]);
     let edge = open(&original.url()).await;
-    let [ran, before, after] = ["ran", "before", "after"].map(|name| handle(name, &edge));
-    pay(&edge, &ran).await;
-    leave_in_doubt(&edge, &before).await;
-    free(&original).await;
-    leave_in_doubt(&edge, &after).await;
+    let earlier = handles("earlier", &edge);
     edge.close().await.unwrap();
-    let copy = copy_of(&original);
-    free(&copy).await;
-
-    let there = open(&copy.url()).await;
-    assert_eq!(refusal(&there, &ran).await, paid());
-    pay(&there, &before).await;
-    let Decision::Claimed(claim) = there.claim(&after, &payment(), Reclaim::Never).await.unwrap() else {
-        panic!("a freed doubt was refused");
-    };
-    let declined = Response { status: 402, ..receipt("declined") };
-    claim.complete(&declined).await.unwrap();
-    assert_eq!(refusal(&there, &after).await, Status::Completed(declined));
+    let copy = original.start_standby();
+    copy.call("pg_ctl", &["promote", "-D", "data"]);
+    assert_fails_closed(&open(&original.url()).await, &earlier, &copy.url(), "backup").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn an_edge_that_outlasts_a_move_refuses_only_its_earlier_handles() {
+async fn a_copy_of_a_stopped_servers_folder_or_of_its_database_fails_closed() {
+    let (original, copy) = (Postgres::start(&[]), Postgres::create());
+    let edge = open(&original.url()).await;
+    let earlier = [handles("folder", &edge), handles("database", &edge)];
+    edge.close().await.unwrap();
+    let template = original.url().replace("/postgres", "/template1").replacen("/template1", "/postgres", 1);
+    original.call("psql", &[&template, "-c", "CREATE DATABASE twin TEMPLATE postgres"]);
+    original.call("pg_ctl", &["stop", "-D", "data"]);
+    copy.call("cp", &["-a", &original.folder.path().join("data").display().to_string(), "."]);
+    original.run(&[]);
+    copy.run(&[]);
+
+    let edge = open(&original.url()).await;
+    assert_fails_closed(&edge, &earlier[0], &copy.url(), "folder").await;
+    assert_fails_closed(&edge, &earlier[1], &template.replace("template1", "twin"), "database").await;
+}
+
+/// A limit. It has the same blocks and the same address as an original that was stopped and started, which must pay.
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_clone_that_answers_at_the_originals_address_goes_unnoticed() {
+    let server = Postgres::start(&[]);
+    open(&server.url()).await.close().await.unwrap();
+    server.call("pg_basebackup", &["-d", &server.url(), "-D", "clone", "--checkpoint=fast", "--no-sync"]);
+    pay(&open(&server.url()).await, &attempt("undated")).await;
+    server.crash();
+    server.call("sh", &["-c", "rm -r data && mv clone data"]);
+    server.run(&[]);
+    assert_eq!(open(&server.url()).await.status(&attempt("undated")).await, Ok(Status::Absent));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_server_keeps_each_name_by_which_it_was_reached_through_a_crash() {
+    let server = Postgres::start(&[]);
+    let other_name = server.url().replace(&server.host, &u32::from(server.host.parse::<std::net::Ipv4Addr>().unwrap()).to_string())
+        + "?sslmode=disable";
+    open(&server.url()).await.close().await.unwrap();
+    open(&other_name).await.close().await.unwrap();
+    for (name, url) in [("other", other_name), ("first", server.url())] {
+        server.crash();
+        server.run(&[]);
+        pay(&open(&url).await, &attempt(name)).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_dump_that_0_5_0_has_noticed_counts_as_confirmed_and_refuses_earlier_handles() {
+    let store = Store::postgres();
+    let edge = open(&store.location()).await;
+    let earlier = handle("earlier", &edge);
+    edge.close().await.unwrap();
+    // What that release left at a copy. An update would give the homes one `xmin`.
+    let noticed = "DO $$ DECLARE home uuid := gen_random_uuid(); writer xid; BEGIN
+        DROP TABLE places, unbroken;
+        INSERT INTO copied_runs SELECT id, sequence FROM runs UNION ALL SELECT 0, now FROM ledger;
+        DELETE FROM homes;
+        INSERT INTO homes VALUES (home, true) RETURNING xmin INTO writer;
+        UPDATE homes SET written_by = writer;
+        BEGIN INSERT INTO homes VALUES (home, true, writer); EXCEPTION WHEN OTHERS THEN RAISE; END;
+    END $$";
+    store.execute(noticed).await.unwrap();
+
+    let edge = open(&store.location()).await;
+    assert_eq!(refusal(&edge, &earlier).await, Status::WrongLedger);
+    pay_all(&edge, &[attempt("undated"), handle("later", &edge)]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_edge_that_outlasts_a_move_refuses_its_earlier_handles() {
     let server = Postgres::start(&[]);
     let edge = open(&server.url()).await;
     let waiting = handle("waiting", &edge);
@@ -83,7 +151,8 @@ async fn an_edge_that_outlasts_a_move_refuses_only_its_earlier_handles() {
     server.run(&[]);
 
     until_status(&edge, &waiting, Status::WrongLedger).await;
-    pay_all(&edge, &[attempt("undated"), handle("new", &edge)]).await;
+    assert_eq!(refusal(&edge, &attempt("undated")).await, Status::MayBeLost);
+    pay(&edge, &handle("new", &edge)).await;
     let travels = handle("travels", &edge);
     pay(&open(&server.url()).await, &travels).await;
 }
@@ -97,11 +166,13 @@ async fn upkeep_upgrades_and_failovers_end_no_handle() {
     edge.close().await.unwrap();
     let assert_can_run = async |server: &Postgres, after: &str| {
         let edge = open(&server.url()).await;
-        assert_eq!(edge.status(&waiting).await.unwrap(), Status::Absent, "after {after}");
+        for attempt in [&waiting, &attempt("undated")] {
+            assert_eq!(edge.status(attempt).await.unwrap(), Status::Absent, "after {after}");
+        }
         edge.close().await.unwrap();
     };
     // The first leaves it as 0.4.0 makes it.
-    for sql in ["DROP TABLE larkwire.homes, larkwire.copied_runs", "VACUUM FULL", "VACUUM FREEZE"] {
+    for sql in ["DROP TABLE larkwire.homes, larkwire.copied_runs, larkwire.places, larkwire.unbroken", "VACUUM FULL", "VACUUM FREEZE"] {
         server.admin().await.batch_execute(sql).await.unwrap();
         assert_can_run(&server, sql).await;
     }
@@ -118,10 +189,14 @@ async fn upkeep_upgrades_and_failovers_end_no_handle() {
     server.run(&[]);
     assert_can_run(&server, "pg_upgrade").await;
 
+    server.crash();
+    server.run(&["synchronous_standby_names=*", "larkwire.safe_failovers=on"]);
     let standby = server.start_standby();
+    open(&server.url_with(&standby)).await.close().await.unwrap();
     server.crash();
     standby.call("pg_ctl", &["promote", "-D", "data"]);
-    pay(&open(&standby.url()).await, &waiting).await;
+    standby.admin().await.batch_execute("DROP SCHEMA larkwire_standby").await.unwrap();
+    pay_all(&open(&standby.url()).await, &[waiting, attempt("undated")]).await;
 }
 
 #[tokio::test]
@@ -129,7 +204,7 @@ async fn upkeep_upgrades_and_failovers_end_no_handle() {
 async fn a_login_that_may_make_no_table_still_pays() {
     let server = Postgres::start(&[]);
     init(&server.url()).await;
-    let grants = "DROP TABLE larkwire.homes, larkwire.copied_runs; CREATE ROLE edge LOGIN;
+    let grants = "DROP TABLE larkwire.homes, larkwire.copied_runs, larkwire.places, larkwire.unbroken; CREATE ROLE edge LOGIN;
         GRANT USAGE ON SCHEMA larkwire TO edge; GRANT ALL ON ALL TABLES IN SCHEMA larkwire TO edge";
     server.admin().await.batch_execute(grants).await.unwrap();
     for name in ["without the tables", "with them"] {
@@ -137,25 +212,6 @@ async fn a_login_that_may_make_no_table_still_pays() {
         pay(&edge, &handle(name, &edge)).await;
         Operator::open(&server.url()).await.unwrap();
     }
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_doubt_that_is_freed_after_a_move_runs_under_a_new_login() {
-    let original = Postgres::start(&[]);
-    let edge = open(&original.url()).await;
-    Operator::open(&original.url()).await.unwrap().make_per_user("a", "sub").await.unwrap();
-    let doubt = handle("doubt", &edge);
-    let under = |user: &str| Attempt {
-        key: Key::new("a", Some(user.as_bytes()), b"doubt").unwrap().named_by("sub"),
-        caller: caller(user, "secret"),
-        ..doubt.clone()
-    };
-    leave_in_doubt(&edge, &under("guest")).await;
-    edge.close().await.unwrap();
-    let copy = copy_of(&original);
-    free(&copy).await;
-    pay(&open(&copy.url()).await, &under("member")).await;
 }
 
 #[tokio::test]
@@ -182,6 +238,9 @@ async fn only_the_shard_that_has_moved_refuses_earlier_handles() {
     }
     assert!(stores[0].results().await > 0);
     assert_eq!(stores[1].results().await, 0);
+    assert_eq!(Operator::open(&listed(&stores)).await.unwrap().lost_shards().await, Ok(vec![1]));
+    accept_loss(&listed(&stores)).await;
+    edge.flush().await.unwrap();
     pay_all(&edge, &handles("new", &edge)).await;
 }
 
@@ -224,30 +283,9 @@ async fn a_restored_dump_refuses_earlier_handles_from_an_edge_that_had_not_reach
     assert_eq!(stores[1].results().await, 0);
     edge.close().await.unwrap();
 
-    for store in &stores {
-        store.age(DAY / 12).await;
-    }
+    accept_loss(&listed(&stores)).await;
     let later = handles_in_an_outage("later", &stores).await;
     pay_all(&open(&listed(&stores)).await, &later).await;
-}
-
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-#[tokio::test]
-#[should_panic(expected = "known bug F1641")]
-async fn a_restored_dump_runs_new_handles_from_an_edge_that_had_not_reached_its_shard() {
-    let stores = [Store::postgres(), Store::postgres()];
-    init(&listed(&stores)).await;
-    open(&listed(&stores)).await.close().await.unwrap();
-    stores[1].back_up();
-    stores[1].restore();
-    open(&listed(&stores)).await.close().await.unwrap();
-
-    let handles = handles_in_an_outage("new", &stores).await;
-    let edge = open(&listed(&stores)).await;
-    for attempt in &handles {
-        assert_ne!(edge.status(attempt).await.unwrap(), Status::WrongLedger, "known bug F1641");
-    }
-    pay_all(&edge, &handles).await;
 }
 
 #[tokio::test]
@@ -264,8 +302,8 @@ async fn a_logical_replica_is_refused_until_it_stops_following() {
     let behind = "SELECT FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')";
     until("the copy has every table", async || sink.query(behind, &[]).await.unwrap().is_empty()).await;
 
-    // A new edge, the heir of 0.4.0, and that of a later release.
-    for testimony in [None, Some(Vec::new()), Some(elder.testimony(PATIENT).await)] {
+    // A new edge, and one that takes over.
+    for testimony in [None, Some(elder.testimony(PATIENT).await)] {
         let start = Start { elder: testimony, ..Start::default() };
         let Err(error) = Ledger::open_with(&copy.url(), options(), &start).await else {
             panic!("the copy was taken for the ledger");
@@ -293,7 +331,7 @@ async fn the_owners_first_command_ends_no_handle_that_another_login_gave_out_aft
     let store = Store::postgres();
     let as_edge = store.location().replace("postgres@", "edge@");
     init(&store.location()).await;
-    let grants = r#"DROP TABLE homes, copied_runs; CREATE ROLE "Pay ers"; CREATE ROLE edge LOGIN IN ROLE "Pay ers";
+    let grants = r#"DROP TABLE homes, copied_runs, places, unbroken; CREATE ROLE "Pay ers"; CREATE ROLE edge LOGIN IN ROLE "Pay ers";
         GRANT USAGE ON SCHEMA larkwire TO edge; GRANT ALL ON ALL TABLES IN SCHEMA larkwire TO "Pay ers""#;
     store.execute(grants).await.unwrap();
     Operator::open(&store.location()).await.unwrap();
@@ -314,51 +352,8 @@ async fn the_owners_first_command_ends_no_handle_that_another_login_gave_out_aft
     pay(&edge, &later).await;
 }
 
-/// Runs a key at the original, and asks the copy about it.
-async fn assert_runs_once(attempt: &Attempt, original: &Ledger, copy: &Postgres) {
-    pay(original, attempt).await;
-    let status = open(&copy.url()).await.status(attempt).await.unwrap();
-    assert_ne!(status, Status::Absent, "known bug F1166");
-}
-
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 #[tokio::test]
-#[should_panic(expected = "known bug F1166")]
-async fn a_handle_runs_once_at_a_ledger_and_its_base_backup() {
-    let original = Postgres::start(&[]);
-    let edge = open(&original.url()).await;
-    let waiting = handle("waiting", &edge);
-    edge.close().await.unwrap();
-    let copy = original.start_standby();
-    copy.call("pg_ctl", &["promote", "-D", "data"]);
-    assert_runs_once(&waiting, &open(&original.url()).await, &copy).await;
-}
-
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-#[tokio::test]
-#[should_panic(expected = "known bug F1166")]
-async fn a_handle_with_no_reading_runs_once_at_a_ledger_and_its_dump() {
-    let original = Postgres::start(&[]);
-    let edge = open(&original.url()).await;
-    let waiting = stamped("waiting", &edge);
-    assert_runs_once(&waiting, &edge, &copy_of(&original)).await;
-}
-
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-#[tokio::test]
-#[should_panic(expected = "known bug F1166")]
-async fn a_freed_handle_runs_once_at_a_ledger_and_its_dump() {
-    let original = Postgres::start(&[]);
-    let edge = open(&original.url()).await;
-    let freed = handle("freed", &edge);
-    leave_in_doubt(&edge, &freed).await;
-    free(&original).await;
-    assert_runs_once(&freed, &edge, &copy_of(&original)).await;
-}
-
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-#[tokio::test]
-#[should_panic(expected = "known bug F1166")]
 async fn a_late_handle_from_an_outage_runs_once_at_a_ledger_and_its_dump() {
     let stores = [Store::postgres(), Store::postgres()];
     init(&listed(&stores)).await;
@@ -377,13 +372,12 @@ async fn a_late_handle_from_an_outage_runs_once_at_a_ledger_and_its_dump() {
     edge.close().await.unwrap();
     let there = open(&with_copy).await;
     for attempt in &handles {
-        assert_ne!(there.status(attempt).await.unwrap(), Status::Absent, "known bug F1166");
+        assert_ne!(there.status(attempt).await.unwrap(), Status::Absent);
     }
 }
 
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 #[tokio::test]
-#[should_panic(expected = "known bug F1645")]
 async fn a_shard_that_was_moved_before_it_had_slots_runs_handles_from_after_the_move() {
     let stores = [Store::postgres(), Store::postgres()];
     let location = listed(&stores);
@@ -392,11 +386,12 @@ async fn a_shard_that_was_moved_before_it_had_slots_runs_handles_from_after_the_
     open(&location).await.close().await.unwrap();
     stores[1].back_up();
     stores[1].restore();
+    accept_loss(&location).await;
     let edge = open(&location).await;
     let fit = |it| Attempt { stamp: edge.stamp(), reading: edge.reading(), ..it };
     let handles = Vec::from_iter(many("later").into_iter().map(fit));
     spread_shards(&location).await;
     for attempt in &handles {
-        assert_eq!(edge.status(attempt).await.unwrap(), Status::Absent, "known bug F1645");
+        assert_eq!(edge.status(attempt).await.unwrap(), Status::Absent);
     }
 }

@@ -74,7 +74,7 @@ async fn copies_of_one_file_are_different_ledgers_that_keep_its_keys() {
     pay(&a, &handle).await;
     assert_eq!(refusal(&b, &handle).await, larkwire_ledger::Status::WrongLedger);
     assert_eq!(refusal(&b, &attempt("before")).await, paid());
-    pay(&b, &attempt("unstamped")).await;
+    assert_eq!(refusal(&b, &attempt("unstamped")).await, larkwire_ledger::Status::MayBeLost);
 }
 
 #[tokio::test]

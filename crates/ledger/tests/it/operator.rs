@@ -16,8 +16,6 @@ on_both_stores![
     a_silent_edges_claim_is_freed_only_if_that_edge_is_named_as_dead,
     an_edge_that_wakes_cannot_overwrite_an_operators_answer,
     an_edge_that_wakes_cannot_overwrite_a_takeover,
-    a_stored_error_is_freed_or_replaced_once,
-    an_error_whose_correction_may_be_lost_is_no_answer,
     a_running_claim_cannot_be_settled,
     a_claim_that_changed_since_it_was_listed_is_left_alone,
     every_claim_is_listed_and_a_key_is_found_in_any_scope,
@@ -96,26 +94,7 @@ async fn an_edge_that_wakes_cannot_overwrite_a_takeover(location: &str) {
     assert_eq!(refusal(&ledger, &attempt("a")).await, paid());
 }
 
-async fn a_stored_error_is_freed_or_replaced_once(location: &str) {
-    let (ledger, mut operator) = (open(location).await, Operator::open(location).await.unwrap());
-    let mut earlier = None;
-    for (resolution, status) in [(DID_NOT_RUN, Status::Absent), (Resolution::Ran(receipt("paid")), paid())] {
-        claim(&ledger, &attempt("a")).await.complete_unstored(503).await.unwrap();
-        if let Some(earlier) = &earlier {
-            assert_eq!(operator.correct(earlier, DID_NOT_RUN).await, Err(Error::Superseded.into()));
-        }
-        let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&key("a")).await else {
-            panic!()
-        };
-        operator.correct(&error, resolution).await.unwrap();
-        assert_eq!(ledger.status(&attempt("a")).await, Ok(status));
-        earlier = Some(error);
-    }
-    assert!(matches!(operator.get(&key("a")).await, Ok(Some(Entry::Settled { error: None, .. }))));
-}
-
 #[tokio::test]
-#[should_panic(expected = "known bug F1585")]
 async fn a_response_that_an_operator_gives_cannot_be_read_in_the_ledgers_files() {
     let (folder, location) = sqlite_file();
     let is_readable = |text: &str| {
@@ -126,39 +105,14 @@ async fn a_response_that_an_operator_gives_cannot_be_read_in_the_ledgers_files()
     };
     let (ledger, mut operator) = (open(&location).await, Operator::open(&location).await.unwrap());
     claim(&ledger, &attempt("a")).await.complete(&receipt("the backend's receipt")).await.unwrap();
-    claim(&ledger, &attempt("b")).await.complete_unstored(503).await.unwrap();
-    let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&key("b")).await else { panic!() };
-    operator.correct(&error, Resolution::Ran(receipt("the operator's receipt"))).await.unwrap();
-    assert!(!is_readable("the backend's receipt"));
-    assert!(!is_readable("the operator's receipt"), "known bug F1585");
-}
-
-async fn an_error_whose_correction_may_be_lost_is_no_answer(location: &str) {
-    let ledger = open(location).await;
-    let dated = stamped("dated", &ledger);
-    let undated = attempt("undated");
-    let declined = Status::Unstored { status: 402 };
-    for attempt in [&dated, &undated] {
-        claim(&ledger, attempt).await.complete_unstored(402).await.unwrap();
-        assert_eq!(refusal(&ledger, attempt).await, declined);
+    leave_in_doubt(&ledger, &attempt("b")).await;
+    let doubt = only_claim(&mut operator).await;
+    operator.resolve(&doubt, Resolution::Ran(receipt("the operator's receipt"))).await.unwrap();
+    assert!(is_readable("POST /charges"), "the files are not those of the ledger");
+    for secret in ["the backend's receipt", "the operator's receipt", "set-cookie"] {
+        assert!(!is_readable(secret), "{secret}");
     }
-    let mut operator = Operator::after_restore(location, &[]).await.unwrap();
-    for (attempt, status) in [(&dated, Status::WrongLedger), (&undated, Status::MayBeLost)] {
-        assert_eq!(refusal(&ledger, attempt).await, status);
-        assert_eq!(ledger.status(attempt).await, Ok(status));
-    }
-
-    let later = stamped("later", &ledger);
-    claim(&ledger, &later).await.complete_unstored(402).await.unwrap();
-    let Ok(Some(Entry::Settled { error: Some(error), .. })) = operator.get(&dated.key).await else {
-        panic!()
-    };
-    operator.correct(&error, Resolution::RanUnstored(402)).await.unwrap();
-    assert!(matches!(operator.get(&dated.key).await, Ok(Some(Entry::Settled { error: None, .. }))));
-    operator.accept_loss().await.unwrap();
-    for attempt in [&later, &dated, &undated] {
-        assert_eq!(refusal(&ledger, attempt).await, declined);
-    }
+    assert_eq!(refusal(&ledger, &attempt("b")).await, Status::Completed(receipt("the operator's receipt")));
 }
 
 async fn a_running_claim_cannot_be_settled(location: &str) {

@@ -185,7 +185,6 @@ async fn only_the_shards_that_hold_a_key_speak_for_it(store: fn() -> Store) {
         for attempt in &attempts {
             let text = attempt.key.text();
             let entries = operator.find(text).await.unwrap();
-            assert_eq!(operator.not_held(vec![text.into()]).await.unwrap().len(), 1 - entries.len());
             match (edge.status(attempt).await.unwrap(), &entries[..]) {
                 (Status::Completed(_), [Entry::Settled { .. }]) | (Status::MayBeLost, []) => {}
                 (Status::Running | Status::InDoubt, [Entry::Unsettled(_)]) => unsettled += 1,

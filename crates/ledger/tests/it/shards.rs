@@ -18,11 +18,10 @@ on_shards!(
     a_ledger_grows_under_load_and_grants_no_key_twice,
     an_edge_with_a_wrong_list_of_shards_claims_nothing,
     a_doubt_keeps_its_slot_looking_back_until_it_is_settled,
-    a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_keys,
+    a_loss_on_one_shard_stops_only_its_own_old_stamps_and_unstamped_keys,
     a_key_that_expired_before_its_slot_moved_is_not_taken_for_new,
     an_edge_does_not_shard_a_ledger_that_is_in_use,
     a_join_creates_no_ledger_and_takes_no_other_ledgers_store,
-    the_keys_of_every_shard_and_state_are_held,
 );
 
 /// Enough for every shard to get some.
@@ -232,7 +231,7 @@ async fn a_doubt_keeps_its_slot_looking_back_until_it_is_settled(store: fn() -> 
     }
 }
 
-async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_keys(store: fn() -> Store) {
+async fn a_loss_on_one_shard_stops_only_its_own_old_stamps_and_unstamped_keys(store: fn() -> Store) {
     let servers = [(); 4].map(|()| store());
     let stores = &servers.each_ref().map(Store::location);
     init(&list(&stores[..3])).await;
@@ -243,8 +242,9 @@ async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_k
         .await;
     let mut unstamped = Vec::new();
     for n in 0..KEYS {
-        assert_eq!(refusal(&edge, &Attempt { stamp, ..numbered(n) }).await, Status::WrongLedger);
         unstamped.push(edge.status(&numbered(n)).await.unwrap());
+        let earlier = if unstamped.last() == Some(&Status::Absent) { Status::Absent } else { Status::WrongLedger };
+        assert_eq!(edge.status(&Attempt { stamp, ..numbered(n) }).await, Ok(earlier));
         pay(&edge, &Attempt { stamp: edge.stamp(), ..numbered(n) }).await;
     }
     assert_eq!(
@@ -367,14 +367,3 @@ async fn a_join_creates_no_ledger_and_takes_no_other_ledgers_store(store: fn() -
     assert!(Growth::open(&mixed).await.is_err() && Operator::after_restore(&mixed, &[0]).await.is_err());
 }
 
-async fn the_keys_of_every_shard_and_state_are_held(store: fn() -> Store) {
-    let (stores, paid) = ([store(), store()], many("paid"));
-    init(&listed(&stores)).await;
-    let ledger = open(&listed(&stores)).await;
-    pay_all(&ledger, &paid).await;
-    leave_in_doubt(&ledger, &attempt("doubt")).await;
-    let attempts = [attempt("first"), attempt("doubt")].into_iter().chain(paid).chain([attempt("last")]);
-    let texts = attempts.map(|attempt| attempt.key.text().to_vec()).collect();
-    let strangers = Operator::open(&listed(&stores)).await.unwrap().not_held(texts).await.unwrap();
-    assert_eq!(strangers, [key("first").text(), key("last").text()]);
-}

@@ -354,7 +354,7 @@ async fn a_noticed_loss_still_counts_after_a_restart_in_that_shards_outage() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_move_by_backup_with_the_edges_stopped_raises_no_alarm() {
+async fn a_move_by_backup_with_the_edges_stopped_needs_only_to_be_confirmed() {
     for [old, new] in [[Store::sqlite(), Store::sqlite()], [Store::postgres(), Store::postgres()]] {
         let (machine, location) = ledger_on(&old).await;
         machine.pay(&location, "before").await;
@@ -365,6 +365,7 @@ async fn a_move_by_backup_with_the_edges_stopped_raises_no_alarm() {
             old.execute(&format!("VACUUM INTO '{}'", new.location())).await.unwrap();
         }
         drop(old);
+        accept_loss(&new.location()).await;
         machine.pay(&new.location(), "after").await;
         let edge = machine.start(&new.location()).await;
         assert_eq!(replays(&edge, &many("before")).await, many("before").len());
@@ -380,7 +381,7 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
     primary.crash();
     primary.run(&["synchronous_standby_names=*", "larkwire.safe_failovers=on"]);
     let standby = primary.start_standby();
-    let edge = machine.start(&primary.url()).await;
+    let edge = machine.start(&primary.url_with(&standby)).await;
     until_status(&edge, &attempt("replicated"), Status::Absent).await;
     pay(&edge, &attempt("replicated")).await;
     edge.close().await.unwrap();
@@ -392,27 +393,27 @@ async fn a_crash_and_a_sound_failover_while_the_edge_is_stopped_raise_no_alarm()
     machine.pay(&standby.url(), "promoted").await;
 }
 
+/// A limit. The store and the witnesses are then the same as if the machine had been off, and the first attempt had never
+/// come. That ledger must run the key.
 #[tokio::test]
-#[should_panic(expected = "known bug F1165")]
-async fn a_rollback_that_takes_every_witness_along_runs_nothing_again() {
+async fn a_short_rollback_that_takes_every_witness_along_goes_unnoticed() {
     let store = Store::sqlite();
     let (machine, location) = ledger_on(&store).await;
     store.back_up();
     machine.pay(&location, "lost").await;
     store.restore();
-    let status = Machine::new().start(&location).await.status(&many("lost")[0]).await;
-    assert_ne!(status, Ok(Status::Absent), "known bug F1165");
+    assert_eq!(Machine::new().start(&location).await.status(&many("lost")[0]).await, Ok(Status::Absent));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1166")]
 async fn an_undated_key_runs_once_among_live_copies_on_two_machines() {
     let [(_a, original), (_b, copy)] = [(); 2].map(|()| sqlite_file());
     init(&original).await;
+    // Birth times are as coarse as the kernel's ticks.
+    tokio::time::sleep(Duration::from_millis(20)).await;
     fs::copy(&original, &copy).unwrap();
     Machine::new().pay(&original, "paid").await;
-    let status = Machine::new().start(&copy).await.status(&many("paid")[0]).await;
-    assert_ne!(status, Ok(Status::Absent), "known bug F1166");
+    assert_eq!(Machine::new().start(&copy).await.status(&many("paid")[0]).await, Ok(Status::MayBeLost));
 }
 
 #[tokio::test]

@@ -6,18 +6,12 @@ import signal
 import sys
 from pathlib import Path
 
-from etcd import EtcdException
-from patroni.exceptions import ConfigParseError, DCSError
-from urllib3.exceptions import HTTPError
-from yaml import YAMLError
-
 from . import copies, folder, shape
 from .election import win
 from .follow import follow
 from .launch import Launch
 from .node import Node, Settings, refuse
 from .trust import Trust
-from .upgrade import upgrade
 
 CAN_REWIND_SECONDS = 4
 
@@ -25,15 +19,6 @@ CAN_REWIND_SECONDS = 4
 def main(usage: str) -> None:
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     match sys.argv[1:]:
-        case ["upgrade", settings]:
-            try:
-                upgrade(Node(folder=settings))
-            except (ConfigParseError, YAMLError) as error:
-                sys.exit(f"larkwire-guard: cannot read Patroni's settings in {settings}: {error}")
-            except (DCSError, EtcdException, HTTPError) as error:
-                sys.exit(f"larkwire-guard: etcd has failed, so run this again once it is back: {error}")
-            except KeyboardInterrupt:
-                sys.exit("larkwire-guard: interrupted; it is safe to run this again")
         case ["bootstrap", _]:
             folder.prepare(Settings().data)
         case ["promote"]:

@@ -14,7 +14,7 @@ FORMAT = 2
 
 class EarlierRelease(Exception):
     def __repr__(self) -> str:
-        return "finding that an earlier release runs this shard: see `larkwire-guard upgrade` in docs/postgresql.md"
+        return "finding that an earlier release runs this shard: see "Upgrading" in docs/postgresql.md"
 
 
 @dataclass(frozen=True)
@@ -101,10 +101,6 @@ class Register:
 
 def put(key: str, value: str, **options: str) -> Any:
     return {"request_put": {"key": to_base64(key), "value": to_base64(value), **options}}
-
-
-def delete(key: str) -> Any:
-    return {"request_delete_range": {"key": to_base64(key)}}
 
 
 def encode(record: Record) -> str:

@@ -60,18 +60,6 @@ impl Run {
         Self::start_in(folder, &[]).await
     }
 
-    /// On the `patroni.yml` and the hooks of an earlier release.
-    pub(crate) async fn on_release(commit: &str, flags: &[&str]) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let release = folder.path().join("release");
-        let unpack = r#"mkdir "$1" && git archive "$0:crates/ledger/cluster" | tar -xC "$1""#;
-        let mut command = Command::new("sh");
-        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
-        assert!(command.args(["-c", unpack, commit]).arg(&release).status().await.unwrap().success());
-        let release = format!("--release={}", release.display());
-        Self::start_in(folder, &[&[release.as_str()], flags].concat()).await
-    }
-
     async fn start_in(folder: TempDir, flags: &[&str]) -> Self {
         let owner = format!("--owner={}", std::process::id());
         let url = script(&folder, &[&["up", "--shards=1", &owner], flags].concat()).await.unwrap();

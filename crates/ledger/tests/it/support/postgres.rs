@@ -69,6 +69,11 @@ impl Postgres {
         format!("postgres://postgres@{}:{PORT}/postgres", self.host)
     }
 
+    /// The URL of a ledger that can fail over to `standby`.
+    pub(crate) fn url_with(&self, standby: &Self) -> String {
+        format!("postgres://postgres@{}:{PORT},{}:{PORT}/postgres", self.host, standby.host)
+    }
+
     /// A connection whose commits wait for no standby.
     pub(crate) async fn admin(&self) -> Client {
         let client = connect(&self.url()).await;
