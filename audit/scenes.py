@@ -259,7 +259,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "cuts": Scene(Setup(CITY), crashing_backends, Habits(rest=2, cuts=True)),
         "early": Scene(Setup(CITY, backend_window=8192), on_edges("restart"), Habits(rest=2, early=True)),
         "tenants": Scene(Setup(CITY), on_edges("reload"), Habits(tenants=True)),
-        "exports": Scene(Setup(CITY, psql=True), on_edges("crash")),
+        "exports": Scene(Setup(CITY, csv=True), on_edges("crash")),
         "own-keys-expire": Scene(Setup(CITY, retention="10s"), on_edges("restart"), marks=("forgetful",)),
         "restore": Scene(Setup(CITY), restore, marks=("forgetful",)),
         "shard-restore": Scene(Setup(CITY, 3), restore, marks=("forgetful",)),

@@ -111,8 +111,8 @@ class Setup:
     released: bool = False
     # Routes declare `backend_reads_body_first`.
     reads_first: bool = False
-    # The operator exports the backends' records as `psql` prints them, and not as JSON.
-    psql: bool = False
+    # The operator exports the backends' records as CSV, and not as JSON.
+    csv: bool = False
     retention: str = "24h"
     memory_mib: int = 1024
     connection_mib: int = 128

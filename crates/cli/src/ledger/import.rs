@@ -44,8 +44,8 @@ pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
     if !args.dry_run {
         operator.import(keys).await.context("some of the keys may not have been imported")?;
     }
-    let verb = if args.dry_run { "Would import" } else { "Imported" };
-    Ok(vec![Line { json: json!({ "keys": rows, "dry_run": args.dry_run }), text: format!("{verb} {rows} keys.") }])
+    let verb = if args.dry_run { "would be" } else { "were" };
+    Ok(vec![Line { json: json!({ "keys": rows, "dry_run": args.dry_run }), text: format!("Keys that {verb} imported: {rows}.") }])
 }
 
 impl Args {
@@ -54,7 +54,7 @@ impl Args {
         let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
         let host = row.text("host")?.or(self.host.as_deref()).context("it has no `host`; export that, or give --host")?;
         let host = host_name(host);
-        ensure!(host.parse::<http::uri::Authority>().is_ok(), "{host:?} is not a host; write its name alone");
+        ensure!(host.parse::<http::uri::Authority>().is_ok() && !host.contains('*'), "{host:?} is not a host; write its name alone");
         let user = row.word("user")?;
         let mut keys = Vec::new();
         for spelling in readings(&text) {

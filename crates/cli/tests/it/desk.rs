@@ -1,14 +1,13 @@
 //! Runs an operator's commands on a ledger with doubts.
 
 use std::ffi::OsStr;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use bstr::ByteSlice;
 use larkwire_lab::stage::Stage;
 use larkwire_ledger::{
     Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::stage;
@@ -21,7 +20,7 @@ pub(crate) const B: &str = "7c2e91d4-66b1-4f0c-8a3d-5e9b0f1a2c77";
 /// It has been paid.
 pub(crate) const C: &str = "e41a07b3-2f9c-4d68-b150-98c6d3e2f0ab";
 pub(crate) const RAN: Status = Status::Unstored { status: 201 };
-pub(crate) const LISTED: &str = "--list doubts.json";
+pub(crate) const AT_HOST: &str = "--host rides.example";
 
 /// An operator's folder, with a ledger that `LARKWIRE_LEDGER` names.
 pub(crate) struct Desk {
@@ -31,7 +30,6 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    /// The doubts are listed in `doubts.json`.
     pub(crate) async fn with_doubts(keys: &[&str]) -> Self {
         let (_folder, stage) = stage();
         let file = stage.file("ledger.db").display().to_string();
@@ -49,7 +47,6 @@ impl Desk {
         for key in keys {
             desk.doubt(&attempt(HOST, key)).await;
         }
-        desk.list("").await;
         desk
     }
 
@@ -82,19 +79,19 @@ impl Desk {
         [self.status(first).await, self.status(second).await]
     }
 
-    /// `$NOW` stands for the time of writing.
     pub(crate) fn write(&self, name: &str, content: impl AsRef<[u8]>) {
-        std::fs::write(self.stage.file(name), content.as_ref().replace("$NOW", now().to_string())).unwrap();
+        std::fs::write(self.stage.file(name), content).unwrap();
     }
 
     pub(crate) async fn list(&self, flags: &str) -> String {
-        let listed = self.run(&format!("list --json {flags}")).await.unwrap();
-        self.write("doubts.json", &listed);
-        listed
+        self.run(&format!("list --json {flags}")).await.unwrap()
     }
 
-    pub(crate) async fn claim_id(&self) -> String {
-        self.list("").await.parse::<Value>().unwrap()["claim"].as_str().unwrap().into()
+    /// A field of the only doubt with that key.
+    pub(crate) async fn shown(&self, key: &str, field: &str) -> String {
+        let list = self.list("").await;
+        let mut doubts = list.lines().map(|line| line.parse::<Value>().unwrap());
+        doubts.find(|doubt| doubt["key"] == key).unwrap()[field].as_str().unwrap().into()
     }
 
     pub(crate) async fn reconcile(&self, export: &str, flags: &str) -> Result<String, String> {
@@ -139,15 +136,6 @@ impl Desk {
     async fn at_desk(&self, command: &mut tokio::process::Command) -> std::process::Output {
         command.current_dir(self.stage.file("")).env("LARKWIRE_LEDGER", "ledger.db").output().await.unwrap()
     }
-}
-
-pub(crate) fn now() -> f64 {
-    UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
-}
-
-/// The backend's record of a payment that has failed for good.
-pub(crate) fn failed(key: &str) -> Value {
-    json!({"key": key, "ran": false, "failed_at": "$NOW"})
 }
 
 pub(crate) fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {

@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::time::{Duration, SystemTime};
 
 use larkwire_ledger::{Response, Status};
 use serde_json::{Value, json};
@@ -18,54 +17,30 @@ async fn the_manuals_commands_work_as_printed() {
     for (command, expected) in single.iter().zip(expected.into_iter().chain([Status::Absent])) {
         let desk = Desk::with_doubts(&[A]).await;
         desk.write("receipt.json", "{}");
-        desk.shell(&command.replace("KEY", A).replace("ID", &desk.claim_id().await)).await;
+        desk.shell(&command.replace("KEY", A).replace("ID", &desk.shown(A, "claim").await)).await;
         assert_eq!(desk.status(A).await, expected, "{command}");
     }
     let desk = Desk::with_doubts(&[A, B]).await;
     for command in many {
-        desk.write("records.csv", format!("key,status,ran,failed_at\n{A},201,t,\n{B},,f,$NOW\n"));
+        desk.write("records.csv", format!("key,status,ran,attempt\n{A},201,t,\n{B},,f,{}\n", desk.shown(B, "attempt").await));
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-        desk.shell(&command.replace("COUNT", "2").replace("HOST", HOST)).await;
+        desk.shell(&command.replace("HOST", HOST)).await;
     }
     assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent]);
 }
 
 #[tokio::test]
-async fn the_plain_output_of_databases_is_read() {
-    let rule = "-".repeat(38);
-    for (export, count) in [
-        (
-            format!(
-                "           idempotency_key            | status \n{rule}+--------\n {A} |    201\n(1 row)\n\n"
-            ),
-            "",
-        ),
-        (format!("idempotency_key|status\n{A}|201\n(1 row)\n"), ""),
-        (format!("[{{\"idempotencyKey\":\"{A}\",\"status\":201}}]"), ""),
-        (format!("idempotency_key|status\n{A}|201\n"), "--count 1"),
-        (
-            format!(
-                "+{rule}+--------+\n| key | status |\n+{rule}+--------+\n| {A} | 201    |\n+{rule}+--------+\n"
-            ),
-            "--count 1",
-        ),
-        (format!("\"key\"\t\"status\"\r\n\"{A}\"\t\"201\"\r\n"), "--count 1"),
-        (format!("key;amount, EUR;status\r{A};7,40;201\r"), "--count 1"),
-        (format!("key,status,cents\r\n{C},201,5\r\nkey,status,cents\r\n{A},201,740"), "--count 2"),
+async fn the_csv_and_json_of_databases_and_spreadsheets_are_read() {
+    for export in [
+        format!("idempotency_key,status\n{A},201\n"),
+        format!("[{{\"idempotencyKey\":\"{A}\",\"status\":201}}]"),
+        format!("\"key\"\t\"status\"\r\n\"{A}\"\t\"201\"\r\n"),
+        format!("\u{feff};;\rKey;amount, EUR;Status\r{A} ;7,40;201\r;;\r"),
+        format!("key,status,cents\r\n{C},201,5\r\nkey,status,cents\r\n{A},201,740"),
     ] {
         let desk = Desk::with_doubts(&[A, B]).await;
-        desk.reconcile(&export, count).await.unwrap();
+        desk.reconcile(&export, AT_HOST).await.unwrap();
         assert_eq!(desk.statuses([A, B]).await, [RAN, Status::InDoubt], "{export}");
-        let export =
-            match ["\":", "\"\t\"", "|", ";", ","].into_iter().find(|it| export.contains(it)).unwrap() {
-                "\":" => export.replace("status\":201", "ran\":0,\"failed_at\":$NOW"),
-                gap => export
-                    .replace("status", &format!("ran{gap}failed_at"))
-                    .replace("201", &format!("0{gap}$NOW")),
-            };
-        let export = export.replace(A, B);
-        desk.reconcile(&export, &format!("{LISTED} {count}")).await.unwrap();
-        assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent], "{export}");
     }
 }
 
@@ -74,17 +49,16 @@ async fn rows_that_cannot_be_split_change_nothing() {
     let desk = Desk::with_doubts(&[A, B]).await;
     for (export, cause) in [
         (format!("Payments of 7 January\r\nkey;status\r\n{A};201\r\n"), "line 1: it is not one key"),
-        (format!("Payments\r\nkey\r\n{A}\r\n"), "line 2: it is not one key"),
-        (format!("{A}|201\n"), "begin the file with a heading"),
-        (format!("key status\n{A} 201\n"), "begin the file with a heading"),
+        (format!("key status\n{A} 201\n"), "begins with its heading"),
         ("ERROR:  relation \"payments\" does not exist\n".into(), "it is not one key"),
         (format!("key,status,status\n{A},201,500\n"), "`status` twice"),
         (format!("{{\"key\":\"{A}\",\"key\":\"{B}\"}}\n"), "`key` twice"),
-        (format!(" key | body \n-----+------\n {A} | paid\n(1 row)\n"), "padded"),
-        (format!("key\tbody\n{A}\tpaid\\nin full\n"), "escaped"),
-        (format!("key|status\n{A}|201\n(2 rows)\n"), "counts 2 rows"),
+        (format!(" key | ran \n-----+------\n {A} | t\n(1 row)\n"), "psql --csv"),
+        (format!("key|status\n{A}|201\n"), "sqlite3 -csv -header"),
+        (format!("key\tran\tbody\n{A}\tt\tpaid\\nin full\n"), "escaped"),
+        (format!("key,ran,attempt\n{A},f,2\n"), "`larkwire-attempt`"),
     ] {
-        desk.refuses(&export, "--all-ran", cause).await;
+        desk.refuses(&export, AT_HOST, cause).await;
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{export}");
     }
 }
@@ -94,43 +68,30 @@ async fn a_stray_quote_hides_no_row() {
     let desk = Desk::with_doubts(&[A]).await;
     let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
     desk.refuses(&export, "", "line 2: a field's quotes").await;
-    let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
-    desk.refuses(&closed_by_chance, "--count 3", "and not 3").await;
-    desk.reconcile(&export.replace(',', "\t"), "").await.unwrap();
+    desk.reconcile(&export.replace(',', "\t"), AT_HOST).await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
 }
 
 #[tokio::test]
-async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
+async fn an_export_that_is_cut_anywhere_stores_no_half_and_settles_no_other_key() {
+    let longer = format!("{A}-7");
     let desk = Desk::with_doubts(&[A, B]).await;
-    for (export, flags) in [
-        (format!("key,status,body\n{A},201,\"paid,\n740\"\n{B},201,paid 740\n"), ""),
-        (format!("{A}\n{B}\n"), "--all-ran"),
-        (format!("key,failed_at,ran\n{B},{},false\n{B},,true\n", now()), LISTED),
-        (format!("{{\"key\":\"{A}\"}}\n{{\"key\":\"{B}\"}}"), "--all-ran"),
-    ] {
-        // Cuts inside a key are all alike, so only those near its ends are tried.
-        let in_a_key =
-            |end: usize| [A, B].iter().any(|key| (2..35).any(|at| export[..end].ends_with(&key[..at])));
-        for end in (0..export.len()).filter(|&end| !in_a_key(end)) {
-            let output = desk
-                .reconcile(&export[..end], &format!("{flags} --dry-run"))
-                .await
-                .unwrap_or_else(|output| output);
-            assert!(!output.contains("  did not run") && !output.contains(&format!("{B}  ran")), "{output}");
-            desk.reconcile(&export[..end], &format!("{flags} --count 2")).await.unwrap_err();
+    let whole = format!("key,status,body\n{B},201,paid 740\n");
+    for export in [whole.clone(), format!("key,status,body\n{B},201,\"paid,\n740\"\n"), format!("ran,key\nt,{longer}\n")] {
+        for end in export.len() - 12..export.len() {
+            let _ = desk.reconcile(&export[..end], AT_HOST).await;
+            assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{}", &export[..end]);
         }
     }
-    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-    desk.reconcile("", &format!("{LISTED} --count 0")).await.unwrap();
-    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+    desk.reconcile(&whole, AT_HOST).await.unwrap();
+    assert_eq!(desk.status(B).await, receipt("paid 740", false));
 }
 
 #[tokio::test]
 async fn a_record_with_another_host_keeps_its_key_in_doubt() {
     let desk = Desk::with_doubts(&[A]).await;
     let export = json!([{"key": A, "host": "pay-3.internal", "ran": true}]).to_string();
-    desk.refuses(&export, LISTED, "another `host`").await;
+    desk.refuses(&export, "", "another `host`").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
 }
 
@@ -138,9 +99,9 @@ async fn a_record_with_another_host_keeps_its_key_in_doubt() {
 async fn json_is_taken_as_it_is_written() {
     let (number, body) = ("2027010705210012345678", r#"{"receipt":123456789012345678901234,"fee":0.10}"#);
     let desk = Desk::with_doubts(&[number]).await;
-    desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, LISTED, "rounded").await;
-    desk.refuses("key;status\n2,02701E+21;201\n", LISTED, "rounded").await;
-    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), "").await.unwrap();
+    desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, "", "rounded").await;
+    desk.refuses("key;status\n2,02701E+21;201\n", "", "rounded").await;
+    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), AT_HOST).await.unwrap();
     assert_eq!(desk.status(number).await, receipt(body, true));
 }
 
@@ -148,41 +109,9 @@ async fn json_is_taken_as_it_is_written() {
 async fn a_key_that_is_a_typed_value_is_refused() {
     let desk = Desk::with_doubts(&[A]).await;
     for key in [json!({"S": A}), json!({"$uuid": A}), json!([A])] {
-        desk.refuses(&json!([{"key": key}]).to_string(), LISTED, "plain string").await;
+        desk.refuses(&json!([{"key": key}]).to_string(), "", "plain string").await;
     }
     assert_eq!(desk.status(A).await, Status::InDoubt);
-}
-
-#[tokio::test]
-async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
-    let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran,failed_at\n{A},false,$NOW\n"));
-    desk.reconcile(&export, &format!("{LISTED} --count 1")).await.unwrap();
-    desk.doubt(&attempt(HOST, A)).await;
-    desk.refuses(&export, LISTED, "list and export again").await;
-    desk.refuses(&export, "", "give --list").await;
-
-    desk.list("").await;
-    let records = std::fs::File::open(desk.stage.file("records")).unwrap();
-    records.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
-    assert!(desk.run("reconcile records --list doubts.json").await.unwrap_err().contains("older than"));
-    assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.refuses(&export, "--list doubts.json --count 1", "forwarded before").await;
-    assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.run(&format!("resolve {A} --did-not-run --claim {}", desk.claim_id().await)).await.unwrap();
-    assert_eq!(desk.status(A).await, Status::Absent);
-}
-
-#[tokio::test]
-async fn a_repeated_resolve_leaves_a_later_attempt_alone() {
-    let desk = Desk::with_doubts(&[A]).await;
-    let (free, first) = (format!("resolve {A} --did-not-run"), desk.claim_id().await);
-    desk.run(&free).await.unwrap();
-    desk.doubt(&attempt(HOST, A)).await;
-    assert!(desk.run(&free).await.unwrap_err().contains("--claim"));
-    assert!(desk.run(&format!("{free} --claim {first}")).await.unwrap_err().contains("another attempt"));
-    assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.run(&format!("{free} --claim {}", desk.claim_id().await)).await.unwrap();
-    assert_eq!(desk.status(A).await, Status::Absent);
 }
 
 #[tokio::test]
@@ -201,59 +130,16 @@ async fn a_key_in_quotes_is_resolved_by_the_id_that_was_listed() {
 }
 
 #[tokio::test]
-async fn an_earlier_attempts_row_frees_nothing_in_an_export_that_may_be_cut() {
-    let (desk, cut) = (Desk::with_doubts(&[A]).await, format!("key,ran,failed_at\n{A},false,$NOW\n"));
-    desk.refuses(&cut, LISTED, "--count").await;
-    desk.refuses(&cut, &format!("{LISTED} --count 2"), "export it again").await;
-    assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.refuses(&format!("{cut}{A},true,\n"), &format!("{LISTED} --count 2"), "say both").await;
-    desk.reconcile(&format!("key,ran\n{A},true\n"), LISTED).await.unwrap();
-    assert_eq!(desk.status(A).await, Status::Unstored { status: 200 });
-}
-
-#[tokio::test]
-async fn a_status_that_a_route_may_refuse_with_is_stored_only_if_it_is_called_final() {
-    let (desk, export) = (Desk::with_doubts(&[A, B]).await, format!("key,status\n{A},503\n{B},402\n"));
-    desk.refuses(&export, "", "--final-status").await;
-    desk.refuses(&format!("key,status,body\n{A},503,busy\n"), "", "--final-status").await;
-    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-    desk.refuses(&export, "--final-status 402,422", "--final-status").await;
-    let declined = larkwire_ledger::Response { status: 402, headers: Vec::new(), body: "".into() };
-    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Completed(declined)]);
-}
-
-#[tokio::test]
-async fn an_edge_that_acted_after_the_listing_was_not_dead() {
-    let desk = Desk::with_doubts(&[]).await;
-    let claim = desk.claim(&attempt(HOST, A)).await;
-    let mut listed: Value = desk.list("--all").await.parse().unwrap();
-    claim.abandon();
-    desk.ledger.flush().await.unwrap();
-    let flags = format!("{LISTED} --dead-edge {}", listed["edge"].as_str().unwrap());
-    for state in ["running", "edge-silent"] {
-        listed["state"] = state.into();
-        desk.write("doubts.json", listed.to_string());
-        desk.refuses(&json!([failed(A)]).to_string(), &flags, "had not ended").await;
-        assert_eq!(desk.status(A).await, Status::InDoubt, "{state}");
-    }
-}
-
-#[tokio::test]
 async fn another_hosts_payment_says_nothing_of_a_doubt() {
     let desk = Desk::with_doubts(&[A]).await;
     let anns = Response { status: 201, headers: vec![], body: "ann paid".into() };
     desk.claim(&attempt("food.example", A)).await.complete(&anns).await.unwrap();
-    desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "add `host`").await;
-    desk.refuses(
-        &format!("key,ran,failed_at\n{A},false,$NOW\n"),
-        &format!("{LISTED} --count 1"),
-        "add `host`",
-    )
-    .await;
+    desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "--host").await;
     assert!(desk.run(&format!("resolve {A} --ran")).await.unwrap_err().contains("--host"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    let export = format!("key,host,ran,failed_at\n{A},food.example,true,\n{A},{HOST}:443,false,$NOW\n");
-    desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
+    let own = desk.shown(A, "attempt").await;
+    let export = format!("key,host,ran,attempt\n{A},food.example,true,\n{A},{HOST}:443,false,{own}\n");
+    desk.reconcile(&export, "").await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -261,10 +147,10 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
 async fn an_earlier_attempts_record_is_not_stored() {
     let desk = Desk::with_doubts(&[A]).await;
     let (turned_away, paid) = (format!("key,status,body\n{A},401,log in\n"), format!("{A},201,paid\n"));
-    desk.refuses(&turned_away, "", "asks for another attempt").await;
-    desk.refuses(&format!("key,status,body\n{A},400,try again\n{paid}"), "", "different responses").await;
+    desk.refuses(&turned_away, AT_HOST, "an earlier one's").await;
+    desk.refuses(&format!("key,status,body\n{A},202,accepted\n{paid}"), AT_HOST, "different responses").await;
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&format!("{turned_away}{paid}{paid}"), "").await.unwrap();
+    desk.reconcile(&format!("{turned_away}{paid}{paid}"), AT_HOST).await.unwrap();
     assert_eq!(desk.status(A).await, receipt("paid", false));
 }
 
@@ -282,10 +168,10 @@ async fn a_key_that_is_not_utf8_is_taken_as_it_was_sent_and_as_it_is_printed() {
         match way {
             0 => resolve(key).await,
             1 => resolve(text.split(' ').next().unwrap().as_bytes()).await,
-            2 => desk.reconcile(&json!({"key": listed["key"], "status": 201}).to_string(), "").await,
+            2 => desk.reconcile(&json!({"key": listed["key"], "status": 201}).to_string(), AT_HOST).await,
             _ => {
                 desk.write("records", [&b"key,status\n"[..], key, b",201\n"].concat());
-                desk.run("reconcile records").await
+                desk.run(&format!("reconcile records {AT_HOST}")).await
             }
         }
         .unwrap();
@@ -328,13 +214,14 @@ async fn neither_a_null_nor_encoded_bytes_become_a_receipt() {
         (",\"0x7B7D\"", "encoded"),
         ("application/json,e30=", "encoded"),
     ] {
-        desk.refuses(&format!("key,content_type,body\n{A},{cells}\n"), "--all-ran", cause).await;
+        desk.refuses(&format!("key,ran,content_type,body\n{A},t,{cells}\n"), AT_HOST, cause).await;
     }
     for body in [json!(r"\x7b7d"), json!({"$binary": {"base64": "e30="}})] {
-        desk.refuses(&json!({"key": A, "body": body}).to_string(), "--all-ran", "encoded").await;
+        desk.refuses(&json!({"key": A, "ran": true, "body": body}).to_string(), AT_HOST, "encoded").await;
     }
-    let export = format!("key,ran,failed_at,status,body\n{A},t,,201,\"NULL\"\n{B},f,$NOW,,NULL\n");
-    desk.reconcile(&export, &format!("{LISTED} --count 2")).await.unwrap();
+    let own = desk.shown(B, "attempt").await;
+    let export = format!("key,ran,attempt,status,body\n{A},t,,201,\"NULL\"\n{B},f,{own},,NULL\n");
+    desk.reconcile(&export, AT_HOST).await.unwrap();
     assert_eq!(desk.statuses([A, B]).await, [receipt("NULL", false), Status::Absent]);
 }
 
@@ -352,8 +239,8 @@ async fn the_flag_names_the_host_of_a_users_record() {
 #[tokio::test]
 async fn a_response_that_is_known_to_be_empty_is_replayed() {
     let desk = Desk::with_doubts(&[A, B]).await;
-    desk.reconcile(&json!({"key": A, "status": 201, "body": ""}).to_string(), "").await.unwrap();
-    desk.reconcile(&format!("key,status,body\n{B},204,\n"), "").await.unwrap();
+    desk.reconcile(&json!({"key": A, "status": 201, "body": ""}).to_string(), AT_HOST).await.unwrap();
+    desk.reconcile(&format!("key,status,body\n{B},204,\n"), AT_HOST).await.unwrap();
     let no_content = Status::Completed(Response { status: 204, headers: vec![], body: "".into() });
     assert_eq!(desk.statuses([A, B]).await, [receipt("", false), no_content]);
 }

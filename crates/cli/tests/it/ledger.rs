@@ -3,7 +3,6 @@ use larkwire_ledger::{
 };
 use serde_json::Value;
 
-use crate::desk::now;
 use crate::postgres::Postgres;
 use crate::{databases, stage, text};
 
@@ -35,8 +34,8 @@ async fn an_operator_finds_and_settles_payments_in_doubt() {
     assert_eq!((&shown["state"], &shown["pid"]), (&"abandoned".into(), &std::process::id().into()));
 
     assert!(run(&["resolve", KEY]).await.unwrap_err().contains("--did-not-run"));
-    assert!(run(&["resolve", KEY, "--did-not-run"]).await.unwrap_err().contains("--host"));
-    run(&["resolve", KEY, "--did-not-run", "--host", "food.example"]).await.unwrap();
+    assert!(run(&["resolve", KEY, "--ran"]).await.unwrap_err().contains("--host"));
+    run(&["resolve", KEY, "--did-not-run", "--claim", shown["claim"].as_str().unwrap()]).await.unwrap();
     assert_eq!(ledger.status(&food).await, Ok(Status::Absent));
 
     let body = stage.file("receipt").display().to_string();
@@ -97,67 +96,71 @@ async fn settle_many_doubts(shards: &[String]) {
         (format!("key\n{}\0\n", key(0)).into_bytes(), "line 2: its key"),
         (format!("key\n\x1b[32m{}\x1b[0m\n", key(0)).into_bytes(), "control character"),
         (format!("key\n{}\n", key(0).repeat(7)).into_bytes(), "over 255 bytes"),
-        (format!("id,cents\n{},740\n", key(0)).into_bytes(), "no column"),
-        (format!("{{\"key\":\"{}\"}}\n{{\"key\":", key(0)).into_bytes(), "EOF"),
+        (format!("id,cents\n{},740\n", key(0)).into_bytes(), "names no column"),
+        (format!("{{\"key\":\"{}\",\"ran\":1}}\n{{\"key\":", key(0)).into_bytes(), "EOF"),
         ("\u{feff}key\n".encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
     ] {
-        let (succeeded, output) = run(&["reconcile", &file("bad", &content), "--all-ran"]).await;
+        let (succeeded, output) = run(&["reconcile", &file("bad", &content)]).await;
         assert!(!succeeded && output.contains(cause), "{output}");
     }
     let csv = format!(
-        "\u{feff}Idempotency-Key;status;body;cents\r\n{};201;\"paid; \"\"in full\"\"\";740\r\n\"\"\"{}\"\"\";;;5\r\n\r\n",
+        "\u{feff}Idempotency-Key;status;body;cents\r\n{};201;\"paid; \"\"in full\"\"\";740\r\n\"\"\"{}\"\"\";200;;5\r\n\r\n",
         key(0),
         key(1)
     );
     let csv = file("records.csv", csv.as_bytes());
-    assert!(run(&["reconcile", &csv, "--all-ran", "--dry-run"]).await.1.contains("Would settle 2 of 301"));
+    assert!(run(&["reconcile", &csv, "--host=rides.example", "--dry-run"]).await.1.contains("Would settle 2 of 300"));
     assert_eq!(status(0).await, Status::InDoubt);
-    assert!(run(&["reconcile", &csv, "--all-ran"]).await.0);
+    assert!(run(&["reconcile", &csv, "--host=rides.example"]).await.0);
     let paid = Response { status: 201, headers: vec![], body: "paid; \"in full\"".into() };
     assert_eq!(
         [status(0).await, status(1).await],
         [Status::Completed(paid), Status::Unstored { status: 200 }]
     );
 
-    let json = serde_json::json!([
-        {"key": key(2), "ran": true, "body": {"cents": 740}},
-        {"key": key(3), "ran": false, "failed_at": now()},
-        {"key": key(4), "ran": true}, {"key": key(4), "ran": true},
-        {"key": key(5), "ran": true, "host": "food.example"}, {"key": key(9), "ran": true},
-    ]);
-    let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());
-    let (succeeded, output) =
-        run(&["reconcile", &file("records.json", json.to_string().as_bytes()), "--list", &list]).await;
-    assert!(
-        !succeeded && output.contains("several hosts") && output.contains("Settled 3 of 299"),
-        "{output}"
-    );
-    assert!(matches!(status(2).await, Status::Completed(response) if response.body == r#"{"cents":740}"#));
-    let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt];
-    assert_eq!([status(3).await, status(4).await, status(5).await], expected);
-
-    // Key 6 is in doubt anew after the listing, and key 300 for the first time. The records may be older than both.
-    let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());
-    assert!(run(&["resolve", &key(6), "--did-not-run"]).await.0);
+    // Key 6 is in doubt anew after the export, and key 300 for the first time.
+    let listed = run(&["list", "--json"]).await.1;
+    let listed = Vec::from_iter(listed.lines().map(|line| line.parse::<Value>().unwrap()));
+    let number = |doubt: &Value| doubt["key"].as_str().unwrap()[KEY.len() + 1..].parse::<usize>().unwrap();
+    let row = |doubt: &Value| format!("{},{}\n", doubt["attempt"].as_str().unwrap(), (100..250).contains(&number(doubt)));
+    let records = file("all.csv", format!("attempt,ran\n{}", String::from_iter(listed.iter().map(row))).as_bytes());
+    let sixth = listed.iter().find(|doubt| number(doubt) == 6).unwrap()["claim"].as_str().unwrap();
+    assert!(run(&["resolve", &key(6), "--did-not-run", "--claim", sixth]).await.0);
     doubt("rides.example", 6).await;
     doubt("rides.example", 300).await;
-    let rows = String::from_iter((5..=300).map(|n| {
-        format!(
-            "{},rides.example,{},{}\n",
-            key(n),
-            (100..250).contains(&n),
-            if (100..250).contains(&n) { 0.0 } else { now() }
-        )
-    }));
-    let records = file(
-        "all.csv",
-        format!("key,host,ran,failed_at\n{rows}{},food.example,false,{}\n", key(9), now()).as_bytes(),
-    );
-    let (succeeded, output) = run(&["reconcile", &records, "--list", &list, "--count", "297"]).await;
-    assert!(!succeeded && output.matches("list and export again").count() == 2, "{output}");
+    let (succeeded, output) = run(&["reconcile", &records]).await;
+    assert!(succeeded && output.contains("Settled 298 of 300"), "{output}");
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];
     assert_eq!([status(99).await, status(100).await, status(6).await, status(300).await], expected);
     assert_eq!(run(&["list", "--json"]).await.1.lines().count(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn while_a_shard_is_down_the_commands_use_the_others_and_name_it() {
+    let (_folder, stage) = stage();
+    let servers = [Postgres::start(&[]), Postgres::start(&[])];
+    let location = servers.each_ref().map(Postgres::url).join(" ");
+    let run = async |words: &str| {
+        let output = stage.command(["ledger", "--ledger", &location]).args(words.split(' ')).output().await.unwrap();
+        assert!(words == "init" || text(&output.stderr).contains("Shard 0 is out of reach"), "{output:?}");
+        (output.status.success(), text(&output.stdout).to_owned())
+    };
+    assert!(run("init").await.0);
+    let options = Options { timeout: std::time::Duration::from_secs(60), ..Options::default() };
+    let ledger = Ledger::open(&location, options).await.unwrap();
+    for n in 0..24 {
+        claim(&ledger, &attempt("rides.example", &format!("{KEY}-{n}"))).await.abandon();
+    }
+    ledger.flush().await.unwrap();
+    servers[0].crash();
+
+    let (is_whole, listed) = run("list --json").await;
+    assert!(!is_whole && (1..24).contains(&listed.lines().count()), "{listed}");
+    let first: Value = listed.lines().next().unwrap().parse().unwrap();
+    let key = first["key"].as_str().unwrap();
+    assert!(run(&format!("show {key}")).await.0 && run(&format!("resolve {key} --ran")).await.0);
+    assert_eq!(ledger.status(&attempt("rides.example", key)).await, Ok(Status::Unstored { status: 200 }));
 }
 
 fn attempt(host: &str, key: &str) -> Attempt {

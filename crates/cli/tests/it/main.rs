@@ -11,6 +11,7 @@ mod edge;
 mod faults;
 mod fleet;
 mod freeing;
+mod import;
 mod ledger;
 mod logging;
 mod migration;
