@@ -47,6 +47,7 @@ mod hash;
 mod history;
 mod key;
 mod ledger;
+mod letter;
 mod lookup;
 mod memo;
 #[cfg(test)]

@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::claimant::Claimant;
-use crate::key::KeyId;
+use crate::letter::{Letter, Recipient};
 use crate::seal::{Fingerprint, Lock, Owner};
 use crate::token::Token;
 use crate::{Error, Key, Response};
@@ -45,6 +45,9 @@ pub(crate) struct ClaimRecord {
     /// The route under whose `settle_path` it was made. Only such a claim may be asked about.
     #[serde(skip_deserializing)]
     pub(crate) settle_route: Option<String>,
+    /// For an operator's response.
+    #[serde(skip_deserializing)]
+    pub(crate) recipient: Option<Recipient>,
 }
 
 impl ClaimRecord {
@@ -57,6 +60,7 @@ impl Record for ClaimRecord {
     fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
         (self.is_deduplicated, self.owner, self.nanos, self.stamp) = tail.next()?;
         self.settle_route = tail.next()?;
+        self.recipient = tail.next()?;
         self.terms.owner = self.owner;
         Ok(())
     }
@@ -103,13 +107,11 @@ impl Record for SettledRecord {
 }
 
 impl SettledRecord {
-    pub(crate) fn confirmed(self) -> Bytes {
-        write(&Self { is_confirmed: true, ..self })
-    }
-
     /// Only a backend's error can be. Every other result is final, so it holds in any copy of the ledger.
     pub(crate) fn can_be_corrected(&self) -> bool {
-        self.status >= 400 && !self.is_confirmed && !matches!(self.response, Stored::ByOperator(_))
+        self.status >= 400
+            && !self.is_confirmed
+            && !matches!(self.response, Stored::ByOperator(_) | Stored::Letter(_))
     }
 }
 
@@ -119,10 +121,12 @@ pub(crate) enum Stored {
     Nothing,
     /// An encrypted [`Response`].
     Sealed { token: Token, data: Bytes },
-    /// An operator has no caller's proof to seal a response with.
+    /// An operator gave only the status. Up to 0.5.0, a response that one gave is here too, unencrypted.
     ByOperator(Option<Response>),
     /// The backend keeps it, under the attempt of the claim with this token.
     AtBackend { token: Token },
+    /// An operator's response. On format 2, an edge of 0.5.0 cannot read it, and has its caller try again.
+    Letter(Letter),
 }
 
 /// What is stored behind the [`TAG`].
@@ -149,36 +153,6 @@ impl Tail<'_> {
         self.0 = rest;
         Ok(addition)
     }
-}
-
-impl Record for Freeing {}
-impl Record for FreeingOf {}
-
-/// The note that an operator has freed a key: a stamp from when its row still stood. 0.4.0 noted only the time.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Freeing {
-    pub(crate) time: u64,
-    #[serde(deserialize_with = "or_default")]
-    pub(crate) ledger: u64,
-}
-
-/// That note in whole.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FreeingOf {
-    pub(crate) freeing: Freeing,
-    /// The claim that was to be freed. It still stands if the command was cut off.
-    #[serde(deserialize_with = "or_default")]
-    pub(crate) claim: Option<Token>,
-    /// The freed row's address and lock, which tell whose handle made it.
-    #[serde(deserialize_with = "or_default")]
-    pub(crate) lock: Option<(KeyId, Lock)>,
-    /// The row's handle had run for no other user, if its stamp is from this time on. Without it, that is not known.
-    #[serde(deserialize_with = "or_default")]
-    pub(crate) alone_since: Option<i64>,
-}
-
-fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// Whether a record is of format 1.

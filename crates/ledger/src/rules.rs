@@ -246,6 +246,7 @@ pub(crate) fn replay(
             Status::Completed(Response { status: record.status, headers: Vec::new(), body: Bytes::new() })
         }
         Stored::ByOperator(Some(response)) => Status::Completed(response),
+        Stored::Letter(letter) => Status::Completed(letter.open(key, id, &attempt.key)?),
         Stored::Sealed { token, data } => {
             Status::Completed(record::decode(key.unseal(token, &mut Vec::from(data)).ok_or(Error::Damaged)?)?)
         }

@@ -215,6 +215,16 @@ impl RecordKey {
         Self(*hash("pin's key", [&id.0[..], secret]).first_chunk().expect("32 bytes"))
     }
 
+    /// A key that comes from a secret other than a caller's proofs.
+    pub(crate) fn from_secret(purpose: &str, parts: [&[u8]; 2]) -> Self {
+        Self(*hash(purpose, parts).first_chunk().expect("32 bytes"))
+    }
+
+    /// What opens a [letter](crate::letter) to its holder.
+    pub(crate) fn private_key(&self) -> [u8; 32] {
+        hash("private key", [&self.0[..]])
+    }
+
     /// Each token seals at most one response, so it serves as the nonce.
     pub(crate) fn seal(&self, token: Token, mut data: Vec<u8>) -> Vec<u8> {
         let (cipher, nonce) = self.cipher(token);

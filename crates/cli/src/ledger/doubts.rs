@@ -128,8 +128,10 @@ impl Selector {
     }
 
     async fn find(&self, operator: &mut Operator) -> anyhow::Result<Vec<Entry>> {
-        let users =
-            self.user.as_ref().map_or(vec![None], |user| readings(user.as_encoded_bytes()).into_iter().map(Some).collect());
+        let users = self
+            .user
+            .as_ref()
+            .map_or(vec![None], |user| readings(user.as_encoded_bytes()).into_iter().map(Some).collect());
         let (mut anywhere, mut chosen) = (Vec::new(), Vec::new());
         for text in readings(self.key.as_encoded_bytes()) {
             anywhere.extend(operator.find(&text).await?);

@@ -11,10 +11,12 @@ use larkwire_ledger::{AttemptId, Response};
 use super::doubts::{is_spelling, printable};
 use super::records::{Record, Says};
 
-const BOTH: &str = "its records say both that it ran and that it did not; look it up by hand and use `resolve`";
+const BOTH: &str =
+    "its records say both that it ran and that it did not; look it up by hand and use `resolve`";
 const DIFFERENT: &str = "its records give different responses; look it up by hand and use `resolve`";
 const OTHER_KEY: &str = "a record gives its attempt with another key; export each attempt with its own";
-const OTHER_ATTEMPT: &str = "its key ran in another attempt, whose response may be another caller's; use `resolve --ran`";
+const OTHER_ATTEMPT: &str =
+    "its key ran in another attempt, whose response may be another caller's; use `resolve --ran`";
 const OTHER_SCOPE: &str = "the records of its key name another `host` or `user`";
 const NO_SCOPE: &str = "a record says that its key ran, and not whose it was; add `attempt`, or `host` and on a per-user \
                         host `user`, or give --host";

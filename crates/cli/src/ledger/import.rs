@@ -45,16 +45,25 @@ pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
         operator.import(keys).await.context("some of the keys may not have been imported")?;
     }
     let verb = if args.dry_run { "would be" } else { "were" };
-    Ok(vec![Line { json: json!({ "keys": rows, "dry_run": args.dry_run }), text: format!("Keys that {verb} imported: {rows}.") }])
+    Ok(vec![Line {
+        json: json!({ "keys": rows, "dry_run": args.dry_run }),
+        text: format!("Keys that {verb} imported: {rows}."),
+    }])
 }
 
 impl Args {
     /// A key with a backslash may be as it was sent, or as `list` prints it. Keeping both is safe.
     fn keys_of(&self, row: &Row<'_>) -> Result<Vec<Key>> {
         let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
-        let host = row.text("host")?.or(self.host.as_deref()).context("it has no `host`; export that, or give --host")?;
+        let host = row
+            .text("host")?
+            .or(self.host.as_deref())
+            .context("it has no `host`; export that, or give --host")?;
         let host = host_name(host);
-        ensure!(host.parse::<http::uri::Authority>().is_ok() && !host.contains('*'), "{host:?} is not a host; write its name alone");
+        ensure!(
+            host.parse::<http::uri::Authority>().is_ok() && !host.contains('*'),
+            "{host:?} is not a host; write its name alone"
+        );
         let user = row.word("user")?;
         let mut keys = Vec::new();
         for spelling in readings(&text) {

@@ -16,7 +16,9 @@ use super::records::Record;
 use crate::process;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled, or a shard is out of reach.")]
+#[command(
+    after_help = "Exits with 1 if a payment that the records speak of could not be settled, or a shard is out of reach."
+)]
 pub(super) struct Args {
     /// The backend's records, or - for standard input: CSV with a heading, or JSON objects. The fields are attempt or key,
     /// ran, and if need be status, body, content_type, host and user. Only a record that names its attempt frees a key
@@ -105,10 +107,14 @@ pub(super) async fn run(args: &Args, location: &str, json: bool) -> Result<ExitC
 }
 
 fn refuse_inference(_: &str) -> Result<String, &'static str> {
-    Err("a record now frees or fails only the attempt that it names; export each request's `larkwire-attempt` as \
-         `attempt`, and leave out --list, --count, --has-every-attempt and --final-status")
+    Err(
+        "a record now frees or fails only the attempt that it names; export each request's `larkwire-attempt` as \
+         `attempt`, and leave out --list, --count, --has-every-attempt and --final-status",
+    )
 }
 
 fn refuse_bare_keys(_: &str) -> Result<String, &'static str> {
-    Err("export `ran` in each record; to keep paid keys from running again after a loss, use `larkwire ledger import`")
+    Err(
+        "export `ran` in each record; to keep paid keys from running again after a loss, use `larkwire ledger import`",
+    )
 }

@@ -44,7 +44,9 @@ impl Record {
             })
         });
         let says = match (ran(row)?, status.transpose()?) {
-            (None, None) => bail!("it has no `ran` and no `status`; export `ran` in each record, as true or false"),
+            (None, None) => {
+                bail!("it has no `ran` and no `status`; export `ran` in each record, as true or false")
+            }
             (Some(false), _) => Says::DidNotRun,
             (_, Some(status)) if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
             (_, status) => Says::Ran(outcome(row, status.unwrap_or(200))?),

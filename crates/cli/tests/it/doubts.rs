@@ -22,7 +22,10 @@ async fn the_manuals_commands_work_as_printed() {
     }
     let desk = Desk::with_doubts(&[A, B]).await;
     for command in many {
-        desk.write("records.csv", format!("key,status,ran,attempt\n{A},201,t,\n{B},,f,{}\n", desk.shown(B, "attempt").await));
+        desk.write(
+            "records.csv",
+            format!("key,status,ran,attempt\n{A},201,t,\n{B},,f,{}\n", desk.shown(B, "attempt").await),
+        );
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
         desk.shell(&command.replace("HOST", HOST)).await;
     }
@@ -77,7 +80,11 @@ async fn an_export_that_is_cut_anywhere_stores_no_half_and_settles_no_other_key(
     let longer = format!("{A}-7");
     let desk = Desk::with_doubts(&[A, B]).await;
     let whole = format!("key,status,body\n{B},201,paid 740\n");
-    for export in [whole.clone(), format!("key,status,body\n{B},201,\"paid,\n740\"\n"), format!("ran,key\nt,{longer}\n")] {
+    for export in [
+        whole.clone(),
+        format!("key,status,body\n{B},201,\"paid,\n740\"\n"),
+        format!("ran,key\nt,{longer}\n"),
+    ] {
         for end in export.len() - 12..export.len() {
             let _ = desk.reconcile(&export[..end], AT_HOST).await;
             assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{}", &export[..end]);

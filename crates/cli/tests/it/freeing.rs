@@ -1,6 +1,6 @@
 //! A key is freed only by a word about the very attempt that is in doubt.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use larkwire_ledger::{Ledger, Options, Payment, Reclaim, Response, Status};
 use serde_json::{Value, json};
@@ -39,7 +39,10 @@ async fn a_failure_that_names_no_attempt_settles_nothing() {
     let own = desk.shown(A, "attempt").await;
     desk.refuses(&format!("attempt,status\n{own},401\n"), "", "asks for another attempt").await;
     desk.reconcile(&format!("attempt,status\n{own},402\n"), "").await.unwrap();
-    assert_eq!(desk.status(A).await, Status::Completed(Response { status: 402, headers: vec![], body: "".into() }));
+    assert_eq!(
+        desk.status(A).await,
+        Status::Completed(Response { status: 402, headers: vec![], body: "".into() })
+    );
 }
 
 #[tokio::test]
@@ -117,7 +120,9 @@ async fn a_payment_keeps_its_address_from_its_doubt_to_its_result() {
 #[tokio::test]
 async fn on_a_shared_host_a_key_is_one_payment_whichever_user_its_records_name() {
     let desk = Desk::with_doubts(&[A, B]).await;
-    desk.reconcile(&json!([{"key": A, "host": HOST, "user": "bob", "status": 201}]).to_string(), "").await.unwrap();
+    desk.reconcile(&json!([{"key": A, "host": HOST, "user": "bob", "status": 201}]).to_string(), "")
+        .await
+        .unwrap();
     assert_eq!(desk.statuses([A, B]).await, [RAN, Status::InDoubt]);
 }
 

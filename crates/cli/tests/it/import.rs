@@ -56,7 +56,11 @@ async fn a_file_with_a_bad_line_changes_nothing() {
         (format!("{A}\n"), "--host https://rides.example/", "not a host"),
         (format!("{A}\n17\n"), AT_HOST, "line 2: its key 17 is under 16 bytes"),
         (format!("{A},740\n"), AT_HOST, "begins with its heading"),
-        (format!("key,host\n{A},{HOST}\n{B},{USERS_HOST}\n"), "", "line 3: the keys of wallet.example belong to users"),
+        (
+            format!("key,host\n{A},{HOST}\n{B},{USERS_HOST}\n"),
+            "",
+            "line 3: the keys of wallet.example belong to users",
+        ),
         (format!("key,user\n{A},ann\n,bob\n"), AT_HOST, "line 3: it has no `key`"),
         (format!("key\n{A}\n2.02701E+21\n"), AT_HOST, "rounded"),
         (String::new(), AT_HOST, "holds no paid key"),

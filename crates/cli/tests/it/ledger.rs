@@ -109,7 +109,12 @@ async fn settle_many_doubts(shards: &[String]) {
         key(1)
     );
     let csv = file("records.csv", csv.as_bytes());
-    assert!(run(&["reconcile", &csv, "--host=rides.example", "--dry-run"]).await.1.contains("Would settle 2 of 300"));
+    assert!(
+        run(&["reconcile", &csv, "--host=rides.example", "--dry-run"])
+            .await
+            .1
+            .contains("Would settle 2 of 300")
+    );
     assert_eq!(status(0).await, Status::InDoubt);
     assert!(run(&["reconcile", &csv, "--host=rides.example"]).await.0);
     let paid = Response { status: 201, headers: vec![], body: "paid; \"in full\"".into() };
@@ -122,8 +127,11 @@ async fn settle_many_doubts(shards: &[String]) {
     let listed = run(&["list", "--json"]).await.1;
     let listed = Vec::from_iter(listed.lines().map(|line| line.parse::<Value>().unwrap()));
     let number = |doubt: &Value| doubt["key"].as_str().unwrap()[KEY.len() + 1..].parse::<usize>().unwrap();
-    let row = |doubt: &Value| format!("{},{}\n", doubt["attempt"].as_str().unwrap(), (100..250).contains(&number(doubt)));
-    let records = file("all.csv", format!("attempt,ran\n{}", String::from_iter(listed.iter().map(row))).as_bytes());
+    let row = |doubt: &Value| {
+        format!("{},{}\n", doubt["attempt"].as_str().unwrap(), (100..250).contains(&number(doubt)))
+    };
+    let records =
+        file("all.csv", format!("attempt,ran\n{}", String::from_iter(listed.iter().map(row))).as_bytes());
     let sixth = listed.iter().find(|doubt| number(doubt) == 6).unwrap()["claim"].as_str().unwrap();
     assert!(run(&["resolve", &key(6), "--did-not-run", "--claim", sixth]).await.0);
     doubt("rides.example", 6).await;
@@ -142,7 +150,8 @@ async fn while_a_shard_is_down_the_commands_use_the_others_and_name_it() {
     let servers = [Postgres::start(&[]), Postgres::start(&[])];
     let location = servers.each_ref().map(Postgres::url).join(" ");
     let run = async |words: &str| {
-        let output = stage.command(["ledger", "--ledger", &location]).args(words.split(' ')).output().await.unwrap();
+        let output =
+            stage.command(["ledger", "--ledger", &location]).args(words.split(' ')).output().await.unwrap();
         assert!(words == "init" || text(&output.stderr).contains("Shard 0 is out of reach"), "{output:?}");
         (output.status.success(), text(&output.stdout).to_owned())
     };

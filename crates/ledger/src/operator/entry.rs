@@ -6,6 +6,7 @@ use crate::claimant::Claimant;
 use crate::clock::View;
 use crate::format1::{OldClaim, OldLock, OldResult};
 use crate::key::KeyId;
+use crate::letter::Recipient;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::store::{ClaimRow, KeyOp, Row, Settled};
@@ -53,6 +54,7 @@ pub struct Unsettled {
     pub(super) address: KeyId,
     pub(super) token: Token,
     pub(super) era: u64,
+    recipient: Option<Recipient>,
     heritage: Heritage,
 }
 
@@ -77,7 +79,7 @@ pub enum State {
 /// What the backend's own records say became of a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
-    /// It ran. Retries get this response, which is stored unencrypted.
+    /// It ran. Retries get this response, which is stored so that only its payer can read it.
     Ran(Response),
     /// It ran with this status. Retries get one from 400 up with no body, and are otherwise only told that it ran.
     RanUnstored(u16),
@@ -140,11 +142,12 @@ impl Entry {
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
         let SettledRecord { status, response, is_confirmed, .. } = result;
-        let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
+        let replayable =
+            matches!(response, Stored::Sealed { .. } | Stored::AtBackend { .. } | Stored::ByOperator(Some(_)) | Stored::Letter(_));
         Ok(Some(Self::Settled {
             status,
             replayable,
-            by_operator: is_confirmed || matches!(response, Stored::ByOperator(_)),
+            by_operator: is_confirmed || matches!(response, Stored::ByOperator(_) | Stored::Letter(_)),
             payment: PaymentId::new(id),
         }))
     }
@@ -175,13 +178,15 @@ impl Unsettled {
     fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
+        let mut recipient = None;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
             (Heritage::Old(lock), key, summary, claimant, latest(claimed_at, None), reclaimed)
         } else {
-            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } =
-                ClaimRecord::read(&row.record)?;
+            let record = ClaimRecord::read(&row.record)?;
+            recipient = record.recipient;
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } = record;
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
         };
         let state = match (row.abandoned, view.is_silent(row.last_heard)) {
@@ -201,6 +206,7 @@ impl Unsettled {
             address,
             token: row.token,
             era,
+            recipient,
             heritage,
         })
     }
@@ -243,12 +249,23 @@ impl Unsettled {
         }
     }
 
-    pub(super) fn settle(&self, status: u16, response: Stored) -> KeyOp {
+    pub(super) fn settle(&self, status: u16, response: Option<&Response>) -> KeyOp {
+        let lock = match &self.heritage {
+            Heritage::Terms(terms) => &terms.lock,
+            Heritage::Old(old) => &old.lock,
+        };
+        let stored = match response {
+            // A caller with no proof is never given a response, and anyone could open one.
+            Some(response) if !lock.is_anonymous() => {
+                let recipient = self.recipient.unwrap_or_else(|| Recipient::of_text(self.address, &self.key));
+                Stored::Letter(recipient.seal(response))
+            }
+            _ => Stored::ByOperator(None),
+        };
         let row = match &self.heritage {
-            Heritage::Terms(terms) => Settled::new(terms, status, response),
-            Heritage::Old(lock) => lock.settle(status, response),
+            Heritage::Terms(terms) => Settled::new(terms, status, stored),
+            Heritage::Old(lock) => lock.settle(status, stored),
         };
         KeyOp::Settle { token: self.token, row }
     }
-
 }

@@ -44,12 +44,19 @@ impl PaidKeys {
 impl Operator {
     /// An empty set of keys, under this ledger's scopes.
     pub fn paid_keys(&self) -> Result<PaidKeys, Error> {
-        Ok(PaidKeys { charter: self.stores.charter()?.clone(), addresses: Vec::new(), hosts: BTreeSet::new() })
+        Ok(PaidKeys {
+            charter: self.stores.charter()?.clone(),
+            addresses: Vec::new(),
+            hosts: BTreeSet::new(),
+        })
     }
 
     /// Has each key stay used, as one whose response has expired does. A key that has a row is still answered from that.
     /// It can be cut short and run again. Returns how many different keys there were.
-    pub async fn import(&mut self, PaidKeys { charter, mut addresses, hosts }: PaidKeys) -> Result<usize, Error> {
+    pub async fn import(
+        &mut self,
+        PaidKeys { charter, mut addresses, hosts }: PaidKeys,
+    ) -> Result<usize, Error> {
         addresses.sort_unstable();
         addresses.dedup();
         let notes = Vec::from_iter(hosts.into_iter().map(|host| Op::Key(host, KeyOp::Keep(Day::FOR_GOOD))));

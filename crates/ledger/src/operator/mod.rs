@@ -11,7 +11,6 @@ pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
 pub use self::import::{NoUser, PaidKeys};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
-use crate::record::Stored;
 use crate::shards::Stores;
 use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome};
 use crate::{Error, Options, Stamp, clock};
@@ -34,10 +33,7 @@ pub struct Kept {
 impl Operator {
     /// Connects to an existing ledger, and to all of its shards.
     pub async fn open(location: &str) -> Result<Self, Error> {
-        Ok(Self {
-            stores: Stores::open_whole(location).await?,
-            name: store::name(location)?,
-        })
+        Ok(Self { stores: Stores::open_whole(location).await?, name: store::name(location)? })
     }
 
     /// The same, but it does without the shards that are [out of reach](Self::out_of_reach). It can then find and settle
@@ -55,10 +51,8 @@ impl Operator {
     /// [changes its identity](Self::change_identity). Unlike [`open`](Self::open), it takes a backup from before the
     /// shard was last replaced.
     pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
-        let mut operator = Self {
-            stores: Stores::open(location, IfMissing::Fail).await?,
-            name: store::name(location)?,
-        };
+        let mut operator =
+            Self { stores: Stores::open(location, IfMissing::Fail).await?, name: store::name(location)? };
         operator.take_back(shards).await?;
         Ok(operator)
     }
@@ -78,8 +72,8 @@ impl Operator {
     pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
         claim.allows(&resolution)?;
         let op = match resolution {
-            Resolution::Ran(response) => claim.settle(response.status, Stored::ByOperator(Some(response))),
-            Resolution::RanUnstored(status) => claim.settle(status, Stored::ByOperator(None)),
+            Resolution::Ran(response) => claim.settle(response.status, Some(&response)),
+            Resolution::RanUnstored(status) => claim.settle(status, None),
             Resolution::DidNotRun { .. } => {
                 // What the operator has looked up says nothing of a loss since the claim was read.
                 self.stores.commit(claim.shard, &[]).await?;

@@ -23,8 +23,7 @@ impl Operator {
     /// Every unsettled claim in reach, oldest first. The number of settled keys does not slow it.
     pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
         let (held, _) = self.claims().await?;
-        let mut claims =
-            Vec::from_iter(self.entries(held)?.into_iter().filter_map(Entry::into_unsettled));
+        let mut claims = Vec::from_iter(self.entries(held)?.into_iter().filter_map(Entry::into_unsettled));
         claims.sort_by_key(|claim| claim.claimed_at);
         Ok(claims)
     }
@@ -119,7 +118,8 @@ impl Operator {
                 }
             }
             // Otherwise an answer has brought a newer charter.
-            if self.stores.in_reach().into_iter().all(|shard| before.covers(shard, &self.stores.view(shard))) {
+            if self.stores.in_reach().into_iter().all(|shard| before.covers(shard, &self.stores.view(shard)))
+            {
                 return Ok(rows);
             }
         }

@@ -1,6 +1,7 @@
 //! The names by which a backend knows a payment and an attempt, and what its answer about them means. It has no I/O.
 
 use std::fmt;
+use std::str::FromStr;
 
 use crate::Key;
 use crate::hash::hash;
@@ -56,6 +57,15 @@ pub enum Author {
 impl PaymentId {
     pub(crate) fn new(address: KeyId) -> Self {
         Self(u128::from_be_bytes(address.0))
+    }
+}
+
+/// A database may give it with the hyphens of a UUID.
+impl FromStr for AttemptId {
+    type Err = uuid::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(uuid::Uuid::try_parse(text)?.as_u128()))
     }
 }
 

@@ -249,8 +249,7 @@ impl Stores {
                 continue;
             }
             // The store may be a backup from before the migration.
-            let has_format_3 =
-                self.membership(index).is_some_and(|own| own.charter.format_3.is_some());
+            let has_format_3 = self.membership(index).is_some_and(|own| own.charter.format_3.is_some());
             if charter.format_3.is_some() && !has_format_3 {
                 self.upgrade(index).await?;
             }

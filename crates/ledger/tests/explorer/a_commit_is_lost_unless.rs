@@ -1,7 +1,7 @@
 //! Each rule, taken out by itself.
 
 use crate::search::explore;
-use crate::{FAILOVERS, LOST_RECORD, OLD_DISKS, THREE_ELECTIONS, FOREIGN_DISKS};
+use crate::{FAILOVERS, FOREIGN_DISKS, LOST_RECORD, OLD_DISKS, THREE_ELECTIONS};
 
 /// Makes a test of each rule: its name, a scenario, its text in `rules.py`, and the text that takes it out.
 macro_rules! rules {

@@ -102,7 +102,9 @@ async fn a_clone_that_answers_at_the_originals_address_goes_unnoticed() {
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_server_keeps_each_name_by_which_it_was_reached_through_a_crash() {
     let server = Postgres::start(&[]);
-    let other_name = server.url().replace(&server.host, &u32::from(server.host.parse::<std::net::Ipv4Addr>().unwrap()).to_string())
+    let other_name = server
+        .url()
+        .replace(&server.host, &u32::from(server.host.parse::<std::net::Ipv4Addr>().unwrap()).to_string())
         + "?sslmode=disable";
     open(&server.url()).await.close().await.unwrap();
     open(&other_name).await.close().await.unwrap();
@@ -172,7 +174,11 @@ async fn upkeep_upgrades_and_failovers_end_no_handle() {
         edge.close().await.unwrap();
     };
     // The first leaves it as 0.4.0 makes it.
-    for sql in ["DROP TABLE larkwire.homes, larkwire.copied_runs, larkwire.places, larkwire.unbroken", "VACUUM FULL", "VACUUM FREEZE"] {
+    for sql in [
+        "DROP TABLE larkwire.homes, larkwire.copied_runs, larkwire.places, larkwire.unbroken",
+        "VACUUM FULL",
+        "VACUUM FREEZE",
+    ] {
         server.admin().await.batch_execute(sql).await.unwrap();
         assert_can_run(&server, sql).await;
     }

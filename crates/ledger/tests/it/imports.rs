@@ -5,7 +5,10 @@ use larkwire_ledger::{Attempt, Key, Status};
 
 use crate::support::*;
 
-on_shards!(imported_keys_do_not_run_again_after_a_loss_or_a_spread, an_import_that_a_change_overtakes_says_so);
+on_shards!(
+    imported_keys_do_not_run_again_after_a_loss_or_a_spread,
+    an_import_that_a_change_overtakes_says_so
+);
 
 async fn import(operator: &mut Operator, attempts: &[Attempt]) -> usize {
     let mut keys = operator.paid_keys().unwrap();
@@ -26,9 +29,14 @@ async fn imported_keys_do_not_run_again_after_a_loss_or_a_spread(store: fn() -> 
     let mut operator = Operator::after_restore(&location, &[]).await.unwrap();
     let lost = Vec::from_iter((0..1500).map(|n| attempt(&format!("lost-{n}"))).chain([of_user("ann")]));
     for _ in 0..2 {
-        assert_eq!(import(&mut operator, &[&lost[..], &lost[..9], &[attempt("held")]].concat()).await, lost.len() + 1);
+        assert_eq!(
+            import(&mut operator, &[&lost[..], &lost[..9], &[attempt("held")]].concat()).await,
+            lost.len() + 1
+        );
     }
-    assert!(operator.paid_keys().unwrap().add(&Key::new("users.example", None, &[b'7'; 16]).unwrap()).is_err());
+    assert!(
+        operator.paid_keys().unwrap().add(&Key::new("users.example", None, &[b'7'; 16]).unwrap()).is_err()
+    );
     operator.accept_loss().await.unwrap();
     join_shards(&listed(&stores)).await;
     spread_shards(&listed(&stores)).await;

@@ -20,7 +20,10 @@ fn shard_of(attempt: &Attempt) -> usize {
 }
 
 fn handles(name: &str, giver: &Ledger) -> Vec<Attempt> {
-    many(name).into_iter().map(|it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it }).collect()
+    many(name)
+        .into_iter()
+        .map(|it| Attempt { stamp: giver.stamp(), reading: giver.reading(), ..it })
+        .collect()
 }
 
 async fn assert_only_lost_on(shard: usize, location: &str, used: &[Attempt], unused: &[Attempt]) {
@@ -80,7 +83,8 @@ async fn a_handle_stays_refused_where_a_later_loss_took_it(store: fn() -> Store)
     let mut stores = [store(), store()];
     init(&listed(&stores)).await;
     let edge = open(&listed(&stores)).await;
-    let used = Vec::from_iter(handles("used", &edge).into_iter().map(|it| Attempt { reading: Vec::new(), ..it }));
+    let used =
+        Vec::from_iter(handles("used", &edge).into_iter().map(|it| Attempt { reading: Vec::new(), ..it }));
     pay_all(&edge, &used).await;
     edge.close().await.unwrap();
     for lost in [0, 1] {
@@ -116,7 +120,9 @@ async fn an_operator_settles_the_doubts_of_the_shards_in_reach(store: fn() -> St
     for doubt in &doubts {
         leave_in_doubt(&edge, doubt).await;
     }
-    let ids = Vec::from_iter(Operator::open(&location).await.unwrap().list().await.unwrap().iter().map(|it| it.id()));
+    let ids = Vec::from_iter(
+        Operator::open(&location).await.unwrap().list().await.unwrap().iter().map(|it| it.id()),
+    );
 
     // Nothing listens on that port.
     let down = "postgres://postgres@127.0.0.1:1/postgres".to_owned();

@@ -243,7 +243,8 @@ async fn a_loss_on_one_shard_stops_only_its_own_old_stamps_and_unstamped_keys(st
     let mut unstamped = Vec::new();
     for n in 0..KEYS {
         unstamped.push(edge.status(&numbered(n)).await.unwrap());
-        let earlier = if unstamped.last() == Some(&Status::Absent) { Status::Absent } else { Status::WrongLedger };
+        let earlier =
+            if unstamped.last() == Some(&Status::Absent) { Status::Absent } else { Status::WrongLedger };
         assert_eq!(edge.status(&Attempt { stamp, ..numbered(n) }).await, Ok(earlier));
         pay(&edge, &Attempt { stamp: edge.stamp(), ..numbered(n) }).await;
     }
@@ -366,4 +367,3 @@ async fn a_join_creates_no_ledger_and_takes_no_other_ledgers_store(store: fn() -
     crate::sqlite::assert_unusable(&mixed, "different ledgers").await;
     assert!(Growth::open(&mixed).await.is_err() && Operator::after_restore(&mixed, &[0]).await.is_err());
 }
-

@@ -22,7 +22,8 @@ struct Form {
 
 /// The first line that is not blank.
 pub(super) fn first_line(text: &[u8]) -> Option<&[u8]> {
-    text.split(is_line_end).find(|line| !line.iter().all(|byte| byte.is_ascii_whitespace() || DELIMITERS.contains(byte)))
+    text.split(is_line_end)
+        .find(|line| !line.iter().all(|byte| byte.is_ascii_whitespace() || DELIMITERS.contains(byte)))
 }
 
 pub(super) fn read(
@@ -49,7 +50,9 @@ pub(super) fn read(
         // Exports that are joined repeat their heading.
         let is_heading = form.heading.is_some() && raw.trim_ascii() == first.trim_ascii();
         if !is_heading && !cells.iter().all(|cell| cell.trim_ascii().is_empty()) {
-            form.row(raw, &cells, last_line).and_then(|row| take(&row)).with_context(|| format!("line {line}"))?;
+            form.row(raw, &cells, last_line)
+                .and_then(|row| take(&row))
+                .with_context(|| format!("line {line}"))?;
         }
     }
     Ok(())
@@ -59,7 +62,8 @@ impl Form {
     /// The delimiter is the one that sets the column of a key or an attempt apart in the first line.
     fn of(first: &[u8]) -> Self {
         let split = |delimiter| (delimiter, first.split(|byte| *byte == delimiter).collect::<Vec<_>>());
-        let headings = DELIMITERS.into_iter().map(split).filter(|(_, cells)| cells.iter().any(|it| names_a_row(it)));
+        let headings =
+            DELIMITERS.into_iter().map(split).filter(|(_, cells)| cells.iter().any(|it| names_a_row(it)));
         let Some((delimiter, _)) = headings.max_by_key(|(_, cells)| cells.len()) else {
             return Self { delimiter: b',', quotes: false, heading: None };
         };
@@ -74,16 +78,18 @@ impl Form {
             None => {
                 let key = raw.trim_ascii();
                 ensure!(
-                    !key.iter().any(|byte| DELIMITERS.contains(byte) || b" |".contains(byte)) && !names_a_row(key),
+                    !key.iter().any(|byte| DELIMITERS.contains(byte) || b" |".contains(byte))
+                        && !names_a_row(key),
                     "it is not one key, and the first line names no column `key`, `idempotency_key` or `attempt`; export \
                      CSV that begins with its heading, as with `psql --csv` or `sqlite3 -csv -header`"
                 );
                 vec![("key", Field::Text(key))]
             }
             Some(names) => {
-                let quoted = if self.quotes { quoted_cells(raw, cells) } else { Some(vec![false; cells.len()]) };
                 let quoted =
-                    quoted.context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
+                    if self.quotes { quoted_cells(raw, cells) } else { Some(vec![false; cells.len()]) };
+                let quoted = quoted
+                    .context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
                 ensure!(cells.len() == names.len(), "it has {} fields, and not {}", cells.len(), names.len());
                 let field = |(cell, is_quoted): (&'a [u8], bool)| match cell {
                     _ if cell.trim_ascii().is_empty() => Field::Blank,

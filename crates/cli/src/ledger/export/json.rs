@@ -13,7 +13,8 @@ pub(super) fn read(input: impl Read, take: &mut impl FnMut(&Row<'_>) -> Result<(
     let mut rows = 0;
     for value in serde_json::Deserializer::from_reader(input).into_iter::<Box<RawValue>>() {
         let value = value?;
-        let objects = if value.get().starts_with('[') { serde_json::from_str(value.get())? } else { vec![&*value] };
+        let objects =
+            if value.get().starts_with('[') { serde_json::from_str(value.get())? } else { vec![&*value] };
         for object in objects {
             rows += 1;
             read_object(object.get(), take).with_context(|| format!("record {rows}"))?;

@@ -39,7 +39,11 @@ pub(super) enum LastLine {
 }
 
 /// Hands over the rows one by one. `-` is standard input.
-pub(super) fn read(path: &Path, last_line: LastLine, mut take: impl FnMut(&Row<'_>) -> Result<()>) -> Result<()> {
+pub(super) fn read(
+    path: &Path,
+    last_line: LastLine,
+    mut take: impl FnMut(&Row<'_>) -> Result<()>,
+) -> Result<()> {
     let mut read = || {
         let input: Box<dyn Read> = match path.to_str() {
             Some("-") => Box::new(std::io::stdin()),

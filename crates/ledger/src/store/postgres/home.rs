@@ -17,7 +17,8 @@ use crate::signs::{self, IS_A_COPY, LONGEST_GAP, MAY_BE_A_BACKUP};
 use crate::store::{FORMAT, FORMER_FORMAT};
 
 /// What [`settle`] has found, in the same transaction.
-const FINDINGS: &str = "SELECT current_setting('larkwire.was_copied', true), current_setting('larkwire.is_new_copy', true),
+const FINDINGS: &str =
+    "SELECT current_setting('larkwire.was_copied', true), current_setting('larkwire.is_new_copy', true),
     current_setting('larkwire.has_gap', true)";
 
 /// The last batch that the original had of the row of `runs`, as an expression. Only a copy that 0.5.0 noticed may ask.
@@ -30,11 +31,11 @@ const HOME: &str = "SELECT is_copy FROM larkwire.homes GROUP BY mark, is_copy
     HAVING count(*) FILTER (WHERE xmin = written_by) = 1 LIMIT 1";
 
 /// Names this database since its server started.
-const SERVER_RUN: &str = "(SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || oid FROM pg_database
+const SERVER_RUN: &str =
+    "(SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || oid FROM pg_database
     WHERE datname = current_database())";
 
-const AS_THE_OWNER: &str =
-    "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
+const AS_THE_OWNER: &str = "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
 
 /// Notes that the ledger is here, and declares the loss if it was elsewhere. `addresses` are hashes of the servers and the
 /// database in the client's URL. With none, it only looks for a dump.
@@ -164,7 +165,9 @@ fn look_at_places(addresses: &[i64]) -> String {
 }
 
 fn if_unknown_format() -> String {
-    format!("IF NOT EXISTS (SELECT FROM larkwire.ledger WHERE format IN ({FORMER_FORMAT}, {FORMAT})) THEN RETURN; END IF")
+    format!(
+        "IF NOT EXISTS (SELECT FROM larkwire.ledger WHERE format IN ({FORMER_FORMAT}, {FORMAT})) THEN RETURN; END IF"
+    )
 }
 
 /// A restore makes a table's key after every table, and after its rows. The first batch's commit covers this one.

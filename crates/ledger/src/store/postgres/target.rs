@@ -70,7 +70,9 @@ impl Target {
     pub(super) fn addresses(&self) -> Vec<i64> {
         let address = |server: &Server| {
             let place = match &server.host {
-                Host::Tcp(name) if ["127.0.0.1", "::1"].contains(&&**name) => format!("localhost:{}", server.port),
+                Host::Tcp(name) if ["127.0.0.1", "::1"].contains(&&**name) => {
+                    format!("localhost:{}", server.port)
+                }
                 _ => server.to_string().to_ascii_lowercase(),
             };
             let digest = hash("address", [place.as_bytes(), self.database().as_bytes()]);

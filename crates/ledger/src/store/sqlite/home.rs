@@ -43,7 +43,10 @@ impl Home {
             tx.execute("DELETE FROM last_home", [])?;
             tx.execute("INSERT INTO last_home VALUES (?, ?, ?)", [&self.file, &self.machine, &self.boot])?;
         }
-        let has_gap = tx.execute("DELETE FROM in_use WHERE ? - (SELECT ticked_at FROM ledger) > ?", [wall, LONGEST_GAP])? > 0;
+        let has_gap = tx.execute(
+            "DELETE FROM in_use WHERE ? - (SELECT ticked_at FROM ledger) > ?",
+            [wall, LONGEST_GAP],
+        )? > 0;
         if has_gap {
             tx.execute("UPDATE ledger SET is_lost = TRUE", [])?;
         }
@@ -69,7 +72,8 @@ pub(super) fn note_use(db: &Connection, is_in_use: bool) -> Result<()> {
     if db.prepare_cached("SELECT 1 FROM in_use")?.exists([])? == is_in_use {
         return Ok(());
     }
-    db.execute(if is_in_use { "INSERT OR IGNORE INTO in_use VALUES (1)" } else { "DELETE FROM in_use" }, []).map(drop)
+    db.execute(if is_in_use { "INSERT OR IGNORE INTO in_use VALUES (1)" } else { "DELETE FROM in_use" }, [])
+        .map(drop)
 }
 
 /// Marks a new ledger as one that takes undated keys only from an edge that names it.

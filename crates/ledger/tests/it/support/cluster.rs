@@ -98,17 +98,6 @@ node.start()
         self.run_in_rig(ADD, settings).await;
     }
 
-    pub(crate) async fn remove_the_fourth_node(&self) {
-        const REMOVE: &str = "
-import dataclasses, pathlib, sys, nodes
-old = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
-old.nodes()[3].patronis().kill()
-nodes.Cluster(old.folder, dataclasses.replace(old.settings, hosts=old.settings.hosts[:3], local=[0, 1, 2])).save()
-old.nodes()[0].change_etcd('deleterange', key='/service/larkwire/members/node3')
-";
-        self.run_in_rig(REMOVE, "").await;
-    }
-
     pub(crate) async fn run_in_rig(&self, program: &str, argument: &str) {
         let mut python = Command::new("python3");
         python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));

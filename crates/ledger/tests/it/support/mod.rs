@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 pub(crate) use self::cluster::Run;
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
-pub(crate) use self::postgres::{PORT, Postgres, connect, pause, pause_checkpointer};
+pub(crate) use self::postgres::{PORT, Postgres, connect, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
 pub(crate) use self::stores::{DAY, Store, init, join_shards, listed, spread_shards};
 

@@ -138,7 +138,7 @@ pub(crate) async fn pause_checkpointer(admin: &Client) -> impl Sized + use<> {
 }
 
 /// Stops a server's process until the result is dropped.
-pub(crate) fn pause(pid: i32) -> impl Sized {
+fn pause(pid: i32) -> impl Sized {
     struct Paused(Pid);
     impl Drop for Paused {
         fn drop(&mut self) {
