@@ -180,19 +180,6 @@ impl KeyId {
         Self(((shard as u128 + 1) << 64 | u128::from(time.cast_unsigned())).to_be_bytes())
     }
 
-    /// Where it is noted when an operator last freed the key at this address. It is in the same slot, and in no
-    /// [text's range](Self::in_any_scope).
-    pub(crate) fn of_freeing(mut self) -> Self {
-        self.0[7] ^= 2;
-        self
-    }
-
-    /// The same for a note that an edge has forwarded the key and then released it.
-    pub(crate) fn of_refusal(mut self) -> Self {
-        self.0[7] ^= 4;
-        self
-    }
-
     /// The address in `range` that ends as this one does. `range` is of one first half.
     pub(crate) fn moved_to(mut self, range: &RangeInclusive<Self>) -> Self {
         self.0[..8].copy_from_slice(&range.start().0[..8]);

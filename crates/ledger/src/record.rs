@@ -89,7 +89,7 @@ pub(crate) struct SettledRecord {
     pub(crate) response: Stored,
     #[serde(skip_deserializing)]
     pub(crate) owner: Option<Owner>,
-    /// An operator has made a backend's error final.
+    /// An operator of 0.5.0 has confirmed a backend's error.
     #[serde(skip_deserializing)]
     pub(crate) is_confirmed: bool,
     /// The status of a gRPC call, whose HTTP status is 200 even if it fails.
@@ -103,15 +103,6 @@ impl Record for SettledRecord {
         self.is_confirmed = tail.next()?;
         self.grpc_status = tail.next()?;
         Ok(())
-    }
-}
-
-impl SettledRecord {
-    /// Only a backend's error can be. Every other result is final, so it holds in any copy of the ledger.
-    pub(crate) fn can_be_corrected(&self) -> bool {
-        self.status >= 400
-            && !self.is_confirmed
-            && !matches!(self.response, Stored::ByOperator(_) | Stored::Letter(_))
     }
 }
 

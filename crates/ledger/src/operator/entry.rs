@@ -142,8 +142,13 @@ impl Entry {
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
         let SettledRecord { status, response, is_confirmed, .. } = result;
-        let replayable =
-            matches!(response, Stored::Sealed { .. } | Stored::AtBackend { .. } | Stored::ByOperator(Some(_)) | Stored::Letter(_));
+        let replayable = matches!(
+            response,
+            Stored::Sealed { .. }
+                | Stored::AtBackend { .. }
+                | Stored::ByOperator(Some(_))
+                | Stored::Letter(_)
+        );
         Ok(Some(Self::Settled {
             status,
             replayable,

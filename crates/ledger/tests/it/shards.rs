@@ -181,13 +181,22 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(store: fn() -> Store
         assert!(Operator::open(&wrong.join("\n")).await.is_err(), "{wrong:?}");
     }
 
-    // Only an operator's word lets the empty store stand in for a shard, and old stamps are then void.
+    // Only an operator's word lets the empty store stand in for a shard, and old stamps are then void there.
     let (before, replaced) = (open(&list(&stores[..3])).await.stamp(), [a, b, empty].join("\n"));
     assert!(Growth::open(&replaced).await.unwrap().join(None).await.is_err());
     Growth::open(&replaced).await.unwrap().join(Some(2)).await.unwrap();
     let edge = open(&replaced).await;
-    assert_eq!(refusal(&edge, &Attempt { stamp: before, ..attempt("b") }).await, Status::WrongLedger);
-    pay(&edge, &stamped("b", &edge)).await;
+    for attempt in many("b") {
+        let is_lost = edge.status(&attempt).await == Ok(Status::MayBeLost);
+        if is_lost {
+            assert_eq!(
+                refusal(&edge, &Attempt { stamp: before, ..attempt.clone() }).await,
+                Status::WrongLedger
+            );
+        }
+        pay(&edge, &Attempt { stamp: if is_lost { edge.stamp() } else { before }, ..attempt }).await;
+    }
+    assert!(servers[3].results().await > 0);
 }
 
 async fn a_doubt_keeps_its_slot_looking_back_until_it_is_settled(store: fn() -> Store) {
