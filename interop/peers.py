@@ -143,9 +143,10 @@ class Stage:
         """This has the client's own sockets, which the phones of `larkwire fleet` do not."""
         upload = self.rig.folder / "upload"
         upload.write_bytes(os.urandom(request_bytes))
-        flags = [f"--edge={self.address(self.wire.port)}", f"--ca={self.ca}", "--server-name=localhost"]
+        url = f"https://{self.address(self.wire.port)}{path}"
+        flags = [f"--ca={self.ca}", "--server-name=localhost"]
         flags += ["--http3-only", f"--timeout={PATIENCE_S}", *["-XPUT", f"--data=@{upload}"] * bool(request_bytes)]
-        done = run("env", f"SSLKEYLOGFILE={self.key_log}", "larkwire", "request", *flags, f"https://localhost{path}")
+        done = run("env", f"SSLKEYLOGFILE={self.key_log}", "larkwire", "request", *flags, url)
         assert done.stdout.encode() == right_body(path, response_bytes)
 
     def replay(self, *flags: str) -> None:

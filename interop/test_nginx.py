@@ -103,8 +103,6 @@ def send(rig: Rig, backend: Backend, port: int, number: int, version: str) -> Se
         seen["fields"] = [pair for pair in parse_fields(blocks[-1][1:]) if pair[0] not in RESPONSE_OWN]
         seen["trailers"] = heads.read_bytes().rpartition(b"\r\n\r\n")[2]
         seen["body"] = digest(body.read_bytes()) if body.exists() and case.method != "HEAD" else b""
-        if case.added:
-            seen["has a length"] = "content-length" in dict(parse_fields(blocks[-1][1:]))
     body.unlink(missing_ok=True)
     return seen | backend.seen.get(run, {"request": None})
 
@@ -139,10 +137,4 @@ def test_the_edge_does_what_nginx_does(run: tuple[int, str], runs: dict[tuple[in
         assert edge != nginx, "the rule is no longer a difference"
     else:
         assert nginx["request"] is not None, "two refusals would compare nothing"
-        if case.added:
-            assert isinstance(nginx["fields"], list)
-            # The edge gives a length to a chunked body that it has whole by the time that it answers.
-            assert not (edge["has a length"] and any(isinstance(step, float) for step in case.script))
-            added = () if edge["has a length"] else case.added
-            nginx = nginx | {"fields": [*nginx["fields"], *added], "has a length": edge["has a length"]}
         assert edge == nginx

@@ -9,10 +9,11 @@ NOT_PROCESSED, OUTCOME_UNKNOWN = 3, 4
 
 
 def post(rig: Rig, path: str, *flags: str, data: str = "1") -> int:
-    """Gives the exit code of a write whose edge is aioquic."""
+    """Gives the exit code of a write to aioquic."""
     stage = Stage(rig, "larkwire", "aioquic")
-    edge = [f"--edge={stage.address(stage.serve([]).port)}", f"--ca={rig.cert}", "--server-name=localhost"]
-    command = ["larkwire", "request", *edge, "--http3-only", f"--data={data}", *flags, f"https://localhost{path}"]
+    address = stage.address(stage.serve([]).port)
+    command = ["larkwire", "request", f"--ca={rig.cert}", "--server-name=localhost", "--http3-only", f"--data={data}"]
+    command += [flag.format(address=address) for flag in flags] + [f"https://{address}{path}"]
     return subprocess.run(command, timeout=PATIENCE_S, check=False).returncode
 
 
@@ -21,8 +22,8 @@ def test_a_strangers_rejection_does_not_have_a_write_sent_again(rig: Rig) -> Non
     assert (post(rig, "/rejected"), rig.log("server").count("ran POST")) == (OUTCOME_UNKNOWN, 1)
 
 
-def test_a_strangers_settings_do_not_show_that_a_named_edge_has_no_ledger(rig: Rig) -> None:
-    assert post(rig, "/page-9", "--keyed") == NOT_PROCESSED
+def test_a_stranger_in_a_named_edges_place_is_sent_nothing(rig: Rig) -> None:
+    assert (post(rig, "/page-9", "--edge={address}"), rig.log("server").count("POST")) == (NOT_PROCESSED, 0)
 
 
 def test_a_failure_in_the_middle_of_an_upload_is_no_success(rig: Rig) -> None:

@@ -48,8 +48,6 @@ class Case:
     reads_body: bool = True
     versions: tuple[str, ...] = VERSIONS
     rule: Rule | None = None
-    # Fields that only the edge gives, to a response that it sends with no length. docs/edge.md states each one.
-    added: tuple[tuple[str, str], ...] = ()
 
 
 CHUNKED = "transfer-encoding: chunked"

@@ -13,7 +13,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{ForeignHost, Keyed, NoIndexing, SavedState, Status};
+use larkwire::client::{ForeignHost, Keyed, NoIndexing, NotAnEdge, SavedState, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
@@ -109,7 +109,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Err(Err(other)) => Err(other),
         Err(Ok(error)) => {
             eprintln!("larkwire: {error}");
-            if error.kind() == ErrorKind::Tls {
+            if error.kind() == ErrorKind::Tls && !error.cause().is::<NotAnEdge>() {
                 eprintln!("larkwire: --ca says whom to trust, and --server-name which name to expect");
             }
             if error.cause().is::<ForeignHost>() {

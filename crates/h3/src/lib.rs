@@ -24,4 +24,4 @@ pub use message::Malformed;
 pub use priority::Priority;
 pub use profile::{Effect, Profile, ShedOrder, Urgency};
 pub use quic::{StreamId, prefetch};
-pub use settings::{EarlySettings, SETTING_LEDGER_ID};
+pub use settings::EarlySettings;

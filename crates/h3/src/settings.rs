@@ -14,8 +14,6 @@ const COMPACT_BLOCKS: u64 = 0x4c57_0001;
 const PARITY: u64 = 0x4c57_0003;
 /// The sender's decoder takes wide tables of compact blocks.
 const WIDE_TABLE: u64 = 0x4c57_0004;
-/// Names the ledger of a Larkwire edge. An edge of any release sends it, also with no ledger at hand.
-pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
 const VERSION: u64 = 1;
 /// Has no meaning, and keeps peers in the habit of ignoring settings (RFC 9114 section 7.2.4.1).
 const RESERVED: u64 = 0x21;
@@ -75,10 +73,6 @@ impl Settings {
 
     pub(crate) fn get(&self, id: u64) -> Option<u64> {
         self.0.iter().find(|pair| pair.0 == id).map(|pair| pair.1)
-    }
-
-    pub(crate) fn are_larkwires(&self) -> bool {
-        [COMPACT_BLOCKS, PARITY, SETTING_LEDGER_ID].into_iter().any(|id| self.get(id).is_some())
     }
 
     /// The limits of the announcing end's decoder.

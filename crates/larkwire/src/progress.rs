@@ -30,8 +30,6 @@ struct Marks {
     acknowledged: u64,
     /// When either last rose.
     moved: Option<Instant>,
-    /// None of the body will leave before its end, so its writer must not wait for that.
-    is_held: bool,
 }
 
 impl UploadProgress {
@@ -44,8 +42,6 @@ impl UploadProgress {
     }
 
     /// Waits until [`bytes`](Self::bytes) is at least `bytes`, and gives it. The request's end does not end the wait.
-    ///
-    /// Do not let a payment's body wait for this. Behind a proxy, one with no length leaves only once it has ended.
     pub async fn until(&self, bytes: u64) -> u64 {
         self.wait_for(|marks| marks.acknowledged >= bytes).await.acknowledged
     }
@@ -54,17 +50,7 @@ impl UploadProgress {
     #[doc(hidden)]
     pub async fn until_nearly_sent(&self, bytes: u64) {
         let lead = |marks: &Marks| LEAD_BYTES.max((marks.sent - marks.acknowledged) / 2);
-        self.wait_for(|marks| marks.is_held || bytes <= marks.sent + lead(marks)).await;
-    }
-
-    /// Waits until the client wants the whole body before it sends any.
-    #[doc(hidden)]
-    pub async fn until_held(&self) {
-        self.wait_for(|marks| marks.is_held).await;
-    }
-
-    pub(crate) fn hold(&self) {
-        self.0.send_modify(|marks| marks.is_held = true);
+        self.wait_for(|marks| bytes <= marks.sent + lead(marks)).await;
     }
 
     pub(crate) fn advance(&self, sent: u64, acknowledged: u64) {
@@ -76,7 +62,6 @@ impl UploadProgress {
                     sent: marks.sent.max(sent),
                     acknowledged: marks.acknowledged.max(acknowledged),
                     moved: Some(Instant::now()),
-                    ..*marks
                 };
             }
             has_moved

@@ -1,9 +1,6 @@
 //! A request whose response is streamed.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use http::Extensions;
@@ -23,8 +20,6 @@ use crate::{
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
-/// How often a loop that waits for the same bytes of a held body gets its answer.
-const HELD_PACE: Duration = Duration::from_millis(100);
 
 /// A request in progress. Releasing it cancels the request, and so does cancelling any wait but `watch_uploaded`
 /// before the head has come.
@@ -39,8 +34,6 @@ pub struct Call {
     sent: SentHandle,
     urgency: UrgencyHandle,
     upload: UploadProgress,
-    /// What `until_uploaded` last waited for while the body was held.
-    awaited_in_vain: AtomicI64,
     /// For a stream, the length of the body that came with the request.
     stream: Option<u64>,
     failure: FailureSlot,
@@ -169,16 +162,8 @@ impl Call {
     /// Waits until `uploaded` is at least `bytes`, and gives it.
     ///
     /// It gives less if the response comes first, or in a stream once the response or the upload has ended.
-    /// So it does before `finish` if nothing can leave until then, as with a payment with no length behind a proxy.
     pub async fn until_uploaded(&self, bytes: i64) -> Result<i64, RequestError> {
-        self.or_cancel(async {
-            tokio::select! {
-                biased;
-                uploaded = self.watch_uploaded(bytes) => uploaded,
-                true = self.is_held_for_its_writer(bytes) => Ok(self.uploaded()),
-            }
-        })
-        .await
+        self.or_cancel(self.watch_uploaded(bytes)).await
     }
 
     /// `until_uploaded` for an onlooker, such as a progress bar: giving it up never cancels the request.
@@ -259,7 +244,6 @@ impl Call {
             sent,
             urgency,
             upload,
-            awaited_in_vain: AtomicI64::new(0),
             stream,
             failure,
             _check: check,
@@ -349,16 +333,6 @@ impl Call {
         };
         runtime::for_app(self.upload.until(length.unwrap_or(0))).await;
         Ok(())
-    }
-
-    /// Waits until the client holds the body, and says whether the app has yet to finish it.
-    async fn is_held_for_its_writer(&self, awaited: i64) -> bool {
-        runtime::for_app(self.upload.until_held()).await;
-        // A writer goes on to later bytes. A progress bar asks again, and must leave its thread to the writer.
-        if self.awaited_in_vain.swap(awaited, Relaxed) == awaited {
-            runtime::run(async { tokio::time::sleep(HELD_PACE).await }).await;
-        }
-        matches!(self.writer.get(), Some(Some(writer)) if writer.is_open())
     }
 
     /// Keeps a part of the request's body from being finished as if it were the whole.

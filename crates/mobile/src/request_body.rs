@@ -82,10 +82,6 @@ impl Writer {
         *self.length.clone().wait_for(Option::is_some).await.ok()?
     }
 
-    pub(crate) fn is_open(&self) -> bool {
-        self.open.lock().unwrap_or_else(PoisonError::into_inner).is_some()
-    }
-
     /// Ends the body, after any writes that have begun.
     pub(crate) fn finish(&self) {
         if let Some(open) = self.open.lock().unwrap_or_else(PoisonError::into_inner).take() {

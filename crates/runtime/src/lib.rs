@@ -12,8 +12,6 @@ pub mod directory;
 #[doc(hidden)]
 pub mod driver;
 #[doc(hidden)]
-pub mod end_mark;
-#[doc(hidden)]
 pub mod host;
 #[doc(hidden)]
 pub mod http2;
@@ -22,9 +20,9 @@ pub mod message;
 #[doc(hidden)]
 pub mod naming;
 #[doc(hidden)]
-pub mod probe;
+pub mod order;
 #[doc(hidden)]
-pub mod relays;
+pub mod probe;
 #[doc(hidden)]
 pub mod rewritten;
 #[doc(hidden)]

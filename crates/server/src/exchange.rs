@@ -10,8 +10,7 @@ use http::{Method, Request, Response, StatusCode, header, response};
 use http_body_util::{Either, Full};
 use larkwire_h3::{SendError, Timeouts};
 use larkwire_runtime::driver::{Head, Receiver, Sender};
-use larkwire_runtime::semantics;
-use larkwire_runtime::{Body, BoxError};
+use larkwire_runtime::{Body, BoxError, order, semantics};
 use tower_service::Service;
 
 use super::admission::Resources;
@@ -46,6 +45,10 @@ impl Exchange {
             send_head(&mut responder.sender, refusal, false);
             return None;
         };
+        if order::asks_for_time(&request) {
+            send_head(&mut responder.sender, own_answers::time().map(|()| Body::empty()), false);
+            return None;
+        }
         let is_head = request.method() == Method::HEAD;
         let call = match service.poll_ready(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(ready) => {

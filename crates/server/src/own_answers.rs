@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode};
+use larkwire_runtime::order::TIME;
 use larkwire_runtime::payment::{REASON, VERDICT, Verdict};
 use larkwire_runtime::shedding::SHEDDING;
 
@@ -14,6 +15,16 @@ pub(super) const UNREADABLE_FIELD: (&str, &str) = ("larkwire-verdict", "invalid"
 pub(super) fn unreadable(status: StatusCode) -> Response<()> {
     let (name, value) = UNREADABLE_FIELD;
     Response::builder().status(status).header(name, value).body(()).expect("the field is valid")
+}
+
+/// Answers the question for the time.
+pub(super) fn time() -> Response<()> {
+    let micros = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    Response::builder()
+        .status(StatusCode::NO_CONTENT)
+        .header(TIME, micros)
+        .body(())
+        .expect("a number is valid")
 }
 
 /// The request was shed.

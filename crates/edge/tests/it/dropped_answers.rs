@@ -11,7 +11,7 @@ use larkwire::{Body, Client};
 use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Exchange, Mock, PAID, Site, channel, long_channel, payment, request, soon, with};
+use crate::support::{Exchange, Mock, PAID, Site, channel, payment, request, soon, with};
 
 const LATER: Duration = Duration::from_millis(300);
 /// More than any window or socket holds.

@@ -140,3 +140,27 @@ async fn settings_fit_what_quiche_takes_and_each_handle_has_a_reading() {
         assert!((64..=256).contains(&frame.len()), "{shards} shards, {rules} rules: {} bytes", frame.len());
     }
 }
+
+#[tokio::test]
+async fn an_own_key_that_has_paid_ends_as_unknown_while_its_shard_is_down() {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    let ledger = Simulated::new(2);
+    let site = on(&ledger, &backend, "").await;
+    let client = site.client();
+    assert_eq!(client.send(payment()).await.unwrap().status(), 200);
+
+    let shard = Slots::of(crate::support::KEY.as_bytes()) / 512;
+    let cut = ledger.stall(shard).await;
+    eventually("a refusal", async || site.ask(payment()).await.status == 503).await;
+    site.metric(&format!("larkwire_ledger_shard_up{{shard=\"{shard}\"}} 0")).await;
+    let mut again = payment();
+    let head = std::time::Duration::from_secs(8);
+    again.extensions_mut().insert(larkwire::Timeouts { head, ..Default::default() });
+    let error = client.send(again).await.unwrap_err();
+    assert_eq!((error.outcome(), error.status().unwrap().as_u16()), (larkwire::Outcome::OutcomeUnknown, 503));
+
+    drop(cut);
+    let receipt = client.resume(error.handle().unwrap(), payment()).await.unwrap();
+    assert_eq!((receipt.status().as_u16(), backend.requests()), (200, 1));
+}

@@ -221,9 +221,9 @@ impl Connection {
     }
 
     /// Whether the peer has named itself as Larkwire, in its transport parameters or its SETTINGS. No proxy passes
-    /// either on. Earlier releases may do so in SETTINGS alone, which a client has once it is connected.
+    /// either on.
     pub fn peer_is_larkwire(&self) -> bool {
-        self.quic.peer_is_larkwire() || self.peer_settings.as_ref().is_some_and(Settings::are_larkwires)
+        self.quic.peer_is_larkwire()
     }
 
     /// How many requests have a direction that is not over.

@@ -353,22 +353,3 @@ async fn a_request_that_is_rejected_as_a_long_stall_ends_is_sent_again() {
         assert_eq!(write.await.unwrap().unwrap(), "ok");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn an_earlier_edge_is_known_by_its_settings_and_believed() {
-    // As an edge of 0.1.0, and any edge up to 0.4.0 that keeps to the standard.
-    for is_compact in [true, false] {
-        let mut world =
-            World::new(1, async |visit: Visit, _| if visit.earlier == 1 { rejected() } else { ok() });
-        let mut protocol = larkwire::proto::Config::server().standard();
-        protocol.quic.anonymous = true;
-        protocol.headers.compact = is_compact;
-        protocol.extra_settings = Stamp::to_settings(Some(stamp(1)));
-        world.start_with(0, |builder| builder.protocol(protocol));
-        let phone = world.connected_phone().await;
-        for request in [post(), unkeyed_post()] {
-            assert_eq!(phone.fetch(request).await.unwrap().unwrap(), "ok");
-        }
-        assert_eq!(world.seen().len(), 3);
-    }
-}

@@ -13,7 +13,7 @@ const OUTAGE: Duration = Duration::from_secs(30);
 
 fn refusal(status: u16, verdict: Verdict, reason: &str) -> Response<Body> {
     let head = Response::builder().status(status).header(VERDICT, verdict).header("retry-after", "1");
-    head.body(format!("{reason}: as the test wants.").into()).unwrap()
+    head.header(REASON, reason).body(format!("{reason}: as the test wants.").into()).unwrap()
 }
 
 /// Two edges that refuse everything until the outage is over.
@@ -159,93 +159,46 @@ async fn a_request_that_is_only_ever_refused_is_not_processed_wherever_its_deadl
     }
 }
 
-/// What a proxy may do to a refusal's body.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fate {
-    Kept,
-    Compressed,
-    Replaced,
-    Dropped,
-    Delayed,
-}
-
-impl Fate {
-    const ALL: [Self; 5] = [Self::Kept, Self::Compressed, Self::Replaced, Self::Dropped, Self::Delayed];
-
-    /// An edge of 0.4.0 has no header for the reason.
-    fn refusal(
-        self,
-        status: u16,
-        verdict: Verdict,
-        reason: &'static str,
-        has_header: bool,
-    ) -> Response<Body> {
-        let mut refusal = refusal(status, verdict, reason);
-        if has_header {
-            refusal.headers_mut().insert(REASON, reason.parse().unwrap());
-        }
-        refusal.map(|body| match self {
-            Self::Kept => body,
-            Self::Compressed => vec![0x1f, 0x8b, 8, 0].into(),
-            Self::Replaced => "error: please try later".into(),
-            Self::Dropped => Body::empty(),
-            Self::Delayed => trickle([reason, ": late."], 1000),
-        })
-    }
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_stale_key_of_the_apps_is_not_processed_only_for_a_reason_that_was_read() {
-    for fate in Fate::ALL {
-        for has_header in [false, true] {
-            for reason in ["may_be_lost", "wrong_ledger", "too_old"] {
-                let world = World::new(1, move |_, _| async move {
-                    fate.refusal(412, Verdict::Stale, reason, has_header)
-                });
-                let mut payment = unkeyed_post();
-                payment.headers_mut().insert(KEY, "order-0123456789abcdef".parse().unwrap());
-                let error = world.phone().fetch(payment).await.unwrap().unwrap_err();
-                let is_harmless = reason != "may_be_lost" && (has_header || fate == Fate::Kept);
-                assert_eq!(
-                    error.outcome() == Outcome::NotProcessed,
-                    is_harmless,
-                    "{fate:?} {has_header} {reason}"
-                );
-            }
+async fn a_refused_key_is_unknown_if_it_is_the_apps_own_and_not_processed_if_it_was_drawn() {
+    for (status, verdict, reason) in [
+        (412, Verdict::Stale, "wrong_ledger"),
+        (412, Verdict::Stale, "too_old"),
+        (429, Verdict::Unavailable, "rate_limited"),
+        (503, Verdict::Unavailable, "ledger_down"),
+        (503, Verdict::Unavailable, "backend_down"),
+    ] {
+        let world = World::new(2, move |_, _| async move { refusal(status, verdict, reason) });
+        let mut own = unkeyed_post();
+        own.headers_mut().insert(KEY, "order-0123456789abcdef".parse().unwrap());
+        for (payment, outcome) in [(own, Outcome::OutcomeUnknown), (post(), Outcome::NotProcessed)] {
+            let error = world.phone().fetch(payment).await.unwrap().unwrap_err();
+            assert_eq!(
+                (error.outcome(), error.handle().is_some()),
+                (outcome, outcome != Outcome::NotProcessed)
+            );
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_drawn_key_that_is_stale_is_tried_again_whatever_became_of_the_reason() {
-    for fate in Fate::ALL {
-        let world =
-            World::new(1, move |_, _| async move { fate.refusal(412, Verdict::Stale, "too_old", false) });
-        let error = world.phone().fetch(post()).await.unwrap().unwrap_err();
-        assert_eq!((error.outcome(), world.seen().len()), (Outcome::NotProcessed, 5), "{fate:?}");
-    }
+async fn a_drawn_key_that_is_stale_is_tried_again() {
+    let world = World::new(1, async |_, _| refusal(412, Verdict::Stale, "too_old"));
+    let error = world.phone().fetch(post()).await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), world.seen().len()), (Outcome::NotProcessed, 5));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_payment_waits_unless_it_has_read_that_the_ledger_is_not_the_reason() {
-    for fate in Fate::ALL {
-        for has_header in [false, true] {
-            for (reason, is_payment) in
-                [("ledger_down", true), ("backend_down", true), ("backend_down", false)]
-            {
-                let began = Instant::now();
-                let world = World::new(1, move |_, _| async move {
-                    if began.elapsed() < OUTAGE {
-                        fate.refusal(503, Verdict::Unavailable, reason, has_header)
-                    } else {
-                        ok()
-                    }
-                });
-                let ended = world.phone().fetch(if is_payment { post() } else { get() }).await.unwrap();
-                let is_read = has_header || fate == Fate::Kept;
-                let waits = is_payment && (reason == "ledger_down" || !is_read);
-                assert_eq!(ended.is_ok(), waits, "{fate:?} {has_header} {reason} {is_payment}");
-            }
-        }
+async fn a_payment_waits_unless_it_knows_that_the_ledger_is_not_the_reason() {
+    for (reason, is_payment, waits) in [
+        ("ledger_down", true, true),
+        ("of_a_later_edge", true, true),
+        ("of_a_later_edge", false, false),
+        ("backend_down", true, false),
+        ("backend_down", false, false),
+    ] {
+        let world = unavailable(503, reason);
+        let ended = world.phone().fetch(if is_payment { post() } else { get() }).await.unwrap();
+        assert_eq!(ended.is_ok(), waits, "{reason} {is_payment}");
     }
 }

@@ -97,23 +97,11 @@ async fn a_backends_own_503_is_a_response() {
 
 #[tokio::test(start_paused = true)]
 async fn a_phone_leaves_an_edge_that_turns_it_away_only_for_one_that_serves_it() {
-    leaves_only_for_an_edge_that_serves(|| {
+    let refusal = || {
         let mut refusal = verdict(Verdict::Unavailable);
         refusal.headers_mut().insert(larkwire::payment::REASON, "backend_down".parse().unwrap());
         refusal
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn it_does_so_too_where_an_earlier_edge_names_its_reason_only_in_the_body() {
-    leaves_only_for_an_edge_that_serves(|| {
-        verdict(Verdict::Unavailable).map(|_| "backend_down: because of the test".into())
-    })
-    .await;
-}
-
-async fn leaves_only_for_an_edge_that_serves(refusal: fn() -> Response<Body>) {
+    };
     let world = World::new(2, move |visit: Visit, request: Request<Body>| async move {
         if visit.edge == 0 || request.method() == "POST" { refusal() } else { ok() }
     });

@@ -11,11 +11,11 @@ use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use larkwire::Body;
 use larkwire::naming::DIRECT_H2;
 use larkwire::payment::{QUERY, STAMP, Stamp, VERDICT, Verdict};
 use larkwire::server::Rejected;
 use larkwire::tls::ServerTls;
+use larkwire::{Body, order};
 use parking_lot::Mutex;
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -76,6 +76,10 @@ impl TcpEdge {
 
     fn answer(&self, request: Request<Body>, handler: &impl Handler) -> BoxFuture<'static, Response<Body>> {
         let own = |status| Response::builder().status(status);
+        if order::asks_for_time(&request) {
+            let micros = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+            return Box::pin(ready(own(204).header(order::TIME, micros).body(Body::empty()).unwrap()));
+        }
         if request.headers().get(QUERY).is_some_and(|query| query != "status") {
             let head = self.stamp.lock().iter().fold(own(204), |head, stamp| head.header(STAMP, *stamp));
             return Box::pin(ready(head.body(Body::empty()).unwrap()));

@@ -53,13 +53,16 @@ impl Builder {
     ///
     /// With edges, every request goes through one of them: a near one that has room. When that one fails, the
     /// others of its zone are tried last. With none, each request goes to the host in its own URI.
+    ///
+    /// An edge must name itself in the handshake. Any other peer, such as an HTTP proxy, is sent nothing: see
+    /// [`NotAnEdge`](super::NotAnEdge).
     pub fn edge(mut self, edge: impl ToString) -> Self {
         self.edges.push(edge.to_string());
         self
     }
 
-    /// Lets a load generator name other people's servers as edges, and send them keyed requests. It is off because a
-    /// proxy's page can then pass for a payment's result. See `journal/true-outcomes.md`.
+    /// Lets a load generator name plain servers as edges. They get ordinary HTTP. It is off because a proxy before an
+    /// edge would then take the ledger from payments, unnoticed. See `journal/edge-or-plain-server.md`.
     #[doc(hidden)]
     pub fn may_name_plain_servers(mut self) -> Self {
         self.may_name_plain_servers = true;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::link::Link;
-use super::repeat::{Hop, Safeguard};
+use super::repeat::Safeguard;
 use super::worth::{Terms, Worth};
 use crate::payment::Verdict;
 use crate::{Body, Error, Outcome};
@@ -60,16 +60,14 @@ impl Hedges {
                 Err(_) => return End::Unknown,
             };
             let end: fn(Answer) -> End = match terms.weigh(&link, &response) {
-                Worth::Result | Worth::Verdict(Verdict::Replayed, _) => End::Answered,
-                Worth::Verdict(Verdict::Invalid, Hop::Direct)
-                    if is_a_payment && !response.status().is_redirection() =>
-                {
+                Worth::Result | Worth::Verdict(Verdict::Replayed) => End::Answered,
+                Worth::Verdict(Verdict::Invalid) if is_a_payment && !response.status().is_redirection() => {
                     |answer| End::Refused(Some(answer))
                 }
-                Worth::Verdict(Verdict::Unavailable, Hop::Direct) if is_a_payment => {
+                Worth::Verdict(Verdict::Unavailable) if is_a_payment && !terms.has_own_key => {
                     return End::Refused(None);
                 }
-                Worth::Verdict(..) | Worth::MayHideARun | Worth::Nothing => return End::Unknown,
+                Worth::Verdict(_) | Worth::MayHideARun => return End::Unknown,
             };
             if !response.body().is_end_stream() {
                 // A deaf edge can send a head, but may never finish the body.

@@ -24,9 +24,10 @@ use crate::{Error, ErrorKind, Outcome};
 /// that takes its whole response. A newer one replaces any that has yet to leave,
 /// which ends as not processed, with [`ErrorKind::Replaced`].
 ///
-/// So a backend that has answered one gets no older one afterwards, with one exception: a request that has left, and
-/// that the backend has not answered, may still run late. That is one whose outcome is unknown, one that was
-/// cancelled, or a copy of one that is [`SafeToRunLate`](super::SafeToRunLate).
+/// A request that has left, and that the backend has not answered, may still run late. So each write carries a number in
+/// `larkwire-order`, and its backend must drop a value whose number is below the one that it has stored. The number rests
+/// on the server's clock. So it keeps rising across restarts of the app and changes of the device's clock, and the app
+/// stores nothing. Each connection's first value waits a round trip for that clock.
 ///
 /// A payment with a name is refused, since no payment stands in for another.
 #[derive(Clone)]

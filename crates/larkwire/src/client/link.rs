@@ -11,10 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use http::request::Parts;
-use http::{HeaderMap, Request, Response, StatusCode};
+use http::{Request, Response, StatusCode};
+use larkwire_h3::{Cause, Failure};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, OnceCell, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -23,12 +24,13 @@ use super::context::Context;
 use super::early::EarlyDial;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
 use super::overload::{self, Overload};
-use super::repeat::Hop;
+use super::peer_kind::PeerKind;
 use super::rest::{Proof, Usage};
-use super::tcp::{FirstDial, Tcp};
+use super::server_time::ServerTime;
+use super::tcp::{FirstDial, LeftOut, Tcp};
 use crate::connection::{EarlyRequest, LastId};
 use crate::directory::Edition;
-use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts, relays};
+use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
 const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
@@ -42,9 +44,14 @@ pub(super) struct Link(Arc<Inner>);
 
 pub(super) struct Inner {
     pub(super) target: Target,
+    pub(super) kind: PeerKind,
+    /// The app has named it as an edge.
+    is_named: bool,
     pub(super) connected_at: Instant,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
+    /// What it has said of its clock, once it has been asked.
+    pub(super) server_time: OnceCell<Option<ServerTime>>,
     edition: Option<Edition>,
     wire: Wire,
     overload: Overload,
@@ -83,21 +90,13 @@ impl Link {
     ) -> Result<Self, Error> {
         context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
-        let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
-            Some(tls) => (
-                Wire::Tcp(
-                    Tcp::connect(
-                        target.address,
-                        name,
-                        tls.clone(),
-                        &context.quic,
-                        context.has_edges,
-                        FirstDial { on_reach, follows_a_silence: haste == Haste::Urgent },
-                    )
-                    .await?,
-                ),
-                None,
-            ),
+        let (wire, kind) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
+            Some(tls) => {
+                let first = FirstDial { on_reach, follows_a_silence: haste == Haste::Urgent };
+                let tcp = Tcp::connect(target.address, name, tls.clone(), context, first).await?;
+                let kind = tcp.kind;
+                (Wire::Tcp(tcp), kind)
+            }
             None => {
                 let mut options = context.quic.clone();
                 if haste == Haste::Urgent {
@@ -107,23 +106,24 @@ impl Link {
                 let address = target.address;
                 let second = async move |options| Connection::connect(address, name, &options).await;
                 let connection = crate::connection::race(&options, first, second).await?;
-                // A proxy's settings say nothing of the edge behind it.
-                let announcement =
-                    if context.may_name_plain_servers || connection.inspect(|h3| h3.peer_is_larkwire()) {
-                        Announcement::from_settings(|id| connection.peer_setting(id))
-                    } else {
-                        None
-                    };
-                (Wire::Quic(connection), announcement)
+                let kind = PeerKind::admit(connection.inspect(|h3| h3.peer_is_larkwire()), address, context)?;
+                (Wire::Quic(connection), kind)
             }
         };
-        let edition = match &wire {
-            Wire::Quic(connection) => Edition::from_settings(|id| connection.peer_setting(id)),
-            Wire::Tcp(_) => None,
+        let (announcement, edition) = match (kind, &wire) {
+            (PeerKind::Plain, _) => (Some(Announcement::new(None)), None),
+            (PeerKind::Edge, Wire::Tcp(_)) => (None, None),
+            (PeerKind::Edge, Wire::Quic(connection)) => {
+                let setting = |id| connection.peer_setting(id);
+                (Announcement::from_settings(setting), Edition::from_settings(setting))
+            }
         };
         Ok(Self(Arc::new(Inner {
             edition,
             target,
+            kind,
+            is_named: context.has_edges,
+            server_time: OnceCell::new(),
             connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
             wire,
@@ -210,32 +210,30 @@ impl Link {
                     .await
                     .inspect_err(|error| self.overload.hear_of(error))
             }
-            Wire::Tcp(tcp) => {
-                let response = Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await?;
-                if (tcp.is_edge || self.has_ledger()) && overload::is_shed(response.headers()) {
-                    let outcome = match self.hop_of(response.headers()) {
-                        Hop::Direct => Outcome::NotProcessed,
-                        Hop::Relayed => Outcome::OutcomeUnknown,
-                    };
-                    return Err(Error::new(outcome, ErrorKind::Rejected, "the server is overloaded"));
-                }
-                Ok(response)
+            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts))
+                .await
+                .and_then(|response| {
+                    if overload::is_shed(response.headers()) && self.speaks_for_itself() {
+                        let cause = "the server is overloaded";
+                        return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
+                    }
+                    Ok(response)
+                }),
+        };
+        match response {
+            Ok(response) => Ok(self.on_response(response)),
+            // A proxy's GOAWAY can leave out a request that it has passed on.
+            Err(error) if self.kind == PeerKind::Plain && !head.method.is_safe() && is_left_out(&error) => {
+                Err(error.with_outcome(Outcome::OutcomeUnknown))
             }
-        }?;
-        Ok(self.on_response(response))
-    }
-
-    /// Whether the peer has named itself as Larkwire, and so is no proxy.
-    pub(super) fn peer_is_larkwire(&self) -> bool {
-        match &self.wire {
-            Wire::Quic(connection) => connection.inspect(|h3| h3.peer_is_larkwire()),
-            Wire::Tcp(tcp) => tcp.peer_is_larkwire,
+            Err(error) => Err(error),
         }
     }
 
-    /// How a response with these `headers` has come.
-    pub(super) fn hop_of(&self, headers: &HeaderMap) -> Hop {
-        if self.peer_is_larkwire() || headers.contains_key(relays::ONCE) { Hop::Direct } else { Hop::Relayed }
+    /// Whether its verdicts are known to be its own. A library server can pass on those of its own calls.
+    pub(super) fn speaks_for_itself(&self) -> bool {
+        let has_ledger = || self.announcement.lock().as_ref().is_some_and(|it| it.stamp.is_some());
+        self.kind == PeerKind::Edge && (self.is_named || has_ledger())
     }
 
     /// How long a round trip that began now should take. A tunnel that is over says nothing of that.
@@ -252,11 +250,6 @@ impl Link {
     pub(super) fn authority(&self, context: &Context) -> String {
         let name = context.server_name.as_deref().unwrap_or(&self.target.host.name);
         if name.contains(':') { format!("[{name}]") } else { name.to_owned() }
-    }
-
-    /// Whether the server has named a ledger, as only an edge does.
-    pub(super) fn has_ledger(&self) -> bool {
-        self.announcement.lock().as_ref().is_some_and(|it| it.stamp.is_some())
     }
 
     /// Notes a request that has no effect and no body.
@@ -550,6 +543,12 @@ impl Link {
     pub(super) fn ping(&self) {
         self.quic().inspect(|connection| connection.ping());
     }
+}
+
+/// Whether the request had left, and only the server's GOAWAY says that it was not taken.
+fn is_left_out(error: &Error) -> bool {
+    let cause = error.cause();
+    cause.is::<LeftOut>() || cause.downcast_ref::<Failure>().is_some_and(|it| it.cause == Cause::GoingAway)
 }
 
 impl Deref for Link {

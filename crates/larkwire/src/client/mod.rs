@@ -36,11 +36,13 @@ mod link;
 mod metrics;
 mod moment;
 mod navigator;
+mod order;
 #[cfg(feature = "opentelemetry")]
 mod otel;
 mod overload;
 mod oversight;
 mod payments;
+mod peer_kind;
 mod prepared;
 mod proxy;
 mod read_ahead;
@@ -49,6 +51,7 @@ mod rest;
 mod retry;
 mod route;
 mod saved_state;
+mod server_time;
 mod shed;
 mod sources;
 mod success;
@@ -76,6 +79,7 @@ pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 pub use self::otel::MintedIds;
 pub use self::oversight::{CheckPeer, Peer, SentHandle};
 pub use self::payments::{Keyed, Status};
+pub use self::peer_kind::NotAnEdge;
 #[doc(hidden)]
 pub use self::prepared::HandleUnused;
 use self::prepared::Prepared;
@@ -125,7 +129,7 @@ impl Client {
     /// Gives a payment its [`Handle`] before it is sent. Store the handle, then [`send`](Self::send) the request.
     ///
     /// The handle names the edge's ledger and its time, so this takes a round trip unless the connection is new. A key
-    /// that the request already has is kept.
+    /// that the request already has is kept. A plain server has no ledger, so for one this fails.
     ///
     /// Once a clone of the request has been sent and not refused, or this client has resumed the handle, every failure
     /// of the first `send` is [`Outcome::OutcomeUnknown`].

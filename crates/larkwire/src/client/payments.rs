@@ -2,15 +2,15 @@
 
 use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
-use http::{HeaderMap, Request, Response, StatusCode, Uri};
+use http::{Request, Response, StatusCode, Uri};
 
 use super::announcement::{Announcement, LastReading};
 use super::link::Link;
+use super::peer_kind::PeerKind;
 use super::prepared::Prepared;
-use super::retry::{Failure, Remedy, edge_error, retry_after};
+use super::retry::{Failure, Remedy, edge_error};
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
-use crate::whole_writes::FLAG;
-use crate::{Body, Error, ErrorKind, Outcome, Timeouts, relays};
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
 /// A request extension that makes a request a payment, under an idempotency key that the client draws.
 ///
@@ -122,33 +122,24 @@ fn hear_stamp(link: &Link, answer: &Response<Body>) -> Option<Stamp> {
     Some(stamp)
 }
 
-/// What the question for a stamp has shown.
-pub(super) enum Ledger {
-    Kept(Stamp),
-    Absent,
-    /// The answer was about this one question, or may have been a proxy's.
-    NotKnown(Failure),
-}
-
-/// The question for a stamp. Its failure says nothing of any payment.
+/// The question for a stamp. Its answer is `None` from a server that keeps no ledger, and its failure says nothing of any
+/// payment.
 #[derive(Clone)]
 pub(super) struct Question {
     pub(super) uri: Uri,
     pub(super) timeouts: Timeouts,
-    /// The app has said that there is an edge, so a stranger cannot say otherwise.
-    pub(super) is_for_an_edge: bool,
 }
 
 impl Question {
     /// For a handle that can never take another stamp: that is new, and so is the list of shards that work.
-    pub(super) async fn new_answer(self, link: &Link) -> Result<Ledger, Failure> {
+    pub(super) async fn new_answer(self, link: &Link) -> Result<Option<Stamp>, Failure> {
         if link.announcement.lock().as_ref().is_some_and(Announcement::may_be_outdated) {
             return Box::pin(self.ask(link.clone())).await;
         }
         self.answer(link).await
     }
 
-    pub(super) async fn answer(self, link: &Link) -> Result<Ledger, Failure> {
+    pub(super) async fn answer(self, link: &Link) -> Result<Option<Stamp>, Failure> {
         let known = link.announcement.lock().as_mut().map(|known| (known.stamp, known.take_turn_to_ask()));
         let Some((stamp, should_ask)) = known else {
             return Box::pin(self.ask(link.clone())).await;
@@ -157,15 +148,15 @@ impl Question {
             // Only a retry needs the answer, so this payment does not wait for it.
             tokio::spawn(self.ask(link.clone()));
         }
-        Ok(stamp.map_or(Ledger::Absent, Ledger::Kept))
+        Ok(stamp)
     }
 
-    async fn ask(self, link: Link) -> Result<Ledger, Failure> {
+    async fn ask(self, link: Link) -> Result<Option<Stamp>, Failure> {
+        debug_assert_eq!(link.kind, PeerKind::Edge);
         let (mut head, body) = Request::new(Body::empty()).into_parts();
         head.method = Query::METHOD;
         head.uri = self.uri;
         head.headers.insert(payment::QUERY, Query::Stamp.into());
-        say_wary(&link, &mut head.headers);
         let profile = crate::semantics::profile(&head.method, &head.headers);
         let answer = link.send(&head, profile, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
@@ -179,41 +170,16 @@ impl Question {
             }
             None => {}
         }
-        let status = answer.status();
         if let Some(stamp) = hear_stamp(&link, &answer) {
-            return Ok(Ledger::Kept(stamp));
+            return Ok(Some(stamp));
         }
-        let is_for_an_edge = self.is_for_an_edge || link.has_ledger();
-        let wait = retry_after(answer.headers());
-        let remedy = match status.as_u16() {
-            414 | 431 => {
-                let cause = "the request's URI is too long for its server";
-                let error = Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(status);
-                return Err(Failure { error, remedy: Remedy::None });
-            }
-            _ if link.peer_is_larkwire() => None,
-            429 | 502..=504 if is_for_an_edge => Some(Remedy::AwaitLedger(wait)),
-            400 | 408 | 429 | 500 | 502..=504 => Some(Remedy::BackOff(wait)),
-            _ if is_for_an_edge => Some(Remedy::BackOff(wait)),
-            _ => None,
-        };
-        let Some(remedy) = remedy else {
-            *link.announcement.lock() = Some(Announcement::new(None));
-            return Ok(Ledger::Absent);
-        };
-        let cause = format!(
-            "the question for the ledger's stamp was answered {status}: if {} is a proxy, its edge must be up, and \
-             must get each OPTIONS request that has a `larkwire-query` header",
-            link.target.address
-        );
-        let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause).with_status(status);
-        Ok(Ledger::NotKnown(Failure { error, remedy }))
-    }
-}
-
-/// Tells an edge that may be behind a proxy that it can name slots to this client.
-pub(super) fn say_wary(link: &Link, request: &mut HeaderMap) {
-    if !link.peer_is_larkwire() {
-        request.insert(relays::WARY, FLAG);
+        let status = answer.status();
+        if matches!(status.as_u16(), 414 | 431) {
+            let cause = "the request's URI is too long for its server";
+            let error = Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(status);
+            return Err(Failure { error, remedy: Remedy::None });
+        }
+        *link.announcement.lock() = Some(Announcement::new(None));
+        Ok(None)
     }
 }

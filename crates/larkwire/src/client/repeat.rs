@@ -27,15 +27,6 @@ pub(super) enum Past {
     Answered,
 }
 
-/// What an edge's answer proves about the attempt that got it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Hop {
-    /// It is the edge's own, and the edge got the only copy.
-    Direct,
-    /// A proxy may have sent other copies, or may have made the answer itself.
-    Relayed,
-}
-
 /// What makes a second run of a request harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Safeguard {

@@ -101,14 +101,12 @@ pub(super) enum Reason {
 }
 
 impl Reason {
-    /// For an [`edge_error`]. Edges up to 0.4.0 name it only in the body, which a proxy may compress, replace or delay.
+    /// For an [`edge_error`].
     pub(super) fn of(error: &Error) -> Self {
-        let Some((headers, body)) = error.refusal() else { return Self::NotKnown };
-        let name = match headers.get(REASON) {
-            Some(name) => name.as_bytes(),
-            None => body.split(|&byte| byte == b':').next().unwrap_or_default(),
+        let Some(name) = error.refusal().and_then(|(headers, _)| headers.get(REASON)) else {
+            return Self::NotKnown;
         };
-        match name {
+        match name.as_bytes() {
             b"ledger_down" => Self::LedgerDown,
             b"edge_busy" | b"no_room" | b"backend_busy" | b"route_busy" | b"no_backends"
             | b"backend_down" | b"ledger_unnamed" | b"ledger_settings" => Self::CannotServe,

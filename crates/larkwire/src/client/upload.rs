@@ -124,30 +124,6 @@ impl Upload {
         }
     }
 
-    pub(super) fn has_length(&self) -> bool {
-        match self {
-            Self::Memory(_) => true,
-            Self::Stream(recording) => recording.lock().length.is_some(),
-        }
-    }
-
-    /// Raises its [`ReplayLimit`] to `bytes`.
-    pub(super) fn keep_at_least(&self, bytes: usize) {
-        if let Self::Stream(recording) = self {
-            let mut recording = recording.lock();
-            recording.limit = recording.limit.max(bytes);
-        }
-    }
-
-    /// Has later attempts declare the length of a stream that has ended.
-    pub(super) fn declare_length(&self) {
-        if let Self::Stream(recording) = self {
-            let mut recording = recording.lock();
-            debug_assert!(recording.has_ended());
-            recording.length = Some(recording.kept_bytes as u64);
-        }
-    }
-
     /// The body from its start, or `None` if its start is gone.
     pub(super) fn replay(&self) -> Option<Body> {
         match self {

@@ -168,7 +168,7 @@ async fn an_early_answered_upload_that_arrives_during_a_graceful_shutdown_is_del
 
 /// gRPC servers end a connection at the third ping between two messages.
 #[tokio::test]
-async fn only_a_named_edge_is_pinged_during_a_grpc_call() {
+async fn only_an_edge_is_pinged_during_a_grpc_call() {
     let pings = async |kind: &'static str, is_edge: bool| {
         let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let address = listener.local_addr().unwrap();
@@ -176,7 +176,8 @@ async fn only_a_named_edge_is_pinged_during_a_grpc_call() {
         let client = if is_edge { builder.edge(address) } else { builder }.build().unwrap();
         let call = Request::post(format!("https://{address}/Ride/Book")).header("content-type", kind);
         let _call = tokio::spawn(async move { client.send(call.body("7").unwrap()).await });
-        let mut peer = site.acceptor(&[b"h2"]).accept(listener.accept().await.unwrap().0).await.unwrap();
+        let alpn = if is_edge { larkwire::naming::DIRECT_H2 } else { b"h2" };
+        let mut peer = site.acceptor(&[alpn]).accept(listener.accept().await.unwrap().0).await.unwrap();
         peer.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
         let (mut read, ping) = (Vec::new(), [0, 0, 8, 6, 0, 0, 0, 0, 0]);
         let wait = if is_edge || kind != "application/grpc" { PATIENCE } else { Duration::from_secs(4) };

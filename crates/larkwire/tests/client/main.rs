@@ -135,7 +135,7 @@ impl Site {
 
     fn client_behind(&self, firewall: &Firewall, edges: &[SocketAddr]) -> Client {
         let builder = self.client().network(Arc::new(firewall.clone())).tcp_fallback(true);
-        edges.iter().fold(builder, Builder::edge).build().unwrap()
+        edges.iter().fold(builder.may_name_plain_servers(), Builder::edge).build().unwrap()
     }
 }
 

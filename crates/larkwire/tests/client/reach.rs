@@ -95,7 +95,7 @@ async fn a_wrong_certificate_on_udp_leaves_tcp_to_be_tried() {
         }
     };
     let address = site.serve_http1_on(listener, site.acceptor(&[]), async |_| Response::new("right".into()));
-    let client = site.client().edge(address).build().unwrap();
+    let client = site.client().edge(address).may_name_plain_servers().build().unwrap();
     assert_eq!(fetch(&client, post("/", "")).await.unwrap(), "right");
 
     for wrong in [stranger.serve_on_udp_alone(), named(&stranger, "wrong")] {

@@ -87,33 +87,6 @@ async fn each_return_sends_its_read_early_and_once_to_the_same_edge() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_early_read_requires_an_end_mark_of_a_proxy_and_none_of_an_edge() {
-    for is_a_proxy in [true, false] {
-        let fleet = Fleet::new();
-        let mut protocol = larkwire_h3::Config::server().standard();
-        protocol.quic.anonymous = is_a_proxy;
-        let builder = Server::builder(fleet.identity.server()).protocol(protocol);
-        let service = handler(|request| {
-            let response = if request.headers().contains_key("larkwire-end") {
-                let body = if request.uri().path() == "/cut" { "\0\0\0\x01/" } else { "\0\0\0\x01/\0\0\0\0" };
-                Response::builder().header("content-encoding", "larkwire-end").body(Body::from(body)).unwrap()
-            } else {
-                Response::new(Body::from("/"))
-            };
-            std::future::ready(response)
-        });
-        let _server = fleet.wire.serve(builder, EDGE, service);
-        let client = fleet.visitor().await;
-        assert_eq!(visit(&client).await, EarlyData::Accepted);
-
-        let response = client.send(get("/cut")).await.unwrap();
-        assert_eq!(response.extensions().get::<Attempts>().unwrap().0, 1);
-        assert_eq!(client.connection().unwrap().stats().quic.early_data, EarlyData::Accepted);
-        assert_eq!(response.into_body().bytes(100).await.is_err(), is_a_proxy);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_edge_that_has_restarted_with_other_settings_loses_no_request() {
     let fleet = Fleet::new();
     let _before = fleet.serve(EDGE, fleet.identity.server());

@@ -62,7 +62,7 @@ pub const MAX_KEY_BYTES: usize = 255;
 
 /// The HTTP/3 setting that holds [`Stamp::ledger`]. Every edge sends it and no other server does.
 /// Zero means that the edge has not reached its ledger yet: ask with [`Query::Stamp`].
-pub const SETTING_LEDGER_ID: u64 = larkwire_h3::SETTING_LEDGER_ID;
+pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
 /// The HTTP/3 setting that holds [`Stamp::time`].
 pub const SETTING_LEDGER_TIME: u64 = 0x1a4c_1d02;
 /// The HTTP/3 setting that holds the number of the ledger's shards, if there are several.

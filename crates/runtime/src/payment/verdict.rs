@@ -6,7 +6,7 @@ use super::VERDICT;
 
 /// The edge's own word on a request, keyed or not. A response without one came fresh from a backend.
 ///
-/// An attempt is one copy of a request as the edge got it. An HTTP proxy may have sent others.
+/// An attempt is one copy of a request as the edge got it. A third party's HTTP proxy may have sent others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
     /// This attempt was not processed, and another may succeed: the edge is overloaded, or cannot

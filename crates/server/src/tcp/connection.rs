@@ -15,7 +15,7 @@ use http::{Request, Response};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
-use larkwire_runtime::{Body, BoxError, driver, semantics};
+use larkwire_runtime::{Body, BoxError, driver, order, semantics};
 use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
 
@@ -126,7 +126,9 @@ impl<S> TcpConnection<S> {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     {
         let alt_svc = alt_svc(&request);
-        let mut response = if let Some(admission) = admission
+        let mut response = if order::asks_for_time(&request) {
+            own_answers::time().map(|()| Either::Right(Full::default()))
+        } else if let Some(admission) = admission
             && self.front.resources.take_turn(admission.class).await
         {
             rewrite::restore(&mut request);

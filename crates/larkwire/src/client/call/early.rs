@@ -7,10 +7,11 @@ use std::future::pending;
 
 use tokio::time::Instant;
 
-use super::{Call, ends};
+use super::Call;
 use crate::client::authority;
 use crate::client::link::Link;
 use crate::client::oversight::{self, Peer};
+use crate::client::peer_kind::PeerKind;
 use crate::client::repeat::Past;
 use crate::connection::EarlyRequest;
 use crate::{Error, Timeouts};
@@ -57,22 +58,22 @@ impl Call {
         let head = self.head.clone();
         let deadline = self.deadline;
         let timeouts = self.timeouts;
-        let may_ask_for_end_mark = self.may_ask_for_end_mark();
         let mut early = None;
         let send = async {
             let (target, connection) = route.early_dial().invitation().await;
             let peer = || Peer::new(&target, connection.certificates.to_vec(), &route.context);
-            if authority::check_server(&head, &target, || connection.certificates.to_vec(), &route.context)
+            if PeerKind::admit(connection.peer_is_larkwire, target.address, &route.context).is_ok()
+                && authority::check_server(
+                    &head,
+                    &target,
+                    || connection.certificates.to_vec(),
+                    &route.context,
+                )
                 .is_ok()
                 && oversight::check_server(&head, peer, deadline).await.is_ok()
             {
                 let now = Instant::now();
                 let timeouts = Timeouts { head: deadline.saturating_duration_since(now), ..timeouts };
-                let head = if may_ask_for_end_mark && !connection.peer_is_larkwire {
-                    ends::asking_for_end_mark(&head)
-                } else {
-                    head.clone()
-                };
                 early = connection.send(&head, timeouts).map(|request| (request, now));
             }
             pending().await

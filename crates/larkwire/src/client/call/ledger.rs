@@ -4,23 +4,21 @@ use std::time::Duration;
 
 use larkwire_runtime::payment::drawn_at;
 
-use super::Call;
+use super::{Call, before_sending};
 use crate::client::link::Link;
-use crate::client::payments::{self, Ledger, Question};
-use crate::client::retry::{Failure, Remedy, left_behind};
-use crate::client::worth::Keeper;
+use crate::client::payments::{self, Question};
+use crate::client::peer_kind::PeerKind;
+use crate::client::retry::{Failure, Remedy};
 use crate::payment::{Handle, Stamp};
 use crate::{Error, ErrorKind, Outcome};
 
 impl Call {
     /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
     pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        let stamp = match self.ledger_of(link, false).await? {
-            Ledger::Kept(stamp) => Some(stamp),
-            Ledger::NotKnown(failure) if self.keeper() == Keeper::Edge => return Err(failure),
-            // It goes once, with only its key.
-            Ledger::NotKnown(_) | Ledger::Absent => None,
-        };
+        if self.prepared.is_some() {
+            check_takes_handles(link).map_err(|error| Failure { error, remedy: Remedy::None })?;
+        }
+        let stamp = self.ledger_of(link, false).await?;
         if self.should_redraw(link) || stamp.is_some_and(|stamp| self.should_date_key(stamp)) {
             self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
         } else if self.may_restamp() {
@@ -65,37 +63,26 @@ impl Call {
         self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(lacks_date)
     }
 
-    pub(super) fn keeper(&self) -> Keeper {
-        match &self.handle {
-            None => Keeper::Nobody,
-            Some(handle) if handle.stamp().is_some() || self.is_for_an_edge() => Keeper::Edge,
-            Some(_) => Keeper::AnyServer,
-        }
-    }
-
-    /// Where nothing speaks of an edge, 400 is how some servers answer any OPTIONS, and asking again would not help.
-    pub(super) fn is_a_plain_servers_answer(&self, link: &Link, failure: &Failure) -> bool {
-        !self.is_for_an_edge()
-            && !link.has_ledger()
-            && failure.error.status() == Some(http::StatusCode::BAD_REQUEST)
-    }
-
-    pub(super) fn is_for_an_edge(&self) -> bool {
-        self.route.context.has_edges && !self.route.context.may_name_plain_servers
-    }
-
-    pub(super) async fn ledger_of(&mut self, link: &Link, must_be_new: bool) -> Result<Ledger, Failure> {
-        let question = Question {
-            uri: self.head.uri.clone(),
-            timeouts: self.remaining(),
-            is_for_an_edge: self.is_for_an_edge(),
-        };
+    pub(super) async fn ledger_of(
+        &mut self,
+        link: &Link,
+        must_be_new: bool,
+    ) -> Result<Option<Stamp>, Failure> {
+        let question = Question { uri: self.head.uri.clone(), timeouts: self.remaining() };
         let answer =
             async { if must_be_new { question.new_answer(link).await } else { question.answer(link).await } };
-        tokio::select! {
-            biased;
-            answer = answer => answer,
-            () = link.abandoned() => Err(Failure::on(link, left_behind().with_outcome(Outcome::NotProcessed))),
-        }
+        before_sending(link, answer).await
     }
+}
+
+/// A handle promises that its payment can be resumed, which no plain server can keep.
+pub(super) fn check_takes_handles(link: &Link) -> Result<(), Error> {
+    if link.kind == PeerKind::Edge {
+        return Ok(());
+    }
+    let cause = format!(
+        "{} is not a Larkwire edge, so it takes no handle. If it is a proxy before one, have it pass TLS through",
+        link.target.address
+    );
+    Err(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause))
 }

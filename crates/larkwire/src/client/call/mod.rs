@@ -1,12 +1,10 @@
 //! One request, through as many attempts as are safe.
 
 mod early;
-mod ends;
 mod head;
 mod ledger;
 mod sickness;
 mod silence;
-mod strangers;
 mod verdicts;
 
 use std::net::SocketAddr;
@@ -29,7 +27,7 @@ use super::link::Link;
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
 use super::oversight::{self, Peer, SentHandle};
-use super::payments::{self, Ledger};
+use super::payments;
 use super::prepared::{HandleUnused, Prepared};
 use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
@@ -39,13 +37,12 @@ use super::success::{Streaming, Write};
 use super::upload::Upload;
 use crate::connection::EarlyRequest;
 use crate::deadline::{SUSPENSION, after};
+use crate::order::ORDER;
 use crate::payment::{self, Drawn, Handle};
 use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::whole_writes::{FLAG, STREAM, declares_stream};
-use crate::{
-    Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgress, end_mark, semantics, untimed,
-};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, UploadProgress, semantics, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -68,13 +65,16 @@ pub(super) struct Call {
     prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
     key_is_drawn: bool,
+    /// An edge has turned away a key that the app chose, and so has not said whether an earlier call paid with it.
+    own_key_is_unchecked: bool,
     past: Past,
     /// The status of the last refusal with no verdict, which has been asked about.
     doubted: Option<StatusCode>,
-    strangers: strangers::Strangers,
     pub(super) timeouts: Timeouts,
     pub(super) profile: Profile,
     pub(super) latest: Option<(Latest, Departure)>,
+    /// A latest value's number, which all of its attempts carry.
+    order: Option<u64>,
     accepted: Instant,
     pub(super) deadline: Instant,
     attempts: u32,
@@ -178,11 +178,12 @@ impl Call {
             write: None,
             prepared: None,
             key_is_drawn: false,
+            own_key_is_unchecked: false,
             past: Past::NoneRan,
             doubted: None,
-            strangers: Default::default(),
             timeouts,
             latest: None,
+            order: None,
             accepted,
             deadline: after(accepted, timeouts.head),
             attempts: 0,
@@ -213,8 +214,9 @@ impl Call {
             Ok(answer) => answer,
             Err(error) => match hedges.last_chance().await {
                 End::Answered(answer) => answer,
-                End::Refused(refusal) if self.past() == Past::LeftOpen => {
-                    refusal.ok_or(error.with_outcome(Outcome::NotProcessed))?
+                End::Refused(Some(refusal)) if self.past() == Past::LeftOpen => refusal,
+                End::Refused(None) if self.past() == Past::LeftOpen && !self.own_key_is_unchecked => {
+                    return Err(error.with_outcome(Outcome::NotProcessed));
                 }
                 End::Refused(_) | End::Unknown => return Err(error),
             },
@@ -287,11 +289,11 @@ impl Call {
     pub(super) async fn prepare(mut self, key: Option<HeaderValue>) -> Result<Prepared, Error> {
         loop {
             let link = self.link().await?;
+            ledger::check_takes_handles(&link)?;
             let stamp = match self.ledger_of(&link, true).await {
-                Ok(Ledger::Kept(stamp)) => Some(stamp),
-                Ok(Ledger::Absent) => None,
-                Ok(Ledger::NotKnown(failure)) if self.is_a_plain_servers_answer(&link, &failure) => None,
-                Ok(Ledger::NotKnown(failure)) | Err(failure) => {
+                Ok(stamp) => stamp,
+                Err(failure) => {
+                    self.own_key_is_unchecked |= key.is_some() && failure.error.kind() == ErrorKind::Rejected;
                     self.recover(&link, failure).await?;
                     continue;
                 }
@@ -349,7 +351,11 @@ impl Call {
     }
 
     fn fail(&self, error: Error) -> Error {
-        conclude(error, self.may_have_run(), self.handle.as_ref())
+        conclude(error, self.may_have_run() || self.own_key_is_unchecked, self.handle.as_ref())
+    }
+
+    fn has_own_key(&self) -> bool {
+        self.handle.is_some() && !self.key_is_drawn
     }
 
     async fn make_attempts(&mut self, hedges: &Hedges) -> Result<Answer, Error> {
@@ -429,8 +435,9 @@ impl Call {
         checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
-            Box::pin(self.account_for_strangers(link)).await?;
-            Box::pin(self.give_a_payment_its_length(link)).await?;
+        }
+        if self.latest.is_some() && self.write.is_some() && self.order.is_none() {
+            Box::pin(self.take_number(link)).await?;
         }
         let body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
@@ -449,9 +456,6 @@ impl Call {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
-            if handle.stamp().is_some() {
-                payments::say_wary(link, headers);
-            }
             if self.key_is_drawn && !self.may_have_run() && handle.stamp().is_some() {
                 let can_draw_again = self.prepared.is_none() && self.body.is_sure_to_be_kept();
                 let drawn = if can_draw_again { Drawn::Steerable } else { Drawn::Fixed };
@@ -472,23 +476,13 @@ impl Call {
             timeouts.head = Duration::MAX;
         }
         let profile = self.profile;
-        let wants_end_mark = !link.peer_is_larkwire() && self.may_ask_for_end_mark();
-        let may_ask_again = !self.has_body && self.may_repeat();
-        let deadline = self.deadline;
         let mut attempt = Box::pin(async move {
-            let sent_head = if wants_end_mark { ends::asking_for_end_mark(&head) } else { head.clone() };
             let mut response = match early {
-                Some(early) => Box::pin(own_link.see_out(early, &sent_head, timeouts)).await?,
-                None => own_link.send(&sent_head, profile, body, timeouts).await?,
+                Some(early) => Box::pin(own_link.see_out(early, &head, timeouts)).await?,
+                None => own_link.send(&head, profile, body, timeouts).await?,
             };
-            if wants_end_mark && may_ask_again && end_mark::is_range_of_coded_bytes(&response) {
-                drop(response);
-                timeouts.head = deadline.saturating_duration_since(Instant::now());
-                let whole = ends::without_range(&sent_head);
-                response = Box::pin(own_link.send(&whole, profile, Body::empty(), timeouts)).await?;
-            }
             untimed::lift_limit(&mut response);
-            if wants_end_mark { end_mark::require(response) } else { Ok(response) }
+            Ok(response)
         });
         // `may_duplicate` is asked late, since a streamed body may outgrow what is kept of it.
         let leave = async move {
@@ -524,6 +518,19 @@ impl Call {
         self.judge(link, sent.map_err(|error| Failure::on(link, error))?).await
     }
 
+    async fn take_number(&mut self, link: &Link) -> Result<(), Failure> {
+        let (route, uri, timeouts) = (self.route.clone(), self.head.uri.clone(), self.remaining());
+        let number = async {
+            let number = route.numbers.next(link, &uri, timeouts).await;
+            number.map_err(|error| Failure::on(link, error.with_outcome(Outcome::NotProcessed)))
+        };
+        self.order = before_sending(link, number).await?;
+        if let Some(number) = self.order {
+            Arc::make_mut(&mut self.head).headers.insert(ORDER, number.into());
+        }
+        Ok(())
+    }
+
     fn leave_open(
         &mut self,
         attempt: BoxFuture<'static, Result<Response<Body>, Error>>,
@@ -556,6 +563,9 @@ impl Call {
     async fn recover(&mut self, link: &Link, Failure { error, remedy }: Failure) -> Result<(), Error> {
         if error.outcome() == Outcome::OutcomeUnknown {
             self.past = self.past.max(Past::MayHaveRun);
+        }
+        if self.has_own_key() && error.kind() == ErrorKind::Rejected {
+            self.own_key_is_unchecked = true;
         }
         self.set_departure(self.may_have_run());
         let is_safe = self.may_send_after(self.past());
@@ -630,6 +640,18 @@ impl Call {
 
     fn remaining(&self) -> Timeouts {
         Timeouts { head: self.deadline.saturating_duration_since(Instant::now()), ..self.timeouts }
+    }
+}
+
+/// Waits for what an attempt needs from `link` before it can leave, unless that link is abandoned first.
+async fn before_sending<T>(
+    link: &Link,
+    need: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    tokio::select! {
+        biased;
+        met = need => met,
+        () = link.abandoned() => Err(Failure::on(link, left_behind().with_outcome(Outcome::NotProcessed))),
     }
 }
 

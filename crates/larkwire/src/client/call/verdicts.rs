@@ -6,14 +6,13 @@ use http::{Response, StatusCode};
 
 use super::Call;
 use super::head::is_query;
-use super::strangers::{in_doubt, is_a_gateways};
 use crate::client::link::Link;
-use crate::client::payments::{self, Ledger};
-use crate::client::repeat::{Hop, Past, Safeguard};
+use crate::client::payments;
+use crate::client::repeat::Safeguard;
 use crate::client::retry::{Failure, Reason, Remedy, edge_error, retry_after};
 use crate::client::worth::{Terms, Worth};
 use crate::payment::{self, Verdict};
-use crate::{Body, Outcome};
+use crate::{Body, Error, ErrorKind, Outcome};
 
 impl Call {
     /// Sorts the responses that are for the app from the verdicts that are for the client.
@@ -25,19 +24,13 @@ impl Call {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
         let heeds_verdicts =
-            response.headers().contains_key(payment::VERDICT) && Box::pin(self.is_an_edge(link)).await;
-        let (verdict, hop) = match self.terms(heeds_verdicts).weigh(link, &response) {
-            Worth::Verdict(verdict, hop) => (verdict, hop),
+            response.headers().contains_key(payment::VERDICT) && Box::pin(self.heeds(link)).await;
+        let verdict = match self.terms(heeds_verdicts).weigh(link, &response) {
+            Worth::Verdict(verdict) => verdict,
             Worth::Result => return Ok(response),
-            Worth::MayHideARun | Worth::Nothing if is_query(&self.head) => return Ok(response),
-            worth @ (Worth::MayHideARun | Worth::Nothing) => {
-                return Err(self.doubt(worth, response));
-            }
+            Worth::MayHideARun if is_query(&self.head) => return Ok(response),
+            Worth::MayHideARun => return Err(self.doubt(response.status())),
         };
-        // A refusal speaks for one copy, and a proxy may have sent another.
-        if hop == Hop::Relayed {
-            self.past = self.past.max(Past::MayHaveRun);
-        }
         let retry_after = retry_after(response.headers());
         payments::hear(link, &response);
         let status = response.status();
@@ -84,20 +77,19 @@ impl Call {
     pub(super) fn terms(&self, heeds_verdicts: bool) -> Terms {
         Terms {
             safeguard: self.safeguard(),
-            keeper: self.keeper(),
             another_may_have_run: self.may_have_run(),
-            is_in_line: self.latest.is_some() && !self.head.method.is_safe(),
-            expects_an_edge: self.is_for_an_edge(),
+            has_own_key: self.has_own_key(),
             heeds_verdicts,
         }
     }
 
-    async fn is_an_edge(&mut self, link: &Link) -> bool {
-        self.route.context.has_edges
+    /// Whether a verdict would be the server's own. That may take a question.
+    async fn heeds(&mut self, link: &Link) -> bool {
+        link.speaks_for_itself()
             || is_query(&self.head)
             // It says so even before it has reached its ledger.
             || link.quic().is_some_and(|it| it.peer_setting(payment::SETTING_LEDGER_ID).is_some())
-            || matches!(self.ledger_of(link, false).await, Ok(Ledger::Kept(_)))
+            || matches!(self.ledger_of(link, false).await, Ok(Some(_)))
     }
 
     async fn stale(&self, refusal: Response<Body>) -> Failure {
@@ -117,23 +109,14 @@ impl Call {
         Failure { error, remedy }
     }
 
-    /// For a response with no verdict that is not the result.
-    fn doubt(&mut self, worth: Worth, response: Response<Body>) -> Failure {
-        let status = response.status();
-        let may_pass =
-            status.is_server_error() || is_a_gateways(status) && self.safeguard() == Safeguard::Ledger;
-        let remedy = if self.doubted.replace(status) != Some(status) && self.safeguard() == Safeguard::Ledger
-        {
-            // If the backend gave it through an edge, the ledger now has it, and the next attempt gets it as a replay.
-            Remedy::Resend
-        } else if worth == Worth::Nothing && may_pass {
-            Remedy::BackOff(retry_after(response.headers()))
-        } else {
-            Remedy::None
-        };
-        if worth == Worth::Nothing && self.safeguard() == Safeguard::Ledger {
-            self.strangers.unexplained = Some(status);
-        }
-        Failure { error: in_doubt(status), remedy }
+    /// For a refusal with no verdict, which may hide a run.
+    fn doubt(&mut self, status: StatusCode) -> Failure {
+        let is_new = self.doubted.replace(status) != Some(status);
+        // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
+        let remedy =
+            if is_new && self.safeguard() == Safeguard::Ledger { Remedy::Resend } else { Remedy::None };
+        let cause = format!("this attempt was answered {status}, but the request may have run");
+        let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
+        Failure { error, remedy }
     }
 }

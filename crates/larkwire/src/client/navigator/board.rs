@@ -147,7 +147,7 @@ impl Board {
             _ => {}
         }
         // A captive portal answers with a certificate of its own, and the device is offline behind it.
-        if matches!(result, Ok(_) | Err(DialFailure::Refused)) {
+        if matches!(result, Ok(_) | Err(DialFailure::Refused | DialFailure::NotAnEdge)) {
             self.heard_at = Some(self.now);
         }
     }

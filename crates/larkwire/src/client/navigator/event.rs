@@ -39,6 +39,8 @@ pub(in crate::client) enum DialFailure {
     /// The edge is overloaded or draining, and more dials would add to its load.
     Refused,
     Untrusted,
+    /// Over TCP, another program has the edge's address and its certificate.
+    NotAnEdge,
 }
 
 /// What a TCP link and the QUIC link beside it carried in the same time.

@@ -61,6 +61,8 @@ const LONG_OUTAGE_PAUSE: Duration = Duration::from_secs(6);
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
 /// A dial that is older retransmits too seldom to be waited for, once its edge is known to be there.
 const STALE_DIAL: Duration = Duration::from_secs(1);
+/// UDP may still reach an edge whose TCP port is a proxy's, so QUIC has the time of so many handshakes with the proxy.
+const PROXY_HANDSHAKES: u32 = 3;
 
 /// One search for a link.
 pub(super) struct Search {
@@ -114,7 +116,7 @@ struct Tried {
 /// How a search has ended. It can go on after either.
 pub(super) enum Found {
     Link(LinkId),
-    /// No name resolves, or no address has a certificate to trust.
+    /// No name resolves, or no address has an edge with a certificate to trust.
     Nothing,
 }
 
@@ -517,8 +519,12 @@ impl Search {
     /// A captive portal answers TCP with its own certificate, and then goes away, so that alone ends nothing.
     fn is_hopeless(&self, board: &Board) -> bool {
         let is_closed = |target: &Target| {
-            self.tried(Transport::Quic, target.address).failure == Some(DialFailure::Untrusted)
-                && (self.tcp.next.is_none() || self.tried(Transport::Tcp, target.address).failure.is_some())
+            let tcp = self.tried(Transport::Tcp, target.address);
+            match self.tried(Transport::Quic, target.address).failure {
+                Some(DialFailure::Untrusted) => self.tcp.next.is_none() || tcp.failure.is_some(),
+                Some(DialFailure::Refused) => false,
+                _ => tcp.failure == Some(DialFailure::NotAnEdge) && tcp.refusals >= PROXY_HANDSHAKES,
+            }
         };
         if board.open_lookups() > 0 || self.has_unasked_names(board) {
             return false;

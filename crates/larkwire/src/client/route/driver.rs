@@ -17,6 +17,7 @@ use super::ask::ask;
 use super::measure::measure;
 use super::prober::Prober;
 use super::state::{Job, Shared};
+use crate::client::NotAnEdge;
 use crate::client::host::{Host, is_wrong_name};
 use crate::client::link::Link;
 use crate::client::navigator::{DialFailure, Event, LinkId, LookupFailure, Measurement, Transport};
@@ -134,6 +135,9 @@ impl Driver {
             Done::Dialled(id, transport, Err(error)) => {
                 tracing::debug!(?transport, %error, "a dial failed");
                 let failure = match error.kind() {
+                    ErrorKind::Tls if transport == Transport::Tcp && error.cause().is::<NotAnEdge>() => {
+                        DialFailure::NotAnEdge
+                    }
                     ErrorKind::Tls => DialFailure::Untrusted,
                     ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout => DialFailure::Unanswered,
                     _ => DialFailure::Refused,

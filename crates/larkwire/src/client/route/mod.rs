@@ -32,6 +32,7 @@ use super::early::EarlyDial;
 use super::host::Host;
 use super::link::Link;
 use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
+use super::order::Numbers;
 use super::oversight::Peer;
 use super::retry::RetryBudget;
 use super::saved_state::SavedState;
@@ -124,6 +125,7 @@ pub(super) struct Route {
     pub(super) context: Arc<Context>,
     pub(super) budget: RetryBudget,
     pub(super) shed: ShedRequests,
+    pub(super) numbers: Numbers,
     shared: Arc<Shared>,
     driver: Mutex<Option<AbortHandle>>,
     /// Its lock is taken before the state's.
@@ -146,6 +148,7 @@ impl Route {
             context: context.clone(),
             budget: RetryBudget::default(),
             shed: ShedRequests::default(),
+            numbers: Numbers::default(),
             shared: Arc::new(Shared::new(context.clone(), navigator)),
             driver: Mutex::default(),
             detour: Mutex::default(),

@@ -5,6 +5,11 @@ use hyper::client::conn::TrySendError;
 
 use crate::{Body, BoxError, Error, ErrorKind, Outcome};
 
+/// The server's GOAWAY has left a request out.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(in crate::client) struct LeftOut(h2::Error);
+
 pub(super) fn unsent(kind: ErrorKind, cause: impl Into<BoxError>) -> Error {
     Error::new(Outcome::NotProcessed, kind, cause)
 }
@@ -32,7 +37,7 @@ pub(super) fn from_hyper(error: hyper::Error) -> Error {
 /// REFUSED_STREAM proves nothing, since HAProxy also says it of a request that it has passed on.
 pub(super) fn from_response(error: h2::Error) -> Error {
     if error.is_remote() && error.is_go_away() {
-        unsent(ErrorKind::ConnectionLost, error)
+        unsent(ErrorKind::ConnectionLost, LeftOut(error))
     } else {
         from_stream(error)
     }

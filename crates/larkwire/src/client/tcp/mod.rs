@@ -29,12 +29,15 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use self::backlog::Backlog;
+pub(super) use self::errors::LeftOut;
 use self::errors::unsent;
 use self::hesitant::Hesitant;
 use self::http1::Http1;
 use self::http2::Http2;
 use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
+use super::context::Context;
+use super::peer_kind::PeerKind;
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
 use crate::naming::{DIRECT_H2, release_name};
@@ -42,7 +45,7 @@ use crate::net::Network;
 use crate::stream_limit::StreamLimit;
 use crate::tls::ClientTls;
 use crate::untimed::{LiftLimit, UntimedBody};
-use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
 
 /// A handshake whose round trips took longer may have waited out a tunnel or a suspension.
 const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
@@ -52,9 +55,7 @@ pub(super) struct Tcp {
     dialer: Dialer,
     version: Version,
     handshake_rtt: Duration,
-    /// The app has named the server as an edge.
-    pub(super) is_edge: bool,
-    pub(super) peer_is_larkwire: bool,
+    pub(super) kind: PeerKind,
 }
 
 /// The dial that the navigator has asked for. HTTP/1.1 makes others by itself.
@@ -92,10 +93,10 @@ impl Tcp {
         address: SocketAddr,
         name: &str,
         tls: Arc<rustls::ClientConfig>,
-        options: &ConnectOptions,
-        is_edge: bool,
+        context: &Context,
         first: FirstDial,
     ) -> Result<Self, Error> {
+        let options = &context.quic;
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
         let (certificates, liveness, going_away, closing) = Default::default();
         let limit = options.handshake_timeout;
@@ -117,7 +118,7 @@ impl Tcp {
         let stream = dialer.dial(Some(first)).await?;
         // TCP and TLS took a round trip each.
         let handshake_rtt = started.elapsed() / 2;
-        let peer_is_larkwire = stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2);
+        let kind = PeerKind::admit(stream.get_ref().1.alpn_protocol() == Some(DIRECT_H2), address, context)?;
         let version = match stream.get_ref().1.alpn_protocol() {
             Some(DIRECT_H2 | b"h2") => {
                 Version::Http2(Http2::start(stream, &dialer, &options.protocol).await?)
@@ -125,10 +126,10 @@ impl Tcp {
             _ => Version::Http1(Http1::start(stream, &dialer).await?),
         };
         // Requests may not correct it, since their backends can be slow.
-        if is_edge && handshake_rtt > DOUBTFUL_RTT {
+        if kind == PeerKind::Edge && handshake_rtt > DOUBTFUL_RTT {
             dialer.liveness.measure();
         }
-        Ok(Self { dialer, version, handshake_rtt, is_edge, peer_is_larkwire })
+        Ok(Self { dialer, version, handshake_rtt, kind })
     }
 
     pub(super) async fn send(
@@ -137,8 +138,9 @@ impl Tcp {
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         state_length(&mut request)?;
+        let is_edge = self.kind == PeerKind::Edge;
         // By default a gRPC server ends the connection at the third ping between two messages.
-        if !self.is_edge && semantics::is_grpc(request.headers()) {
+        if !is_edge && semantics::is_grpc(request.headers()) {
             self.dialer.liveness.stop_pinging();
         }
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
@@ -149,7 +151,7 @@ impl Tcp {
         if let Some(upload) = request.extensions_mut().remove::<UploadProgress>() {
             // Another server may take frequent pings for abuse, and a body that leaves with its head is worth none.
             let edge = match &self.version {
-                Version::Http2(http2) if self.is_edge && owes_delivery => Some(http2.server()),
+                Version::Http2(http2) if is_edge && owes_delivery => Some(http2.server()),
                 _ => None,
             };
             request = request.map(|body| receipts::follow(body, upload, edge));
@@ -162,11 +164,9 @@ impl Tcp {
                     let connection = http1.place(request.method().is_safe(), &self.dialer).await?;
                     Either::Left(http1.exchange(connection, request, open))
                 }
-                Version::Http2(http2) => Either::Right(http2.place(open).await?.exchange(
-                    request,
-                    timeouts.body_stall,
-                    self.is_edge,
-                )),
+                Version::Http2(http2) => {
+                    Either::Right(http2.place(open).await?.exchange(request, timeouts.body_stall, is_edge))
+                }
             })
         };
         let placed = progress.bound(timeouts.head, place).await;
