@@ -166,7 +166,10 @@ impl Builder {
     /// Takes the port. With port 0 the system picks one that is free for both UDP and TCP.
     pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
         let steering = Steering::new(self.workers.get());
-        if self.network.is_some() {
+        if let Some((network, _)) = &self.network {
+            if network.is_taken(addr) {
+                return Err(sockets::cannot_listen(addr, &io::ErrorKind::AddrInUse.into()));
+            }
             let ports = Ports { steering_key: steering.key(), ..Ports::default() };
             return Ok(Listener { builder: self, steering, addr, ports });
         }

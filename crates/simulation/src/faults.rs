@@ -19,6 +19,9 @@ enum Fault {
     PauseEdge,
     StopEdge,
     ReloadEdge,
+    TakeOver,
+    /// One of the two edges is killed or paused soon after the new one has started.
+    TroubledTakeOver,
     /// It is cut off and killed, so nobody hears that its connections have closed.
     EdgeLosesPower,
     SlowEdgeDisk,
@@ -50,6 +53,8 @@ const ALL: &[Fault] = &[
     Fault::PauseEdge,
     Fault::StopEdge,
     Fault::ReloadEdge,
+    Fault::TakeOver,
+    Fault::TroubledTakeOver,
     Fault::EdgeLosesPower,
     Fault::SlowEdgeDisk,
     Fault::FullEdgeDisk,
@@ -137,6 +142,15 @@ impl Fault {
             Self::ReloadEdge => {
                 at(Node::Edge(e));
                 edge.signal(Signal::Reload);
+            }
+            Self::TakeOver => edge.take_over(),
+            Self::TroubledTakeOver => {
+                edge.take_over();
+                // Each step of the hand-over takes one turn, which is far less than a timer's millisecond.
+                kernel::after(Duration::from_micros(draw::size(15_000_000) as u64), move || match below(2) {
+                    0 if is_stormy() => self.kill(&edge.machine),
+                    _ => self.pause(&edge.machine, length.min(CALM_AT.saturating_sub(kernel::elapsed()))),
+                });
             }
             Self::EdgeLosesPower => {
                 cut_off(Node::Edge(e));

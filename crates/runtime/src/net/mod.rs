@@ -33,6 +33,12 @@ pub trait Network: Debug + Send + Sync + 'static {
     fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         Box::pin(async move { Ok(Box::new(tcp::connect(remote).await?) as _) })
     }
+
+    /// Whether a server on a simulated network would find this address in use.
+    #[doc(hidden)]
+    fn is_taken(&self, _local: SocketAddr) -> bool {
+        false
+    }
 }
 
 /// A TCP connection, or what stands in for one.

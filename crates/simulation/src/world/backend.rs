@@ -135,7 +135,13 @@ impl Backend {
             let handling = spawn_local(self.handle(edge, request, others));
             async { handling.await? }
         });
+        // Left to find out the protocol, hyper takes a preface that comes in two parts for HTTP/1.1.
         let builder = auto::Builder::new(Local);
+        let builder = if world().settings.backend_scheme == "h2c" {
+            builder.http2_only()
+        } else {
+            builder.http1_only()
+        };
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             _ = &mut connection => return,

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{interval, sleep};
 
 use crate::draw::{below, one_in, spell};
-use crate::kernel::Machine;
+use crate::kernel::{self, Machine, Process};
 use crate::story::{self, WORLD};
 use crate::world::net::Node;
 use crate::world::net::datagrams::Inbox;
@@ -29,6 +29,10 @@ pub(crate) struct Edge {
     pub(crate) port: RefCell<Weak<Inbox>>,
     /// To each process that has started to serve, the newest last.
     signals: RefCell<Vec<mpsc::UnboundedSender<Signal>>>,
+    /// The process that the service manager watches: the one that it has started, or the last that has taken over.
+    main: RefCell<Option<Rc<Process>>>,
+    /// Whether any process here has been stopped or taken over from.
+    pub(crate) has_been_left: Cell<bool>,
     /// An operator keeps it from starting.
     pub(crate) is_held: Cell<bool>,
 }
@@ -40,9 +44,8 @@ pub(crate) enum Signal {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Start {
+enum Start {
     Fresh,
-    #[expect(dead_code, reason = "no fault takes over yet")]
     TakingOver,
 }
 
@@ -53,24 +56,39 @@ impl Edge {
         std::fs::create_dir(machine.folder.get_or_init(|| folder)).expect("the folder can be made");
         let most = MOST_SKEW.as_millis() as usize;
         machine.skew.set(if one_in(2) { 0 } else { below(2 * most) as i64 - most as i64 });
-        Self { index, machine, port: RefCell::default(), signals: RefCell::default(), is_held: false.into() }
+        Self {
+            index,
+            machine,
+            port: RefCell::default(),
+            signals: RefCell::default(),
+            main: None.into(),
+            has_been_left: false.into(),
+            is_held: false.into(),
+        }
     }
 
     /// Starts an edge whenever none serves or is about to.
     pub(crate) async fn supervise(&'static self) {
         loop {
-            if self.machine.processes().is_empty() && !self.is_held.get() {
-                self.start(Start::Fresh);
+            let is_running = self.main.borrow().as_ref().is_some_and(|main| main.is_alive());
+            if !is_running && !self.is_held.get() {
+                self.main.replace(Some(self.machine.spawn(self.run(Start::Fresh))));
             }
             sleep(Duration::from_millis(100) + spell(if is_stormy() { 8000 } else { 1000 })).await;
         }
     }
 
-    pub(crate) fn start(&'static self, start: Start) {
-        self.machine.spawn(self.run(start));
+    pub(crate) fn take_over(&'static self) {
+        if !self.is_held.get() {
+            self.has_been_left.set(true);
+            self.machine.spawn(self.run(Start::TakingOver));
+        }
     }
 
     pub(crate) fn signal(&self, signal: Signal) {
+        if matches!(signal, Signal::Stop) {
+            self.has_been_left.set(true);
+        }
         let mut signals = self.signals.borrow_mut();
         signals.retain(|process| !process.is_closed());
         if let Some(newest) = signals.last() {
@@ -88,7 +106,7 @@ impl Edge {
     async fn run(&self, start: Start) {
         let build = Build::draw();
         let ledger = world().ledger.location_from(Node::Edge(self.index));
-        note!(WORLD, "process {} starts ({start:?}): {build:?}", crate::kernel::current().id);
+        note!(WORLD, "process {} starts ({start:?}): {build:?}", kernel::current().id);
         let config = self.config(&ledger, &build);
         let started = match start {
             Start::Fresh => larkwire_edge::Edge::start(config).await,
@@ -102,6 +120,8 @@ impl Edge {
             }
         };
         story::count(format_args!("an edge starts ({start:?})"));
+        note!(WORLD, "process {} serves", kernel::current().id);
+        self.main.replace(Some(kernel::current()));
         let (sender, mut signals) = mpsc::unbounded_channel();
         self.signals.borrow_mut().push(sender);
         let serve = async {
@@ -118,9 +138,9 @@ impl Edge {
                 }
             }
             drop(signals);
-            note!(WORLD, "process {} drains", crate::kernel::current().id);
+            note!(WORLD, "process {} drains", kernel::current().id);
             edge.drain().await;
-            note!(WORLD, "process {} exits", crate::kernel::current().id);
+            note!(WORLD, "process {} exits", kernel::current().id);
         };
         tokio::select! {
             () = serve => {}

@@ -12,6 +12,7 @@ use futures_util::future::BoxFuture;
 use larkwire::net::{Network, Socket, Stream};
 
 use crate::kernel;
+use crate::world::world;
 
 /// A machine's place on the network. It is also the [`Network`] that the product has on that machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +68,10 @@ impl Network for Node {
             Self::Edge(edge) => Box::new(datagrams::EdgeSocket::open(edge)),
             _ => unreachable!("{self} has no UDP"),
         })
+    }
+
+    fn is_taken(&self, local: SocketAddr) -> bool {
+        world().edges[Node::index_at(local)].port.borrow().strong_count() > 0
     }
 
     fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {

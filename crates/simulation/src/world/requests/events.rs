@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::url;
 use crate::world::call::{Answer, Call, Visit, trickle};
+use crate::world::net::Node;
 use crate::world::phone::App;
 use crate::world::world;
 use crate::{draw, story};
@@ -32,14 +33,14 @@ pub(super) async fn follow(app: App) {
         if let Ok((answer, body)) = call.begin(app.client.send(call.to_send()).await)
             && answer.is_success()
         {
-            seen += read(&call, body, &events[seen..]).await;
+            seen += read(&call, &answer, body, &events[seen..]).await;
         }
         sleep(draw::up_to(2000)).await;
     }
 }
 
 /// Gives the number of whole events. All that comes must be the next of `expected`.
-async fn read(call: &Call, mut body: Body, expected: &[Bytes]) -> usize {
+async fn read(call: &Call, answer: &Answer, mut body: Body, expected: &[Bytes]) -> usize {
     let mut unread = BytesMut::new();
     let mut count = 0;
     while let Some(frame) = body.frame().await {
@@ -58,10 +59,13 @@ async fn read(call: &Call, mut body: Body, expected: &[Bytes]) -> usize {
         check!(call.subject, is_next, "call {} has got {unread:?} after {count} events", call.id);
     }
     note!(call.subject, "call {} ends cleanly, after {count} events of {}", call.id, expected.len());
+    let Node::Edge(edge) = answer.edge else { unreachable!("only edges call backends") };
+    // An edge that leaves ends its streams between two events.
+    let may_be_moved = world().edges[edge].has_been_left.get() && unread.is_empty();
     check!(
         call.subject,
-        count == expected.len(),
-        "call {} has ended cleanly before its backend's end",
+        count == expected.len() || may_be_moved,
+        "call {} has been cut, and has ended cleanly",
         call.id
     );
     story::count("stream ends with an answer");

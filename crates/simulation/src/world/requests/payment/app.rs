@@ -1,6 +1,7 @@
 //! The app's half of a payment. It keeps asking until it knows the outcome, and each thing that it is told is checked.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -96,7 +97,7 @@ impl Purchase {
             host,
             body: draw::bytes(draw::size(if one_in(20) { 100_000 } else { 600 })),
             made: kernel::elapsed(),
-            key: own_key.clone().map(Bytes::from).into(),
+            keys: BTreeSet::from_iter(own_key.clone().map(Bytes::from)).into(),
             own_key,
             prepares,
             handle: None.into(),
@@ -257,7 +258,7 @@ impl Purchase {
     }
 
     fn keep(&self, handle: Handle) {
-        self.key.replace(Some(Bytes::copy_from_slice(handle.key().as_bytes())));
+        self.keys.borrow_mut().insert(Bytes::copy_from_slice(handle.key().as_bytes()));
         self.handle.replace(Some(String::from(handle).parse().expect("a handle can be read back")));
     }
 

@@ -4,6 +4,7 @@ mod app;
 mod till;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -43,8 +44,8 @@ struct Purchase {
     first_login: OnceCell<Login>,
     /// Whether it has been sent under credentials that an edge cannot know to be of one caller.
     has_two_callers: Cell<bool>,
-    /// As soon as anyone knows it.
-    key: RefCell<Option<Bytes>>,
+    /// All that it is known by. A client may draw another key once it knows that the last has not run.
+    keys: RefCell<BTreeSet<Bytes>>,
     /// The backends' record that it ran.
     charge: RefCell<Option<Rc<Answer>>>,
 }
@@ -55,7 +56,7 @@ fn purchase_with(key: &Key) -> Option<Rc<Purchase>> {
         let may_be_shared =
             purchase.host == PER_USER_HOST && purchase.own_key.is_some() && !purchase.prepares;
         let is_of_user = key.user() == Some(world().phones[purchase.phone].user.as_bytes());
-        purchase.key.borrow().as_deref() == Some(key.text()) && (is_of_user || !may_be_shared)
+        purchase.keys.borrow().contains(key.text()) && (is_of_user || !may_be_shared)
     };
     world().records.payments.purchases.borrow().iter().find(is_it).cloned()
 }

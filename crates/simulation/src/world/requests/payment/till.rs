@@ -48,11 +48,12 @@ pub(super) async fn serve(purchase: Rc<Purchase>, visit: Visit) -> Response<Body
     let settings = &world().settings;
     let Purchase { subject, .. } = &*purchase;
     let key = Bytes::copy_from_slice(field(&visit.headers, KEY.as_str()).as_bytes());
-    let known = purchase.key.borrow_mut().get_or_insert(key.clone()).clone();
+    let is_new_key = purchase.keys.borrow_mut().insert(key.clone());
+    let is_clients_to_draw = purchase.own_key.is_none() && !purchase.prepares;
     check!(
         subject,
-        key == known,
-        "call {} has the key {key:?}, and an earlier one had {known:?}",
+        !is_new_key || is_clients_to_draw,
+        "call {} has the key {key:?}, which the app does not know",
         visit.call.id
     );
     if !settings.checks_user_at(purchase.host) && visit.call.login.has_expired() {
@@ -132,7 +133,7 @@ pub(crate) async fn settle(headers: &HeaderMap) -> Response<Body> {
     };
     let key = field(headers, KEY.as_str()).as_bytes();
     for purchase in world().records.payments.purchases.borrow().iter() {
-        if purchase.key.borrow().as_deref() == Some(key) {
+        if purchase.keys.borrow().contains(key) {
             note!(
                 purchase.subject,
                 "is asked about the attempt {attempt:?} at its key, and answers with {what}"
