@@ -108,14 +108,16 @@ impl Ask<'_> {
             Ok(key) => key,
             Err(status) => return Ok(Finding::Status(status)),
         };
-        if is_running(view, row) {
+        if row.is_running(view) {
             return Ok(Finding::Status(Status::Running));
         }
         // 0.4.0 did not note its terms, but took a claim over on no others.
         let is_deduplicated = record.is_deduplicated || record.reclaimed;
+        // A handle outlasts its pin. A claim that was taken over had one then, and no operator may free it.
+        let is_for_this_user = self.pin.allows_a_claim() || record.reclaimed;
         let may_take_over = matches!(self.purpose, Purpose::Payment(_, Reclaim::InDoubt))
             && is_deduplicated
-            && self.pin.allows_a_claim();
+            && is_for_this_user;
         Ok(match self.judge_login(&record.terms.lock, record.owner, &key) {
             Login::Payer if may_take_over => {
                 Finding::TakeOver(Box::new(Doubt { token: row.token, record, key }))
@@ -251,9 +253,4 @@ pub(crate) fn replay(
             Status::Completed(record::decode(key.unseal(token, &mut Vec::from(data)).ok_or(Error::Damaged)?)?)
         }
     })
-}
-
-/// This decides only whether to wait. Safety never rests on it.
-pub(crate) fn is_running(view: &View, row: &ClaimRow) -> bool {
-    !row.abandoned && !view.is_silent(row.last_heard)
 }

@@ -1,7 +1,5 @@
 //! The commands that declare what a ledger is: its stores, its format, and whose its keys are.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Growth, Migration, SLOTS};
@@ -10,21 +8,22 @@ use serde_json::json;
 use super::Line;
 use super::doubts::host_name;
 
+const FORGOTTEN_KEYS: &str = "Releases up to 0.3.0 let keys expire without a trace. If a client sends such a key again \
+    with no handle, it runs again. Have the backend recognise the keys of those payments, or add them with `larkwire ledger import`.";
+
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
     /// Create a ledger on empty stores. Nothing else creates one on PostgreSQL. It can be run again
     Init(Scopes),
-    /// Bring a ledger of 0.3.0 or earlier to today's format, and shut out the edges of those releases. It can be run again
+    /// Bring a ledger to today's format, and shut out every program of an earlier release for good. It can be run again
     ///
-    /// Here --per-user also states that every payment at that host, within the retention and 30 days more, came by a
+    /// Upgrade every edge and gatherer first. Payments go on meanwhile. A ledger of 0.4.0 or 0.5.0 needs no flag.
+    ///
+    /// For a ledger of 0.3.0 or earlier, stop its edges first. There --per-user also states that every payment at that host, within the retention and 30 days more, came by a
     /// route with that `user`. If any came with another or with none, leave the host out, and declare it afterwards with `scope`
     Migrate {
         #[command(flatten)]
         scopes: Scopes,
-        /// How long payments that are running get to end, while no new one starts. Any that are left fall into doubt
-        /// [default: 10s]
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-        drain: Option<Duration>,
         /// State that the first store is this ledger's own backup, from before it had shards
         #[arg(long)]
         first_is_backup: bool,
@@ -70,15 +69,9 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
             let json = json!({ "ledger": operator.name(), "created": is_new });
             Ok(vec![Line { json, text: format!("{verb} {}.", operator.name()) }])
         }
-        Command::Migrate { scopes, drain, first_is_backup, no_earlier_release, accept_loss, dry_run } => {
-            let drain = drain.unwrap_or(Migration::default().drain);
-            let migration = Migration {
-                per_user: scopes.per_user,
-                drain,
-                first_is_backup,
-                no_earlier_release,
-                accept_loss,
-            };
+        Command::Migrate { scopes, first_is_backup, no_earlier_release, accept_loss, dry_run } => {
+            let migration =
+                Migration { per_user: scopes.per_user, first_is_backup, no_earlier_release, accept_loss };
             let assumptions = migration.assumptions(location).await?;
             assumptions.iter().for_each(|assumption| eprintln!("{assumption}"));
             if dry_run {
@@ -114,7 +107,7 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
 async fn migrate(location: &str, migration: &Migration) -> Result<Vec<Line>> {
     let migrated = larkwire_ledger::migrate(location, migration).await?;
     let mut text = match migrated.was_needed {
-        true => format!("Migrated. Payments were stopped for {:.1} s.", migrated.stopped_for.as_secs_f64()),
+        true => "Migrated to format 3. Programs of earlier releases can no longer use the ledger.".to_owned(),
         false => "The ledger has today's format already.".to_owned(),
     };
     if let Some(file) = &migrated.merged_into {
@@ -123,12 +116,15 @@ async fn migrate(location: &str, migration: &Migration) -> Result<Vec<Line>> {
     if migrated.doubts > 0 {
         text += &format!("\nPayments in doubt: {}. Run `larkwire ledger list`.", migrated.doubts);
     }
+    if migrated.may_have_forgotten_keys {
+        text += &format!("\n{FORGOTTEN_KEYS}");
+    }
     if migrated.has_lost_commits {
         text += &format!("\n{}", super::upkeep::AFTER_LOSSES);
     }
     let json = json!({
         "migrated": migrated.was_needed,
-        "stopped_ms": migrated.stopped_for.as_millis(),
+        "may_have_forgotten_keys": migrated.may_have_forgotten_keys,
         "doubts": migrated.doubts,
         "lost_commits": migrated.has_lost_commits,
         "merged_into": migrated.merged_into,

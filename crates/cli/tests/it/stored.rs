@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use http::{Request, StatusCode};
 use http_body_util::BodyExt;
@@ -165,11 +165,12 @@ impl Site {
         let payments: Vec<Payment> = list.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         let tokens: Tokens = self.release.json("tokens.json");
 
-        if self.release.is_of_format_1() && self.release.has_users() {
-            self.ledger(&["migrate", "--per-user", &format!("{PER_USER}=sub")]).await;
-        } else {
-            self.ledger(&["migrate"]).await;
-        }
+        let scope = format!("--per-user={PER_USER}=sub");
+        let names_users = self.release.is_of_format_1() && self.release.has_users();
+        let migrate: &[&str] = if names_users { &["migrate", &scope] } else { &["migrate"] };
+        self.kill_at_ever_later_moments(migrate).await;
+        let said = self.ledger(migrate).await;
+        assert_eq!(said.contains("without a trace"), self.release.is_of_format_1(), "{said}");
         let edge = self.start_edge().await;
         let client = Client::builder()
             .edge(edge.address())
@@ -266,10 +267,27 @@ impl Site {
         self.stage.serve("edge", self.stage.command(["edge", "--config"]).arg(file)).await.unwrap()
     }
 
-    async fn ledger(&self, words: &[&str]) -> String {
+    /// Returns once a run has ended by itself.
+    async fn kill_at_ever_later_moments(&self, words: &[&str]) {
+        let mut patience = Duration::from_millis(2);
+        loop {
+            let mut run = self.command(words).spawn().unwrap();
+            if let Ok(status) = tokio::time::timeout(patience, run.wait()).await {
+                return assert!(status.unwrap().success());
+            }
+            run.kill().await.unwrap();
+            patience = patience.mul_f64(1.2);
+        }
+    }
+
+    fn command(&self, words: &[&str]) -> tokio::process::Command {
         let mut command = self.stage.command(["ledger"]);
         command.args(words).args(self.stores.iter().map(|store| format!("--ledger={store}")));
-        let output = command.output().await.unwrap();
+        command
+    }
+
+    async fn ledger(&self, words: &[&str]) -> String {
+        let output = self.command(words).output().await.unwrap();
         assert!(output.status.success(), "{words:?}: {}", text(&output.stderr));
         text(&output.stdout).into()
     }

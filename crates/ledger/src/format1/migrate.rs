@@ -1,14 +1,13 @@
-//! Turns a ledger of format 1 into one of format 2, in a time that does not depend on its size.
+//! Brings a ledger of any release to format 3. One of format 2 takes [other steps](crate::format2).
 //!
-//! 1. New claims stop for a while, so that running payments can end.
-//! 2. The *fence*: every store loses the tables that an edge of format 1 writes to. A higher format's number alone would
-//!    not stop those that are connected. The old results are only renamed.
-//! 3. Once all are fenced, they get a charter, and edges of format 2 start paying.
+//! Format 1 migrates offline. An edge that was left running is shut out, and its payments fall into doubt.
+//!
+//! 1. The *fence*: every store loses the tables that an edge of format 1 writes to. The old results are only renamed.
+//! 2. Once all are fenced, they get a charter, and this release's edges start paying.
 //!
 //! Each step is one transaction on one store, so the whole can be cut short and run again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::steps::Migration;
 use super::{OldClaim, postgres, sqlite};
@@ -23,8 +22,9 @@ use crate::{Error, format2, record};
 pub struct Migrated {
     /// False if an earlier run had finished.
     pub was_needed: bool,
-    /// For how long this run kept every edge from claiming keys.
-    pub stopped_for: Duration,
+    /// Whether the ledger has ever had format 1. Its releases forgot undated keys without a trace, so a key that one of
+    /// them had forgotten runs again.
+    pub may_have_forgotten_keys: bool,
     /// The payments in doubt that are of format 1, with those that the fence has caught.
     pub doubts: usize,
     /// Whether undated keys are refused until an operator accepts a loss.
@@ -55,14 +55,14 @@ impl Migration {
     }
 }
 
-/// Shuts every edge of format 1 out of the ledger at `location`, running ones too, and opens it to this release.
+/// Brings the ledger at `location` to format 3, and shuts every program of an earlier release out, running ones too.
 /// SQLite shards are merged into the first. Calls on SQLite block the thread.
 pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, Error> {
     store::check_location(location)?;
     Charter::new(&[1]).with_per_user(&migration.per_user)?;
     let locations = store::locations(location);
     let files = locations.iter().filter(|location| store::is_file(location)).count();
-    let (location, stopped_at) = match files {
+    let (location, had_format_1) = match files {
         0 => (location, postgres::migrate(location, migration).await?),
         _ if files == locations.len() => (locations[0], sqlite::migrate(&locations, migration).await?),
         _ => {
@@ -71,7 +71,6 @@ pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, 
             ));
         }
     };
-    let stopped_for = stopped_at.map(|at| at.elapsed()).unwrap_or_default();
 
     let mut stores = Stores::open_whole(location).await?;
     let had_format_2 = format2::upgrade(&mut stores).await?;
@@ -80,8 +79,8 @@ pub async fn migrate(location: &str, migration: &Migration) -> Result<Migrated, 
         stores.make_per_user(host, claim, true).await?;
     }
     Ok(Migrated {
-        was_needed: stopped_at.is_some() || had_format_2,
-        stopped_for,
+        was_needed: had_format_1 || had_format_2,
+        may_have_forgotten_keys: stores.charter()?.migration.is_some(),
         doubts: leave_one_row_for_each_doubt(&mut stores).await?,
         has_lost_commits: !stores.layout()?.lost_shards().is_empty(),
         merged_into: (files > 1).then(|| location.into()),

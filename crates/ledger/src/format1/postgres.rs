@@ -1,20 +1,15 @@
 //! The [migration](crate::migrate)'s steps on PostgreSQL.
 
-use tokio::time::Instant;
-
-use super::steps::{
-    Assumed, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes, not_that_shard,
-};
+use super::steps::{Assumed, LOSS_LIFE, Migration, OldMap, Survey, has_quotes, not_that_shard};
 use crate::charter::{Membership, OldRows};
-use crate::clock::SILENCE;
 use crate::key::KeyId;
 use crate::shards::Stores;
 use crate::store::postgres::{LOCK_SCHEMA, SCHEMA, Statements};
 use crate::store::{FORMAT, IfMissing, Row, Table, check_format, locations};
 use crate::{Error, record};
 
-/// Returns when claims stopped, unless there was nothing to do.
-pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Option<Instant>, Error> {
+/// Returns false if there was nothing to do.
+pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<bool, Error> {
     let mut shards = locations(location).into_iter().map(Statements::new).collect::<Result<Vec<_>, _>>()?;
     let mut surveys = Vec::new();
     let mut is_open = false;
@@ -42,7 +37,6 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
     }
     let old = Vec::from_iter((0..shards.len()).filter(|&shard| surveys[shard].format == 1));
     let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
-    let stopped_at;
     if is_open {
         // No store is opened before all are fenced. So one in format 1 is a backup from before the migration, or a mistake.
         for &shard in &old {
@@ -52,7 +46,6 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
                 return Err(not_that_shard(shard));
             }
         }
-        stopped_at = Instant::now();
         for &shard in &old {
             let offset = surveys[shard].membership.as_ref().map_or(0, |own| own.offset());
             fence(&mut shards[shard], migration, offset, had_earlier_release, true).await?;
@@ -67,7 +60,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         if restored.is_empty() {
             let was_open = stores.shards().all(|shard| stores.is_member(shard));
             stores.publish().await?;
-            return Ok((!was_open).then_some(stopped_at));
+            return Ok(!was_open);
         }
         stores.check_places_but(&restored)?;
         let charter = stores.charter()?.clone();
@@ -75,31 +68,14 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
             return Err(Error::Unusable("the stores that are listed belong to different ledgers".into()));
         }
         stores.seat(charter, &restored).await?;
-        return Ok(Some(stopped_at));
+        return Ok(true);
     }
 
     let map = OldMap::agreed(&surveys, migration)?;
-    // A dump or a vacuum that would hold up one fence should show before any payment stops.
-    lock_each(&mut shards, &old).await?;
-    stopped_at = Instant::now();
-    on_each(&mut shards, &old, &pause_claims(end_of_pause(migration))).await?;
-    let running = format!(
-        "SELECT count(*) FROM larkwire.claims JOIN larkwire.sessions ON sessions.id = session, larkwire.ledger
-         WHERE NOT abandoned AND heard >= now + abs(larkwire.wall() - ticked_at) - {SILENCE}"
-    );
-    drain(migration.drain, async || {
-        let mut count = 0;
-        for &shard in &old {
-            count += shards[shard].query(&running).await?.first().map_or(0, |row| row.get::<_, i64>(0));
-        }
-        Ok(count)
-    })
-    .await?;
-    // One may have begun since. A fence cannot be undone, so none is made before all can be.
+    // A dump or a vacuum can hold up a fence. None can be undone, so none is made before all can be.
     on_each(&mut shards, &old, "BEGIN").await?;
     if let Err(error) = lock_each(&mut shards, &old).await {
         on_each(&mut shards, &old, "ROLLBACK").await?;
-        on_each(&mut shards, &old, &pause_claims(0)).await?;
         return Err(error);
     }
     for &shard in &old {
@@ -107,7 +83,7 @@ pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Opt
         shards[shard].query("COMMIT").await?;
     }
     open(location, &mut shards, migration).await?;
-    Ok(Some(stopped_at))
+    Ok(true)
 }
 
 async fn on_each(shards: &mut [Statements], some: &[usize], sql: &str) -> Result<(), Error> {
@@ -117,7 +93,7 @@ async fn on_each(shards: &mut [Statements], some: &[usize], sql: &str) -> Result
     Ok(())
 }
 
-/// Takes the locks that a fence needs. Outside a transaction, each is given up at once.
+/// Takes the locks that a fence needs.
 async fn lock_each(shards: &mut [Statements], some: &[usize]) -> Result<(), Error> {
     for &shard in some {
         shards[shard].query(&in_format_1("LOCK TABLE sessions, claims, settled, ledger;")).await.map_err(
@@ -183,18 +159,6 @@ async fn survey(shard: &mut Statements, migration: &Migration) -> Result<Survey,
         (_, false) => "SELECT WHERE false".into(),
     };
     Ok(Survey { format, membership, had_earlier_release: !shard.query(&sql).await?.is_empty() })
-}
-
-/// An edge takes a claim that leaves no row for one that lost a race, and tries again. An error would also fail the
-/// results in its batch.
-fn pause_claims(until: u64) -> String {
-    in_format_1(&format!(
-        "LOCK TABLE sessions, claims IN SHARE ROW EXCLUSIVE MODE;
-        CREATE OR REPLACE FUNCTION pause() RETURNS trigger LANGUAGE plpgsql AS $pause$ BEGIN
-            RETURN CASE WHEN larkwire.wall() > {until}000 THEN NEW END;
-        END $pause$;
-        CREATE OR REPLACE TRIGGER pause BEFORE INSERT ON claims FOR EACH ROW EXECUTE FUNCTION pause();"
-    ))
 }
 
 /// `offset` is the store's clock less the ledger's.

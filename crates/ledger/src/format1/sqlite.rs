@@ -1,18 +1,14 @@
 //! The [migration](crate::migrate)'s steps on SQLite.
 //!
-//! The results of other shards are copied into the first file while the old edges go on paying. After their fences only
-//! the latest are left to copy, and then one transaction both fences and opens the first.
+//! The other shards are fenced, and their results are copied into the first file. Then one transaction both fences and
+//! opens that.
 
 use std::path::Path;
-use std::time::Duration;
 
-use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
-use tokio::time::Instant;
+use rusqlite::{Connection, Result, TransactionBehavior, params};
 
-use super::steps::{Assumed, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes};
+use super::steps::{Assumed, LOSS_LIFE, Migration, OldMap, Survey, has_quotes};
 use crate::charter::{Charter, OldRows};
-use crate::clock::SILENCE;
 use crate::store::sqlite::{Sqlite, apply, open_ledger, wall};
 use crate::store::{IfMissing, MERGED, check_format};
 use crate::{Error, random, record};
@@ -25,17 +21,15 @@ const LATER_TABLES: &str = "
     CREATE TABLE IF NOT EXISTS forebears (identity INTEGER NOT NULL, until INTEGER NOT NULL, heir INTEGER NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS proofs (id BLOB PRIMARY KEY, settled_at INTEGER NOT NULL, record BLOB NOT NULL) STRICT, WITHOUT ROWID;
 ";
-/// Where the other shards' results go, as in `schema.sql`, and how far each has been copied.
+/// Where the other shards' results go, as in `schema.sql`.
 const MERGE_TABLES: &str = "
     CREATE TABLE IF NOT EXISTS old (id BLOB NOT NULL UNIQUE, settled_at INTEGER NOT NULL, is_kept INTEGER NOT NULL, record BLOB NOT NULL) STRICT;
     CREATE INDEX IF NOT EXISTS old_by_age ON old (settled_at);
-    CREATE TABLE IF NOT EXISTS copied_up_to (identity INTEGER PRIMARY KEY, position INTEGER, id BLOB, proofs_at INTEGER) STRICT;
 ";
 /// 0.3.0 ended the record of an undated key with one of these marks.
 const IS_MARKED: &str = "substr(record, -8) IN (x'f19c006c776b70e7', x'f19c006c777066e7')";
-/// The old edges wait for each transaction of a copy, and get a turn after it.
+/// A copy commits after so many rows, which bounds its memory and the file's log.
 const COPY_ROWS: usize = 2048;
-const COPY_PAUSE: Duration = Duration::from_millis(2);
 
 /// A store as its fence has left it. Its times are the ledger's.
 struct Fenced {
@@ -50,8 +44,8 @@ struct Fenced {
 /// Its address, token and session, whether it is abandoned, and its record.
 type ClaimColumns = (Vec<u8>, i64, i64, bool, Vec<u8>);
 
-/// Returns when claims stopped, unless there was nothing to do.
-pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Option<Instant>, Error> {
+/// Returns false if there was nothing to do.
+pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<bool, Error> {
     let mut files = Vec::new();
     let mut surveys = Vec::new();
     for path in paths {
@@ -60,7 +54,7 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
         files.push(file);
     }
     if surveys[0].format > 1 && surveys[1..].iter().all(|survey| survey.format == MERGED) {
-        return Ok(None);
+        return Ok(false);
     }
     if surveys.iter().any(|survey| survey.format > 1) {
         return Err(Error::Unusable(
@@ -69,57 +63,30 @@ pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Opt
     }
     let map = OldMap::agreed(&surveys, migration)?;
     let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
-    let merge = |files: &mut [Sqlite]| {
-        let (first, others) = files.split_first_mut().ok_or(Error::Damaged)?;
-        for (shard, other) in (1..).zip(others) {
-            let offset = map.offset(shard);
-            first.with_connection(|first| {
-                Ok(other.with_connection(|other| copy(other, first, offset, had_earlier_release)))
-            })??;
-        }
-        Ok::<_, Error>(())
-    };
-    // The second pass takes what came during the first, and so leaves little for after the fence.
-    merge(&mut files)?;
-    merge(&mut files)?;
-
-    let stopped_at = Instant::now();
-    let until = end_of_pause(migration);
-    for file in &mut files {
-        file.with_connection(|db| pause_claims(db, until))?;
-    }
-    drain(migration.drain, async || {
-        files.iter_mut().map(|file| file.with_connection(|db| running(db))).sum()
-    })
-    .await?;
+    let charter = Charter::new(&[random::identity()]).with_per_user(&migration.per_user)?;
+    let (first, rest) = files.split_first_mut().ok_or(Error::Damaged)?;
     let mut others = Vec::new();
-    for (shard, file) in files.iter_mut().enumerate().skip(1) {
-        others.push(file.with_connection(|db| {
+    for (shard, other) in (1..).zip(rest) {
+        let fenced = other.with_connection(|db| {
             let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
             let fenced = fence(&tx, map.offset(shard), migration)?;
             tx.pragma_update(None, "user_version", MERGED)?;
             tx.commit().map(|()| fenced)
-        })?);
+        })?;
+        first.with_connection(|first| {
+            Ok(other.with_connection(|other| copy(other, first, fenced.now, had_earlier_release)))
+        })??;
+        others.push(fenced);
     }
-    merge(&mut files)?;
-    let charter = Charter::new(&[random::identity()]).with_per_user(&migration.per_user)?;
-    files[0].with_connection(|db| {
+    first.with_connection(|db| {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if format(&tx)? == 1 {
-            // An old command may have added a shard meanwhile. It moves no key there before this file has the new map.
-            let map = match survey(&tx, migration)?.and_then(|latest| {
-                surveys[0] = latest;
-                OldMap::agreed(&surveys, migration)
-            }) {
-                Ok(map) => map,
-                Err(error) => return Ok(Err(error)),
-            };
             let all = Vec::from_iter([fence(&tx, map.offset(0), migration)?].into_iter().chain(others));
             open(&tx, &all, &map, charter, had_earlier_release)?;
         }
-        tx.commit().map(Ok)
-    })??;
-    Ok(Some(stopped_at))
+        tx.commit()
+    })?;
+    Ok(true)
 }
 
 fn survey(db: &Connection, migration: &Migration) -> Result<Result<Survey, Error>> {
@@ -164,83 +131,25 @@ fn is_lost(db: &Connection, migration: &Migration) -> Result<bool> {
     db.prepare(&format!("SELECT 1 FROM losses, ledger WHERE noticed_at + {life} >= horizon"))?.exists([])
 }
 
-/// Copies the results that `first` lacks of another shard. They are dated by that shard's present time.
-fn copy(other: &mut Connection, first: &mut Connection, offset: i64, keeps_all: bool) -> Result<()> {
+/// Copies the results of a shard that has been fenced, and dates them `now`.
+fn copy(other: &Connection, first: &mut Connection, now: i64, keeps_all: bool) -> Result<()> {
     first.execute_batch(MERGE_TABLES)?;
-    let other = other.transaction()?;
-    let settled = table(&other, "settled")?;
-    let (identity, now): (i64, i64) =
-        other.query_row("SELECT identity, now FROM ledger", [], |row| row.try_into())?;
-    let sql = "SELECT position, id, proofs_at FROM copied_up_to WHERE identity = ?";
-    let mark: Option<(Value, Value, i64)> =
-        first.query_row(sql, [identity], |row| row.try_into()).optional()?;
-    let select = format!("SELECT id, {keeps_all} OR {IS_MARKED}, record FROM");
-    let mut copy_rows =
-        |sql: String, values: &[&dyn rusqlite::ToSql]| copy_rows(&other, first, &sql, values, now - offset);
-    match mark {
+    for table in ["proofs", "old_settled"] {
         // In this order each page of the index is written once.
-        None => {
-            copy_rows(format!("{select} proofs ORDER BY id"), &[])?;
-            copy_rows(format!("{select} {settled} ORDER BY id"), &[])?;
-        }
-        // If the marked row has expired, so have all before it, and their positions may be in use again.
-        Some((position, id, proofs_at)) => {
-            copy_rows(format!("{select} proofs WHERE settled_at >= ?"), &[&proofs_at])?;
-            let marked =
-                format!("coalesce((SELECT position FROM {settled} WHERE position = ? AND id = ?), 0)");
-            copy_rows(format!("{select} {settled} WHERE position > {marked}"), &[&position, &id])?;
+        let mut query = other
+            .prepare(&format!("SELECT id, {keeps_all} OR {IS_MARKED}, record FROM {table} ORDER BY id"))?;
+        let mut rows = query.query_map([], |row| <(Vec<u8>, bool, Vec<u8>)>::try_from(row))?.peekable();
+        while rows.peek().is_some() {
+            let tx = first.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            for row in rows.by_ref().take(COPY_ROWS) {
+                let (id, is_kept, record) = row?;
+                tx.prepare_cached("REPLACE INTO old VALUES (?, ?, ?, ?)")?
+                    .execute(params![id, now, is_kept, record])?;
+            }
+            tx.commit()?;
         }
     }
-    let sql = format!(
-        "SELECT max(position), id, (SELECT coalesce(max(settled_at), 0) FROM proofs) FROM
-            (SELECT position, id FROM {settled} ORDER BY position DESC LIMIT 1)"
-    );
-    let (position, id, proofs_at): (Value, Value, i64) = other.query_row(&sql, [], |row| row.try_into())?;
-    first
-        .execute("REPLACE INTO copied_up_to VALUES (?, ?, ?, ?)", params![identity, position, id, proofs_at])
-        .map(drop)
-}
-
-fn copy_rows(
-    other: &Connection,
-    first: &mut Connection,
-    sql: &str,
-    values: impl Params,
-    now: i64,
-) -> Result<()> {
-    let mut query = other.prepare(sql)?;
-    let mut rows = query.query_map(values, |row| <(Vec<u8>, bool, Vec<u8>)>::try_from(row))?;
-    loop {
-        let some: Vec<_> = rows.by_ref().take(COPY_ROWS).collect::<Result<_>>()?;
-        let tx = first.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        for (id, is_kept, record) in &some {
-            tx.prepare_cached("REPLACE INTO old VALUES (?, ?, ?, ?)")?
-                .execute(params![id, now, is_kept, record])?;
-        }
-        tx.commit()?;
-        if some.len() < COPY_ROWS {
-            return Ok(());
-        }
-        std::thread::sleep(COPY_PAUSE);
-    }
-}
-
-/// An edge takes a claim that leaves no row for one that lost a race, and tries again.
-fn pause_claims(db: &mut Connection, until: u64) -> Result<()> {
-    let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    if format(&tx)? == 1 {
-        tx.execute_batch(&format!(
-            "DROP TRIGGER IF EXISTS pause;
-            CREATE TRIGGER pause BEFORE INSERT ON claims WHEN unixepoch() <= {until} BEGIN SELECT RAISE(IGNORE); END"
-        ))?;
-    }
-    tx.commit()
-}
-
-fn running(db: &Connection) -> Result<i64> {
-    let sql = "SELECT count(*) FROM claims JOIN sessions ON sessions.id = session, ledger
-               WHERE NOT abandoned AND heard >= now + abs(? - ticked_at) - ?";
-    if format(db)? == 1 { db.query_row(sql, [wall(), SILENCE], |row| row.get(0)) } else { Ok(0) }
+    Ok(())
 }
 
 /// Fences the store, unless that has been done. `offset` is its clock less the ledger's.

@@ -1,9 +1,6 @@
 //! What the migration's steps have in common on both stores.
 
-use std::time::Duration;
-
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
 
 use super::records::OldClaim;
 use crate::Error;
@@ -16,18 +13,15 @@ const HAS_EARLIER_SESSIONS: &str = "EXISTS (SELECT 1 FROM sessions WHERE id & 65
 /// Sessions were dropped after 30 days, so rows that are kept about as long may have outlived theirs.
 const OUTLASTS_SESSIONS: &str =
     "EXISTS (SELECT 1 FROM ledger WHERE horizon > 0 AND now - horizon > 2500000000)";
-const DRAIN_POLL: Duration = Duration::from_millis(20);
 
-/// How to [`migrate`](crate::migrate).
-#[derive(Clone, Debug)]
+/// How to [`migrate`](crate::migrate). A ledger of format 2 needs none of this.
+#[derive(Clone, Debug, Default)]
 pub struct Migration {
     /// The hosts whose keys belong to users, each with the claim that names those. All others are shared.
     ///
     /// It is the operator's word that every payment at such a host has had a user by that claim, for as long as the ledger
     /// has records. Without that word, a key from before the migration stays barred for all of a host's users.
     pub per_user: Vec<(String, String)>,
-    /// How long running payments get to end, once new ones have stopped: 10 s by default. The rest are left in doubt.
-    pub drain: Duration,
     /// The operator's word that the first store is this ledger's own backup, from before it had shards. Nothing in
     /// such a store tells it from another ledger.
     pub first_is_backup: bool,
@@ -82,40 +76,11 @@ pub(super) struct OldMap {
     _spellings_until: Option<i64>,
 }
 
-impl Default for Migration {
-    fn default() -> Self {
-        Self {
-            per_user: Vec::new(),
-            drain: Duration::from_secs(10),
-            first_is_backup: false,
-            no_earlier_release: false,
-            accept_loss: false,
-        }
-    }
-}
-
-/// Waits until `running` counts no payment, or for the `limit`.
-pub(super) async fn drain(
-    limit: Duration,
-    mut running: impl AsyncFnMut() -> Result<i64, Error>,
-) -> Result<(), Error> {
-    let start = Instant::now();
-    while running().await? > 0 && start.elapsed() < limit {
-        sleep(DRAIN_POLL).await;
-    }
-    Ok(())
-}
-
 pub(super) fn not_that_shard(shard: usize) -> Error {
     Error::Unusable(format!(
         "the store that is listed as shard {shard} does not show that it was that shard, so nothing was changed; check \
          its location; if the first store is this ledger's backup from before it had shards, add --first-is-backup"
     ))
-}
-
-/// The Unix second at which claims go on, should the fence never come.
-pub(super) fn end_of_pause(migration: &Migration) -> u64 {
-    (crate::clock::unix_time() + migration.drain.min(Duration::from_secs(86_400))).as_secs() + 30
 }
 
 impl OldMap {

@@ -22,7 +22,7 @@ use crate::record::{ClaimRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::shards::{Halt, Layout};
 use crate::store::{ClaimRow, KeyOp, Op, Outcome, Row, Settled};
-use crate::{Ending, Error, Key, Ledger, rules};
+use crate::{Ending, Error, Key, Ledger};
 
 /// An open claim that its backend can be asked about.
 pub struct Inquiry {
@@ -110,7 +110,7 @@ impl Inquiry {
             route: route.into(),
             terms: record.terms,
             claimed_at: Duration::new(record.claimed_at, record.nanos.unwrap_or(0)),
-            is_running: rules::is_running(view, row),
+            is_running: row.is_running(view),
         })
     }
 

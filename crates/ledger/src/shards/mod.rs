@@ -122,6 +122,13 @@ impl Shards {
                         troubles.push(format!("no payment can run on shard {shard}, which does not commit"));
                     }
                 }
+                if layout.charter().format_3.is_none() {
+                    troubles.push(
+                        "the ledger is in format 2, so `settle_path` is ignored and handles on per-user hosts get 503; once \
+                         every edge and gatherer is upgraded, run `larkwire ledger migrate`"
+                            .into(),
+                    );
+                }
                 troubles.extend(layout.lost_shards().into_iter().map(|shard| {
                     format!(
                         "shard {shard} has lost commits, is a copy or may be a backup, so it refuses apps' own keys and those \

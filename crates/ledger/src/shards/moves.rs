@@ -11,11 +11,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::stores::Stores;
+use crate::Error;
 use crate::charter::{Charter, Slot};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{Day, KeyOp, Op, Page, Row, Table};
-use crate::{Error, rules};
 
 /// The longest wait for payments that are running.
 const RUNNING_LIMIT: Duration = Duration::from_secs(150);
@@ -61,7 +61,7 @@ pub(super) async fn spread(stores: &mut Stores) -> Result<(), Error> {
             let claims = stores.scan(piece.from, Table::Unsettled, KeyId::in_slots(&piece.slots)).await?;
             let view = stores.view(piece.from).caught_up();
             is_worth_waiting |=
-                claims.iter().any(|(_, row)| matches!(row, Row::Claim(row) if rules::is_running(&view, row)));
+                claims.iter().any(|(_, row)| matches!(row, Row::Claim(row) if row.is_running(&view)));
             let held = BTreeSet::from_iter(claims.iter().map(|(id, _)| id.slot()));
             let free = Vec::from_iter(
                 piece.slots.filter(|slot| !(held.contains(slot) && Safeguard::HeldSlot.holds())),

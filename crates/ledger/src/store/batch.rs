@@ -299,6 +299,13 @@ impl Row {
     }
 }
 
+impl ClaimRow {
+    /// This decides only whether to wait. Safety never rests on it.
+    pub(crate) fn is_running(&self, view: &View) -> bool {
+        !self.abandoned && !view.is_silent(self.last_heard)
+    }
+}
+
 impl Settled {
     /// The row that ends a claim with these terms.
     pub(crate) fn new(terms: &Terms, ending: impl Into<Ending>, response: Stored) -> Self {

@@ -15,6 +15,7 @@ on_new_stores!(
     of_logins_that_race_at_two_edges_one_runs,
     a_handle_stays_its_first_users_though_that_attempt_did_not_run,
     an_expired_handle_is_answered_only_from_the_row_that_it_made,
+    a_doubt_that_no_operator_may_free_is_taken_over_after_its_pin_has_expired,
     a_loss_that_the_backend_covers_bars_a_new_pin_and_no_pinned_handle,
     a_payment_takes_two_batches_and_its_pin_one_more,
     on_a_shared_host_only_its_payer_takes_a_doubt_over,
@@ -248,6 +249,20 @@ async fn an_expired_handle_is_answered_only_from_the_row_that_it_made(store: fn(
         assert_eq!(retry(user).await, Status::TooOld);
     }
     assert_eq!(edge.status(&handle.under(1)).await, Ok(Status::Taken));
+}
+
+async fn a_doubt_that_no_operator_may_free_is_taken_over_after_its_pin_has_expired(store: fn() -> Store) {
+    let store = store();
+    let edge = per_user(&store.location()).await;
+    let handle = Handle::prepare(&edge, 1, 0);
+    let retry = async |user| edge.claim(&handle.under(user), &payment(), Reclaim::InDoubt).await.unwrap();
+    leave_in_doubt(&edge, &handle.under(0)).await;
+    granted(retry(0).await).abandon();
+    store.age(30 * DAY).await;
+    until("the pin expires", async || store.results().await == 0).await;
+    edge.flush().await.unwrap();
+    assert_eq!(refused(retry(1).await), Status::TooOld);
+    assert!(granted(retry(0).await).is_reclaimed());
 }
 
 async fn a_loss_that_the_backend_covers_bars_a_new_pin_and_no_pinned_handle(store: fn() -> Store) {

@@ -1,4 +1,4 @@
-//! Dumps of format 1 are migrated, and go on answering. The command's own tests have the released programs under load.
+//! Dumps of format 1 are migrated, and go on answering. The command's own tests have each release's ledger.
 
 use std::time::Duration;
 
@@ -189,26 +189,6 @@ async fn an_expired_payment_with_no_user_bars_every_user_and_a_copy_does_not(sto
     }
 }
 
-#[tokio::test]
-async fn a_file_that_gains_a_shard_during_the_migration_is_not_opened_without_it() {
-    let (_folder, path) = sqlite_file();
-    let file = rusqlite::Connection::open(&path).unwrap();
-    file.execute_batch(include_str!("format-1-sqlite.sql")).unwrap();
-    // The migration waits for this payment.
-    file.execute_batch("UPDATE claims SET abandoned = FALSE; UPDATE sessions SET heard = 1 << 62").unwrap();
-    let join = async {
-        let is_paused = || file.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'pause'")?.exists([]);
-        until("claims are paused", async || is_paused().unwrap()).await;
-        file.execute("INSERT INTO shard VALUES (2, ?)", [old_membership(0)]).unwrap();
-        file.execute_batch("DELETE FROM claims").unwrap();
-    };
-    let migration = Migration { drain: PATIENT, ..Migration::default() };
-    let (migrated, ()) = tokio::join!(migrate(&path, &migration), join);
-    let error = migrated.unwrap_err().to_string();
-    assert!(error.contains("it has 2 shards, and 1 are listed"), "{error}");
-    assert_eq!(Operator::open(&path).await.err(), Some(Error::NeedsMigration));
-}
-
 /// It lost commits nine days ago, and has a retention of one.
 async fn with_a_loss(store: fn() -> Store, is_of_last_release: bool) -> Store {
     let store = dumped(store).await;
@@ -365,27 +345,30 @@ async fn two_migrations_of_one_ledger_take_each_others_backups() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_dump_that_begins_during_the_migration_leaves_every_shard_as_it_was() {
+async fn a_dump_that_holds_up_the_migration_leaves_every_shard_as_it_was() {
     let stores = dumped_shards().await;
-    // The migration waits for this payment.
-    stores[0]
-        .execute("UPDATE claims SET abandoned = false; UPDATE sessions SET heard = 1::bigint << 62")
-        .await
-        .unwrap();
     let dump = connect(&stores[1].location()).await;
-    let begin_dump = async {
-        let pauses = "SELECT count(*) FROM pg_trigger WHERE tgname = 'pause'";
-        until("claims are paused", async || stores[1].number(pauses).await > 0).await;
-        dump.batch_execute("BEGIN; LOCK TABLE larkwire.settled IN ACCESS SHARE MODE").await.unwrap();
-        stores[0].execute("DELETE FROM claims").await.unwrap();
-    };
-    let (location, migration) = (listed(&stores), Migration { drain: PATIENT, ..Migration::default() });
-    let (migrated, ()) = tokio::join!(migrate(&location, &migration), begin_dump);
+    dump.batch_execute("BEGIN; LOCK TABLE larkwire.settled IN ACCESS SHARE MODE").await.unwrap();
+    let migrated = migrate(&listed(&stores), &Migration::default()).await;
     assert!(migrated.unwrap_err().to_string().contains("nothing was changed"));
     for store in &stores {
         let claim = "WITH new AS (INSERT INTO claims VALUES (gen_random_uuid(), 7, 7, true, '') RETURNING 1) SELECT count(*) FROM new";
         assert_eq!(store.number(claim).await, 1);
     }
+}
+
+/// A key that 0.1.0 ran and let expire leaves the same store as one that it never saw.
+#[tokio::test]
+async fn a_key_that_format_1_had_forgotten_runs_again_and_the_migration_says_so() {
+    let store = dumped(Store::sqlite).await;
+    store.execute("DELETE FROM settled").await.unwrap();
+    assert!(migrate(&store.location(), &Migration::default()).await.unwrap().may_have_forgotten_keys);
+    pay_all(&open(&store.location()).await, &["paid", "never seen"].map(attempt)).await;
+
+    let new = Store::sqlite();
+    init(&new.location()).await;
+    let migrated = migrate(&new.location(), &Migration::default()).await.unwrap();
+    assert!(!migrated.was_needed && !migrated.may_have_forgotten_keys);
 }
 
 #[tokio::test]

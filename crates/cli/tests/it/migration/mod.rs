@@ -1,91 +1,106 @@
-//! The ledgers of every release are migrated under load, by the changelog's steps, with the released programs.
+//! A ledger of 0.5.0 is migrated under load, beside the released program, which `LARKWIRE_0_5_0` names.
 //!
-//! `LARKWIRE_RELEASED`, `LARKWIRE_0_2_0` and `LARKWIRE_0_3_0` name those. `interop/build-released.sh` builds them.
+//! `stored.rs` has the ledgers of every release.
 
 mod held;
 mod rig;
+mod steps;
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use larkwire_lab::history;
 use serde_json::Value;
-use tokio::time::sleep;
 
-use self::rig::{Ended, Program, Rig, Stores};
+use self::rig::Program::{New, Old};
+use self::rig::{Ended, Order, Rig, Stores};
+use self::steps::Step;
 use crate::text;
 
 macro_rules! migrations {
-    ($($name:ident: $release:literal, $stores:ident;)*) => {$(
+    ($($name:ident: $stores:ident;)*) => {$(
         #[tokio::test]
-        #[ignore = "needs the released programs and PostgreSQL"]
+        #[ignore = "needs the released 0.5.0 and PostgreSQL"]
         async fn $name() {
-            migrate_under_load($release, Stores::$stores).await;
+            migrate_under_load(Stores::$stores).await;
         }
     )*};
 }
 
 migrations! {
-    sqlite_of_0_1_0: "LARKWIRE_RELEASED", Sqlite;
-    postgresql_of_0_1_0: "LARKWIRE_RELEASED", Postgres;
-    sqlite_of_0_2_0: "LARKWIRE_0_2_0", Sqlite;
-    postgresql_of_0_2_0: "LARKWIRE_0_2_0", Postgres;
-    sqlite_shards_of_0_2_0: "LARKWIRE_0_2_0", SqliteShards;
-    postgresql_shards_of_0_2_0: "LARKWIRE_0_2_0", PostgresShards;
-    sqlite_of_0_3_0: "LARKWIRE_0_3_0", Sqlite;
-    postgresql_of_0_3_0: "LARKWIRE_0_3_0", Postgres;
-    sqlite_shards_of_0_3_0: "LARKWIRE_0_3_0", SqliteShards;
-    postgresql_shards_of_0_3_0: "LARKWIRE_0_3_0", PostgresShards;
+    sqlite: Sqlite;
+    postgresql: Postgres;
+    postgresql_shards_with_a_gatherer: PostgresShards;
 }
 
-/// The edge that is upgraded before the migration, and the one that is upgraded after it.
+/// The edge that is upgraded before the migration, and one that the operator has overlooked.
 const EARLY: usize = 0;
 const LATE: usize = 1;
 
-async fn migrate_under_load(release: &str, stores: Stores) {
-    let mut rig = Rig::start(release, stores).await;
-    let mut fleets = [rig.start_fleet(Program::Old), rig.start_fleet(Program::New)];
+const DRAWN: Order = Order::per_user("drawn", None);
+const OWN: Order = Order::per_user("own", Some("17"));
+const SECOND: Order = OWN.prepared_again("second");
+/// The other user's order has the same number.
+const WAITING: Order = Order::per_user("waiting", Some("17")).under_another_login();
+
+async fn migrate_under_load(stores: Stores) {
+    let mut rig = Rig::start(stores).await;
+    let mut fleets = [rig.start_fleet(Old), rig.start_fleet(New)];
     rig.wait_for_load().await;
-    assert_eq!(rig.pay(Program::Old, LATE, "confirmed").await, Ended::Paid);
+    for (order, ending) in [(DRAWN, Ended::Paid), (OWN, Ended::Paid), (SECOND, Ended::Replayed)] {
+        assert_eq!(rig.pay(Old, LATE, order).await, ending, "{order:?}");
+    }
 
-    rig.restart(EARLY, Program::New).await;
-    assert_eq!(rig.try_briefly(Program::New, EARLY, "too-early").await, Ended::Failed);
+    // On format 2, each release reads what the other writes. Only 0.5.0 serves handles on a per-user host.
+    rig.restart(EARLY, New).await;
+    for (name, first, second) in [("old-first", LATE, EARLY), ("new-first", EARLY, LATE)] {
+        assert_eq!(rig.pay(Old, first, Order::shared(name)).await, Ended::Paid);
+        assert_eq!(rig.pay(New, second, Order::shared(name)).await, Ended::Replayed);
+    }
+    assert_eq!(rig.try_briefly(New, EARLY, WAITING).await, Ended::Failed);
+    assert_eq!(rig.held.runs("waiting"), 0);
 
-    // The backend has this one for longer than the migration waits.
+    // The backend has this one while its edge is shut out.
     rig.held.hold("caught");
-    let mut caught = rig.payment(Program::Old, LATE, "caught").spawn().unwrap();
+    let mut caught = rig.payment(Old, LATE, Order::shared("caught")).spawn().unwrap();
     rig.held.wait_for("caught").await;
-    kill_migrations(&rig).await;
-    let migrated: Value = rig.operate("migrate --drain 2s --json").await.parse().unwrap();
+    for (step, name) in Step::all(&rig).into_iter().zip(["a", "b", "c", "d", "e", "f"]) {
+        step.stop_at(&rig).await;
+        assert_eq!(rig.pay(New, EARLY, Order::shared(name)).await, Ended::Paid, "{step:?}");
+        let stolen = rig.try_briefly(New, EARLY, SECOND.under_another_login()).await;
+        assert!(matches!(stolen, Ended::Failed | Ended::Taken), "{step:?}: {stolen:?}");
+    }
+    rig.operate(New, "migrate").await;
     assert!(fleets.iter_mut().all(|fleet| fleet.try_wait().unwrap().is_none()), "the load has ended");
-    rig.follow(&migrated);
     rig.held.release();
 
-    // An edge of the earlier release runs nothing, whether it has stayed up or starts now.
-    assert_eq!(rig.try_briefly(Program::Old, LATE, "too-late").await, Ended::Failed);
-    assert_ne!(rig.try_briefly(Program::Old, LATE, "caught").await, Ended::Paid);
-    if rig.kill_and_start_old(LATE).await {
-        assert_eq!(rig.try_briefly(Program::Old, LATE, "too-late").await, Ended::Failed);
-    }
-    assert_eq!(["too-early", "too-late"].map(|name| rig.held.runs(name)), [0, 0]);
-    rig.restart(LATE, Program::New).await;
+    // A program of 0.5.0 does nothing, whether it has stayed up or starts now.
+    let too_late = Order::shared("too-late");
+    assert_eq!(rig.try_briefly(Old, LATE, too_late).await, Ended::Failed);
+    assert_ne!(rig.try_briefly(Old, LATE, Order::shared("caught")).await, Ended::Paid);
+    assert!(!rig.kill_and_start_old(LATE).await);
+    assert!(text(&rig.command(Old, "list").output().await.unwrap().stderr).contains("upgrade larkwire"));
+    assert_eq!(rig.held.runs("too-late"), 0);
+    rig.restart(LATE, New).await;
     let upgraded_at = SystemTime::now();
     caught.kill().await.unwrap();
 
-    for program in [Program::Old, Program::New] {
-        assert_eq!(rig.pay(program, EARLY, "confirmed").await, Ended::Replayed);
-        // The route says that its backend deduplicates, and still no retry takes an old doubt over.
-        assert_eq!(rig.pay(program, LATE, "caught").await, Ended::Failed);
+    for order in [DRAWN, OWN, SECOND] {
+        assert_eq!(rig.pay(New, EARLY, order.under_another_login()).await, Ended::Taken, "{order:?}");
+        assert_eq!(rig.pay(Old, LATE, order).await, Ended::Replayed, "{order:?}");
     }
-    for (name, edge) in [("too-early", EARLY), ("too-late", LATE)] {
-        assert_eq!(rig.pay(Program::New, edge, name).await, Ended::Paid, "{name}");
+    for order in [WAITING, too_late] {
+        assert_eq!(rig.pay(New, LATE, order).await, Ended::Paid, "{order:?}");
     }
+    assert_eq!(rig.try_briefly(New, LATE, Order::shared("caught")).await, Ended::Failed);
     let doubts =
-        Vec::from_iter(rig.operate("list --json").await.lines().map(|it| it.parse::<Value>().unwrap()));
+        Vec::from_iter(rig.operate(New, "list --json").await.lines().map(|it| it.parse::<Value>().unwrap()));
     let doubt =
         doubts.iter().find(|doubt| doubt["request"] == "POST /held/caught").expect("it is not listed");
-    rig.operate(&format!("resolve {} --ran --body cert.pem", doubt["key"].as_str().unwrap())).await;
-    assert_eq!(rig.pay(Program::Old, LATE, "caught").await, Ended::Replayed);
-    assert_eq!(["confirmed", "caught", "too-early", "too-late"].map(|name| rig.held.runs(name)), [1; 4]);
+    rig.operate(New, &format!("resolve {} --ran --body cert.pem", doubt["key"].as_str().unwrap())).await;
+    assert_eq!(rig.pay(Old, LATE, Order::shared("caught")).await, Ended::Replayed);
+    for name in ["drawn", "own", "old-first", "new-first", "waiting", "caught", "too-late"] {
+        assert_eq!(rig.held.runs(name), 1, "{name}");
+    }
 
     for fleet in fleets {
         let output = fleet.wait_with_output().await.unwrap();
@@ -109,16 +124,30 @@ async fn migrate_under_load(release: &str, stores: Stores) {
     assert!(unpaid.len() as u64 <= doubts_of_the_load, "{unpaid:?}\n{doubts:?}");
 }
 
-/// Kills it at ever later moments, until one is past its end.
-async fn kill_migrations(rig: &Rig) {
-    let mut patience = Duration::from_millis(4);
-    loop {
-        let mut migration = rig.command("migrate --drain 2s").spawn().unwrap();
-        sleep(patience).await;
-        if let Some(status) = migration.try_wait().unwrap() {
-            return assert!(status.success());
-        }
-        migration.kill().await.unwrap();
-        patience = patience.mul_f64(rand::random_range(1.5..2.5));
+/// 0.4.0 wrote the same rows as 0.5.0, but no notes, and its runs have no mark.
+#[tokio::test]
+#[ignore = "needs the released 0.5.0"]
+async fn a_handle_that_may_have_met_0_4_0_runs_only_if_no_other_user_has_its_key() {
+    let mut rig = Rig::start(Stores::Sqlite).await;
+    assert_eq!(rig.pay(Old, LATE, OWN).await, Ended::Paid);
+    assert_eq!(rig.pay(Old, LATE, SECOND).await, Ended::Replayed);
+    let file = rusqlite::Connection::open(&rig.stores[0]).unwrap();
+    assert_eq!(file.execute("DELETE FROM results WHERE length(record) < 32", []), Ok(2));
+    file.execute("INSERT INTO runs SELECT 4, 1, now, identity FROM ledger", []).unwrap();
+    rig.restart(EARLY, New).await;
+    let unshared = Order::per_user("unshared", Some("18"));
+    for order in [WAITING, unshared] {
+        assert_eq!(rig.try_briefly(New, EARLY, order).await, Ended::Failed);
     }
+    rig.operate(New, "migrate").await;
+    // An edge that has run since before the migration goes on giving earlier stamps for a second or two.
+    rig.restart(EARLY, New).await;
+
+    assert_eq!(rig.pay(New, EARLY, SECOND.under_another_login()).await, Ended::Taken);
+    assert_eq!(rig.pay(New, EARLY, SECOND).await, Ended::Replayed);
+    assert_eq!(rig.pay(New, EARLY, unshared).await, Ended::Paid);
+    // Nothing tells this handle from the second one. A new one for the same order runs.
+    assert_eq!(rig.pay(New, EARLY, WAITING).await, Ended::Taken);
+    assert_eq!(rig.pay(New, EARLY, WAITING.prepared_again("later")).await, Ended::Paid);
+    assert_eq!(["own", "waiting"].map(|name| rig.held.runs(name)), [1, 1]);
 }

@@ -1,6 +1,6 @@
-//! Two edges of an earlier release on their ledger, with backends and phones.
+//! Two edges of 0.5.0 on their ledger, with backends and phones.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -13,6 +13,7 @@ use super::held::HeldBackend;
 use crate::postgres::Postgres;
 use crate::{ANY_PORT, SERVER_NAME, databases, text};
 
+const PER_USER: &str = "localhost";
 const PHONES: u32 = 10;
 const LOAD_MS: u32 = 40_000;
 /// Each phone pays and loads a tile this often.
@@ -21,8 +22,8 @@ const GAP_MS: usize = 400;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Stores {
     Sqlite,
-    SqliteShards,
     Postgres,
+    /// The first has a gatherer of 0.5.0.
     PostgresShards,
 }
 
@@ -36,41 +37,71 @@ pub(super) enum Program {
 pub(super) enum Ended {
     Paid,
     Replayed,
+    /// The handle is another user's.
+    Taken,
     /// As not processed, or as unknown.
     Failed,
+}
+
+/// One handle, as it is sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Order {
+    /// It names the handle's file, and the path.
+    name: &'static str,
+    path: &'static str,
+    host: &'static str,
+    /// The app's own, unless the client draws one.
+    key: Option<&'static str>,
+    login: &'static str,
+}
+
+impl Order {
+    pub(super) const fn shared(name: &'static str) -> Self {
+        Self { name, path: name, host: SERVER_NAME, key: None, login: "payer" }
+    }
+
+    pub(super) const fn per_user(name: &'static str, key: Option<&'static str>) -> Self {
+        Self { host: PER_USER, key, ..Self::shared(name) }
+    }
+
+    /// The same request, with a handle of that `name`.
+    pub(super) const fn prepared_again(self, name: &'static str) -> Self {
+        Self { name, ..self }
+    }
+
+    pub(super) const fn under_another_login(self) -> Self {
+        Self { login: "other", ..self }
+    }
 }
 
 pub(super) struct Rig {
     pub(super) held: HeldBackend,
     old: Stage,
     new: Stage,
-    /// What edges of the earlier release list, and what new ones do.
-    old_stores: Vec<String>,
-    new_stores: Vec<String>,
+    pub(super) stores: Vec<String>,
     /// The edges keep their addresses when they restart.
     addresses: [String; 2],
     edges: [Option<Process>; 2],
     backend: Process,
+    gatherer: Option<Process>,
     _server: Option<Postgres>,
     _folder: TempDir,
 }
 
 impl Rig {
-    pub(super) async fn start(release: &str, kind: Stores) -> Self {
+    pub(super) async fn start(kind: Stores) -> Self {
         let folder = TempDir::new().unwrap();
-        let program = std::env::var_os(release).unwrap_or_else(|| panic!("{release} names no program"));
+        let program = std::env::var_os("LARKWIRE_0_5_0").expect("LARKWIRE_0_5_0 names no program");
         let [old, new] = [program.into(), env!("CARGO_BIN_EXE_larkwire").into()]
             .map(|program| Stage::new(program, folder.path().into(), SERVER_NAME).unwrap());
-        let server = matches!(kind, Stores::Postgres | Stores::PostgresShards).then(|| Postgres::start(&[]));
-        let mut old_stores = Vec::from(match &server {
-            Some(server) => databases(server, ["a", "b", "c"]).await,
-            None => ["a.db", "b.db", "c.db"].map(|name| new.file(name).display().to_string()),
-        });
-        if matches!(kind, Stores::Sqlite | Stores::Postgres) {
-            old_stores.truncate(1);
+        let server = (kind != Stores::Sqlite).then(|| Postgres::start(&[]));
+        let mut stores = match &server {
+            Some(server) => Vec::from(databases(server, ["a", "b", "c"]).await),
+            None => vec![new.file("ledger.db").display().to_string()],
+        };
+        if kind == Stores::Postgres {
+            stores.truncate(1);
         }
-        // The migration merges SQLite's shards into the first.
-        let new_stores = if server.is_some() { old_stores.clone() } else { old_stores[..1].into() };
         let mut command = new.command(["backend", "--listen", ANY_PORT, "--threads", "1", "--history"]);
         let backend = new.serve("backend", command.arg(new.file("backend.history"))).await.unwrap();
         let [a, b] = [(); 2].map(|()| rand::random_range(20..250));
@@ -80,12 +111,18 @@ impl Rig {
             edges: [None, None],
             old,
             new,
-            old_stores,
-            new_stores,
+            stores,
             backend,
+            gatherer: None,
             _server: server,
             _folder: folder,
         };
+        rig.operate(Program::Old, &format!("init --per-user {PER_USER}=sub")).await;
+        if kind == Stores::PostgresShards {
+            let words = format!("ledger gather --listen {ANY_PORT} --ledger {}", rig.stores[0]);
+            rig.gatherer =
+                Some(rig.old.serve("gatherer", &mut rig.in_folder(Program::Old, &words)).await.unwrap());
+        }
         for edge in 0..2 {
             rig.restart(edge, Program::Old).await;
         }
@@ -108,28 +145,22 @@ impl Rig {
     }
 
     async fn start_edge(&self, edge: usize, program: Program) -> anyhow::Result<Process> {
-        let stores = if program == Program::Old { &self.old_stores } else { &self.new_stores };
-        let ledger = if let [only] = &stores[..] { json!(only) } else { json!(stores) };
+        let held = "pool = 'held'\npath = '/held'\nrequire_key = true\nrefused_statuses = []";
         let settings = format!(
-            "listen = '{}'\ncert = 'cert.pem'\nkey = 'key.pem'\nworkers = 1\ndrain_timeout = '3s'\nledger = {ledger}\n\
+            "listen = '{}'\ncert = 'cert.pem'\nkey = 'key.pem'\nworkers = 1\ndrain_timeout = '3s'\nledger = {}\n\
              pool.load.backends = ['http://{}']\npool.held.backends = ['http://{}']\n\
-             [[route]]\npool = 'load'\nrefused_statuses = [401]\n\
-             [[route]]\npool = 'held'\npath = '/held'\nrefused_statuses = [401]\nrequire_key = true\n\
-             backend_deduplicates = true",
+             [[route]]\npool = 'load'\n\
+             [[route]]\n{held}\n\
+             [[route]]\n{held}\nhost = '{PER_USER}'\nuser = {{ jwks = {}, claim = 'sub' }}",
             self.addresses[edge],
+            json!(self.stores),
             self.backend.address(),
-            self.held.address
+            self.held.address,
+            json!(fixture("keys.json")),
         );
         let name = format!("edge-{edge}");
         std::fs::write(self.new.file(&name), settings).unwrap();
         self.stage(program).serve(&name, &mut self.in_folder(program, &format!("edge --config {name}"))).await
-    }
-
-    /// Checks that the migration asks for no other list of stores than the new edges have.
-    pub(super) fn follow(&self, migrated: &Value) {
-        if let Some(file) = migrated["merged_into"].as_str() {
-            assert_eq!(self.new_stores, [file]);
-        }
     }
 
     /// Phones that pay and load tiles at both edges, and at the end resume every payment from its handle. Old ones use
@@ -191,26 +222,31 @@ impl Rig {
         ["backend", "Old", "New"].map(|name| self.new.file(format!("{name}.history")))
     }
 
-    /// Sends the payment `name`, or resumes it from its stored handle.
-    pub(super) fn payment(&self, program: Program, edge: usize, name: &str) -> Command {
+    /// Sends the order, or resumes it from its stored handle.
+    pub(super) fn payment(&self, program: Program, edge: usize, order: Order) -> Command {
+        let Order { name, path, host, key, login } = order;
         let words = format!(
-            "request https://localhost/held/{name} --edge {} --server-name localhost --ca cert.pem -i -d 10 \
-             -H authorization:ann --handle {name}.handle",
+            "request https://{host}/held/{path} --edge {} --server-name {host} --ca cert.pem -i -d 10 --handle {name}.handle",
             self.addresses[edge]
         );
+        let tokens: Value = serde_json::from_slice(&std::fs::read(fixture("tokens.json")).unwrap()).unwrap();
         let mut command = self.in_folder(program, &words);
+        command.args(["-H", &format!("authorization: Bearer {}", tokens[login].as_str().unwrap())]);
+        if let Some(key) = key {
+            command.args(["-H", &format!("idempotency-key: {key}")]);
+        }
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
 
     /// The same, to its end.
-    pub(super) async fn pay(&self, program: Program, edge: usize, name: &str) -> Ended {
-        Self::end(&mut self.payment(program, edge, name)).await
+    pub(super) async fn pay(&self, program: Program, edge: usize, order: Order) -> Ended {
+        Self::end(&mut self.payment(program, edge, order)).await
     }
 
-    /// For one that no edge should take. Its client would go on trying until its deadline.
-    pub(super) async fn try_briefly(&self, program: Program, edge: usize, name: &str) -> Ended {
-        Self::end(self.payment(program, edge, name).args(["--timeout", "3"])).await
+    /// For one that no edge may take. Its client would go on trying until its deadline.
+    pub(super) async fn try_briefly(&self, program: Program, edge: usize, order: Order) -> Ended {
+        Self::end(self.payment(program, edge, order).args(["--timeout", "2"])).await
     }
 
     async fn end(payment: &mut Command) -> Ended {
@@ -225,21 +261,22 @@ impl Rig {
         match output.status.code() {
             Some(0) if text(&output.stdout).contains("larkwire-verdict: replayed") => Ended::Replayed,
             Some(0) if text(&output.stdout).ends_with("paid") => Ended::Paid,
+            Some(0) if text(&output.stdout).contains("larkwire-verdict: taken") => Ended::Taken,
+            Some(3 | 4) if text(&output.stderr).contains("taken") => Ended::Taken,
             Some(3 | 4) => Ended::Failed,
             _ => panic!("{output:?}"),
         }
     }
 
-    /// Today's `larkwire ledger`. Only the migration is given the former list of stores.
-    pub(super) fn command(&self, words: &str) -> Command {
-        let stores = if words.starts_with("migrate") { &self.old_stores } else { &self.new_stores };
-        let mut command = self.in_folder(Program::New, &format!("ledger {words}"));
-        command.args(stores.iter().map(|store| format!("--ledger={store}"))).stdout(Stdio::piped());
+    /// `larkwire ledger`.
+    pub(super) fn command(&self, program: Program, words: &str) -> Command {
+        let mut command = self.in_folder(program, &format!("ledger {words}"));
+        command.args(self.stores.iter().map(|store| format!("--ledger={store}"))).stdout(Stdio::piped());
         command
     }
 
-    pub(super) async fn operate(&self, words: &str) -> String {
-        let output = self.command(words).output().await.unwrap();
+    pub(super) async fn operate(&self, program: Program, words: &str) -> String {
+        let output = self.command(program, words).output().await.unwrap();
         assert!(output.status.success(), "{words}: {}", text(&output.stderr));
         text(&output.stdout).into()
     }
@@ -253,4 +290,8 @@ impl Rig {
     fn stage(&self, program: Program) -> &Stage {
         if program == Program::Old { &self.old } else { &self.new }
     }
+}
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/0.5.0").join(name)
 }
