@@ -171,3 +171,52 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postcard::from_bytes(bytes).map_err(|_| Error::Damaged)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key::KeyId;
+    use crate::{Caller, Payment};
+
+    /// A result's first fields, which are all that 0.4.0 wrote, and an owner for its tail.
+    fn result_of_0_4_0() -> (Vec<u8>, Owner) {
+        let key = Key::new("host", Some(b"ann"), b"17").unwrap();
+        let (lock, secret) = Lock::new(KeyId([7; 16]), &Caller::new([], Some(b"secret")));
+        let fingerprint = Fingerprint::new(&secret, &Payment::new("POST", "/", b""));
+        let head = write(&(lock, fingerprint, 402_u16, Stored::Nothing));
+        (head.into(), Owner::new(&secret, key.named_user().unwrap()))
+    }
+
+    fn tail_of(head: &[u8], tail: &[u8]) -> Result<(bool, bool, Option<u32>), Error> {
+        let record: SettledRecord = read(&[head, tail].concat())?;
+        assert_eq!(record.status, 402);
+        Ok((record.owner.is_some(), record.is_confirmed, record.grpc_status))
+    }
+
+    #[test]
+    fn each_releases_tail_is_read_and_the_rest_has_its_default() {
+        let (head, owner) = result_of_0_4_0();
+        assert_eq!(tail_of(&head, &[]), Ok((false, false, None)));
+        assert_eq!(tail_of(&head, &encode(&Some(owner))), Ok((true, false, None)));
+        assert_eq!(tail_of(&head, &encode(&(None::<Owner>, true))), Ok((false, true, None)));
+        assert_eq!(
+            tail_of(&head, &encode(&(Some(owner), false, Some(300_u32)))),
+            Ok((true, false, Some(300)))
+        );
+    }
+
+    #[test]
+    fn a_field_that_is_cut_short_or_malformed_is_damage_and_no_default() {
+        let (head, owner) = result_of_0_4_0();
+        let tail = encode(&(Some(owner), false, Some(300_u32)));
+        let owners_end = encode(&Some(owner)).len();
+        for length in (1..tail.len()).filter(|length| ![owners_end, owners_end + 1].contains(length)) {
+            assert_eq!(tail_of(&head, &tail[..length]), Err(Error::Damaged), "{length} bytes");
+        }
+        for flag in [0, owners_end, owners_end + 1] {
+            let mut tail = tail.clone();
+            tail[flag] = 2;
+            assert_eq!(tail_of(&head, &tail), Err(Error::Damaged), "byte {flag}");
+        }
+    }
+}

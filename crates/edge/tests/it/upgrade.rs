@@ -1,7 +1,5 @@
 //! An edge on ledgers that 0.1.0 and 0.2.0 wrote. Their rows can only replay or refuse.
 
-use std::time::Duration;
-
 use http::Request;
 use larkwire::Body;
 use larkwire::payment::Verdict::{Absent, Replayed, Taken, Unavailable, Unknown};
@@ -34,12 +32,9 @@ fn format_1() -> TempDir {
 
 async fn migrate(folder: &TempDir, claim: Option<&str>) {
     let per_user = Vec::from_iter(claim.map(|claim| ("api.test".into(), claim.into())));
-    larkwire_ledger::migrate(
-        &ledger_in(folder),
-        &Migration { per_user, drain: Duration::ZERO, ..Migration::default() },
-    )
-    .await
-    .unwrap();
+    larkwire_ledger::migrate(&ledger_in(folder), &Migration { per_user, ..Migration::default() })
+        .await
+        .unwrap();
 }
 
 /// An edge with these rules, on a migrated ledger whose host is shared or is per user by `claim`.

@@ -92,11 +92,8 @@ pub(crate) enum Op {
     },
     /// Gives the number of kept addresses, and then their bytes.
     WeighKept,
-    /// Gives the numbers of a run's [`Batches`], if the store knows the run. A file gives only the last. Gatherers of 0.4.0 lack it.
+    /// Gives the numbers of a run's [`Batches`], if the store knows the run. A file gives only the last.
     LastBatch(i64),
-    /// Gives the time of the last batch of any run whose claims leave no note of their handles, or zero. Gatherers of
-    /// 0.4.0 lack it.
-    LastUnnoted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,10 +215,6 @@ impl Batch {
     /// The runs that it asks for the [last batch](Op::LastBatch) of.
     pub(super) fn runs_to_read(&self) -> impl Iterator<Item = i64> {
         self.ops.iter().filter_map(|op| if let Op::LastBatch(run) = op { Some(*run) } else { None })
-    }
-
-    pub(super) fn asks_for_unnoted(&self) -> bool {
-        self.ops.iter().any(|op| matches!(op, Op::LastUnnoted))
     }
 }
 

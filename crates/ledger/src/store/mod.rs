@@ -305,7 +305,7 @@ fn new_run() -> i64 {
     random::identity() & !RUN_MARK | KNOWS_FORMAT_3
 }
 
-/// The query for [`Op::LastUnnoted`], given the name of the table.
+/// The query for when a run of 0.4.0 was last heard, given the name of the table.
 fn last_unnoted(runs: &str) -> String {
     format!(
         "SELECT coalesce(max(heard), 0) FROM {runs} WHERE id & {RUN_MARK} NOT IN ({NOTES_HANDLES}, {KNOWS_FORMAT_3})"

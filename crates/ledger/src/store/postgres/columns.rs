@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures_util::future::join;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
@@ -52,26 +51,15 @@ pub(super) async fn commit(
     let arguments: [&(dyn ToSql + Sync); _] =
         [&connection.replicated, &headers, &follow, kinds, keys, last_keys, tokens, numbers, records];
     let ticks = batches.iter().flat_map(|batch| &batch.ops).any(|op| matches!(op, Op::Tick { .. }));
-    // Both are sent at once, in this order.
-    let (committed, last_unnoted) =
-        join(connection.commit(apply, ticks, &arguments), last_unnoted(connection, batches)).await;
-    let (rows, ended) = committed?;
+    let (rows, ended) = connection.commit(apply, ticks, &arguments).await?;
     let last_batches = last_batches(connection, batches).await?;
-    answers(batches, &order, &rows, ended, &last_batches, last_unnoted?).ok_or(Error::Damaged)
+    answers(batches, &order, &rows, ended, &last_batches).ok_or(Error::Damaged)
 }
 
-/// The function is part of the format, and reads no run. What was confirmed before it began is there after it too.
+/// Format 2's function reads no run. What was confirmed before it began is there after it too.
 async fn last_batches(connection: &Connection, batches: &[&Batch]) -> Result<HashMap<i64, Batches>, Error> {
     let runs = batches.iter().flat_map(|batch| batch.runs_to_read());
     connection.last_batches(&Vec::from_iter(runs)).await
-}
-
-async fn last_unnoted(connection: &Connection, batches: &[&Batch]) -> Result<Option<i64>, Error> {
-    if !batches.iter().any(|batch| batch.asks_for_unnoted()) {
-        return Ok(None);
-    }
-    let rows = connection.query_behind(&crate::store::last_unnoted("larkwire.runs")).await?;
-    Ok(rows.first().map(|row| row.get(0)))
 }
 
 /// Each operation's batch and its place there. Every transaction locks runs, then new claims, then other keys, and the
@@ -125,7 +113,7 @@ impl<'a> Columns<'a> {
             Op::Expire => ("expire", &[EXPIRY_STEP, RUN_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
             Op::LastHeard(_) => unreachable!("only a file's stamps name runs"),
-            Op::LastBatch(_) | Op::LastUnnoted => ("read", &[], None),
+            Op::LastBatch(_) => ("read", &[], None),
             Op::BoundRetention { least, most } => ("retention", &[*least, *most], None),
             Op::DeclareLoss { identity } => ("lose", &[*identity], None),
             Op::AcceptLoss => ("accept", &[], None),
@@ -161,7 +149,6 @@ fn answers(
     rows: &[tokio_postgres::Row],
     ended: SystemTime,
     last_batches: &HashMap<i64, Batches>,
-    last_unnoted: Option<i64>,
 ) -> Option<Vec<Answer>> {
     let (state, rows) = rows.split_last()?;
     let view = view(state, ended)?;
@@ -186,7 +173,6 @@ fn answers(
                     last_batches.get(run).map_or_else(Vec::new, |it| vec![it.copied, it.last]),
                 );
             }
-            (Op::LastUnnoted, outcome) => *outcome = Outcome::Numbers(vec![last_unnoted?]),
             (Op::Forget { .. }, outcome) => {
                 *outcome = Outcome::Forgot { count: *numbers()?.first()?, next: address }
             }

@@ -315,11 +315,6 @@ impl Connection {
         self.within_timeout(self.login.query(sql)).await
     }
 
-    /// The same for one that is sent behind a batch, and so shares that batch's timeout.
-    pub(super) async fn query_behind(&self, sql: &str) -> Result<Vec<Row>, Error> {
-        self.login.query(sql).await
-    }
-
     /// The dump that the store was restored from, as it concerns `run`.
     pub(super) async fn dump(&self, run: i64) -> Result<Option<Dump>, Error> {
         if !self.is_copy {

@@ -78,13 +78,6 @@ fn apply(db: &Connection, run: i64, op: &Op, wall: i64) -> Result<Outcome> {
             return Ok(Outcome::Numbers(Vec::from_iter(number(db, sql, [run])?)));
         }
         Op::LastBatch(run) => return Ok(Outcome::Numbers(Vec::from_iter(last_batch(db, *run)?))),
-        Op::LastUnnoted => {
-            return Ok(Outcome::Numbers(Vec::from_iter(number(
-                db,
-                &crate::store::last_unnoted("runs"),
-                [],
-            )?)));
-        }
         Op::BoundRetention { least, most } => {
             changes(db, "UPDATE ledger SET retention = max(?, min(retention, ?))", [least, most])? > 0
         }
