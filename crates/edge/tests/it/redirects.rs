@@ -2,7 +2,7 @@
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Completed, Mismatch, Replayed, Running, Taken, Unknown};
+use larkwire::payment::Verdict::{Completed, Mismatch, Replayed, Taken, Unknown};
 
 use crate::payment_faults::after_a_wait_for_the_ledger;
 use crate::payments::status_query;
