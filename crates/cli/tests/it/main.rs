@@ -22,6 +22,7 @@ mod paused_edge;
 mod postgres;
 mod qpack;
 mod request;
+mod settling;
 mod stored;
 mod stores;
 #[cfg(target_os = "linux")]

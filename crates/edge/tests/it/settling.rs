@@ -10,6 +10,7 @@ use larkwire_ledger::operator::Operator;
 
 use crate::http2;
 use crate::payments::status_query;
+use crate::scopes::{Issuer, SUB};
 use crate::support::{
     Exchange, KEY, Mock, PAID, PREAMBLE, SECRET, Site, eventually, folder, get, one_route, payment, request,
     with,
@@ -289,6 +290,80 @@ async fn a_success_that_names_no_attempt_and_breaks_off_is_not_voided() {
     drop(call);
     question(&mut backend, &attempt).await.respond(void(&attempt)).await;
     assert_eq!(sent.await.unwrap().gist(), (409, Some(Running)));
+}
+
+/// The edge sees the same as if the handler had died before its insert, so no edge could do better.
+#[tokio::test]
+async fn a_handler_that_keeps_no_row_runs_twice_if_it_is_voided_before_any_success_is_seen() {
+    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let first = site.send(payment());
+    let (mut charged, attempt) = forward(&mut backend).await;
+    assert_eq!(charged.body().await, b"10 EUR");
+    drop(charged);
+    question(&mut backend, &attempt).await.respond(void(&attempt)).await;
+    assert_eq!(first.await.unwrap().gist(), (503, Some(Unavailable)));
+    let _retry = site.send(payment());
+    assert_eq!(forward(&mut backend).await.0.body().await, b"10 EUR");
+}
+
+#[tokio::test]
+async fn a_question_names_the_user_only_on_a_per_user_host_and_a_fetch_goes_only_to_that_user() {
+    for (folder, named) in
+        [(crate::users::per_user().await, Some("ann%0D%0Aa:%20%C3%A9%25")), (folder(), None)]
+    {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let site = Site::start_in(folder, &issuer.route(&backend, &format!("{SETTLES}\n{SUB}"))).await;
+        let pay = |user| with(issuer.payment_with(&[("sub", user)]), &[SECRET]);
+        let first = site.send(pay("ann\r\na: é%"));
+        let (_, attempt) = forward(&mut backend).await;
+        let asked = question(&mut backend, &attempt).await;
+        let lines = asked.lines();
+        assert_eq!(lines.iter().find_map(|line| line.strip_prefix("larkwire-user: ")), named);
+        asked.respond(result(201, &attempt, "paid")).await;
+        first.await.unwrap();
+
+        let retry = site.send(pay("ann\r\na: é%"));
+        let fetch = question(&mut backend, &attempt).await;
+        assert_eq!(fetch.lines(), lines);
+        fetch.respond(result(201, &attempt, "paid")).await;
+        assert_eq!(retry.await.unwrap().gist(), (201, Some(Replayed)));
+        if named.is_none() {
+            assert_eq!(site.ask(pay("bob")).await.gist(), (410, Some(Completed)));
+        }
+        assert_eq!(backend.requests(), 3);
+    }
+}
+
+#[tokio::test]
+async fn an_answer_that_leaves_a_large_body_unread_is_asked_about() {
+    let (site, mut backend) = http2::Backend::with_site(&format!("{SETTLES}\nbody_timeout = '1s'")).await;
+    let sent = site.send(payment().map(|_| Body::from(vec![b'x'; 2_000_000])));
+    let mut unread = Vec::new();
+    for name in ["larkwire-attempt", "larkwire-settle"] {
+        let (request, mut respond) = backend.next().await;
+        let head = Response::builder().status(201).header("larkwire-result", &request.headers()[name]);
+        respond.send_response(head.body(()).unwrap(), true).unwrap();
+        unread.push((request, respond));
+    }
+    assert_eq!(sent.await.unwrap().gist(), (201, None));
+}
+
+#[tokio::test]
+async fn a_result_with_neither_a_length_nor_chunks_is_settled_although_it_is_not_given_out() {
+    let (site, mut backend) = Site::with_mock(IMPATIENT).await;
+    let sent = site.send(payment());
+    let (call, attempt) = forward(&mut backend).await;
+    let unframed = format!("HTTP/1.1 201 \r\nlarkwire-result: {attempt}\r\n\r\npaid");
+    let answer = async |mut exchange: Exchange| {
+        exchange.body().await;
+        exchange.write(&unframed).await;
+    };
+    answer(call).await;
+    answer(question(&mut backend, &attempt).await).await;
+    assert_eq!(sent.await.unwrap().gist(), (409, Some(Running)));
+    let retry = site.send(payment());
+    answer(question(&mut backend, &attempt).await).await;
+    assert_eq!(retry.await.unwrap().gist(), (410, Some(Completed)));
 }
 
 #[tokio::test]

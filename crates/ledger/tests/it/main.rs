@@ -108,5 +108,6 @@ mod stalls;
 mod stranded;
 mod streams;
 mod support;
+mod sweeps;
 mod tls_files;
 mod witnesses;

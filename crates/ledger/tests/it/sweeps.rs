@@ -1,0 +1,72 @@
+//! Edges share the work of asking about claims that have been left.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Freed, Ledger, Reclaim, Standing, Status};
+use tokio::time::Instant;
+
+use crate::support::{Store, attempt, granted, init, listed, open, payment, until};
+
+on_new_stores!(every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge);
+
+async fn leave(ledger: &Ledger, name: &str, route: &str) {
+    let claim = ledger.claim(&attempt(name), &payment().settled_through(route), Reclaim::Never).await;
+    granted(claim.unwrap()).abandon();
+}
+
+async fn every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge(store: fn() -> Store) {
+    let stores = [store()];
+    init(&listed(&stores)).await;
+    let (first, second) = (open(&listed(&stores)).await, open(&listed(&stores)).await);
+    let names = Vec::from_iter((0..700).map(|number| format!("left-{number}")));
+    join_all(names.iter().map(|name| leave(&first, name, "/pay/"))).await;
+    leave(&first, "of another route", "/tip/").await;
+    let running = first.claim(&attempt("running"), &payment().settled_through("/pay/"), Reclaim::Never).await;
+    let _running = granted(running.unwrap());
+    first.bar_voids("/pay/").await;
+    first.flush().await.unwrap();
+
+    let routes = BTreeSet::from(["/pay/".to_owned()]);
+    let mut found = Vec::new();
+    until("a turn", async || {
+        found = second.sweep(0, &routes).await.unwrap();
+        !found.is_empty()
+    })
+    .await;
+    assert_eq!(found.len(), names.len());
+    assert!(found[0].believe_void().await.unwrap().is_none());
+
+    assert_eq!(Operator::open(&listed(&stores)).await.unwrap().allow_voids("/pay/").await, Ok(true));
+    let Standing::Askable(inquiry) = second.inquiry(&attempt(&names[0]).key).await.unwrap() else { panic!() };
+    for expected in [Freed::Now, Freed::Earlier] {
+        assert_eq!(inquiry.believe_void().await.unwrap().unwrap().free().await, Ok(expected));
+    }
+    assert_eq!(first.status(&attempt(&names[0])).await, Ok(Status::Absent));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_hundred_edges_ask_about_a_claim_as_often_as_one_would() {
+    let stores = [Store::simulated()];
+    init(&listed(&stores)).await;
+    let location = listed(&stores);
+    let edges = join_all((0..400).map(|_| open(&location))).await;
+    leave(&edges[0], "stuck", "/").await;
+    let routes = BTreeSet::from(["/".to_owned()]);
+    let end = Instant::now() + Duration::from_secs(20);
+    let sweep = async |edge: &Ledger| {
+        let mut questions = 0;
+        while Instant::now() < end {
+            questions += edge.sweep(0, &routes).await.unwrap().len();
+        }
+        questions
+    };
+    let questions = join_all(edges.iter().map(sweep)).await;
+    assert!((9..=14).contains(&questions.iter().sum::<usize>()), "{questions:?}");
+    assert!(
+        questions.iter().filter(|&&count| count > 0).count() > 3,
+        "an edge that is cut off would keep its turn"
+    );
+}
