@@ -150,11 +150,15 @@ class Run:
 
     def watch(self, scene: Scene, seconds: int) -> None:
         while (now := time.time()) < scene.began + seconds:
-            for claim in map(json.loads, output(self.args.larkwire, "ledger", "list", "--json", "--ledger", self.ledger).splitlines()):
+            for claim in self.claims():
                 if scene.began - LEFT_AGE_S <= claim["claimed_at"] + 1 <= now - LEFT_AGE_S:
                     scene.last_claim = now
                     scene.left.add(claim["key"])
             time.sleep(0.5)
+
+    def claims(self) -> list[dict[str, Any]]:
+        lines = output(self.args.larkwire, "ledger", "list", "--all", "--json", "--ledger", self.ledger).splitlines()
+        return list(map(json.loads, lines))
 
     def read_table(self) -> tuple[dict[str, list[str]], set[str]]:
         """Each key's executions, and the keys that were asked about."""
@@ -218,7 +222,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     args = parser.parse_args()
     args.phones_from = args.phones_from or args.larkwire
-    if any(Path(f"/proc/self/net/dev_snmp6/{name}").exists() and name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
+    if any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()):
         sys.exit("run this in a network namespace of its own")
     random.seed(args.seed)
     end_cleanly_when_terminated()
@@ -227,7 +231,7 @@ def main() -> None:
         scenes = run.play()
         executions, asked = run.read_table()
         calls = run.read_calls()
-        left = len(output(args.larkwire, "ledger", "list", "--json", "--ledger", run.ledger).splitlines())
+        left = len(run.claims())
     for call in calls:
         call["end"] = judge(call, executions.get(call["key"], []))
     ends = Counter(call["end"] for call in calls)
@@ -238,6 +242,8 @@ def main() -> None:
     for scene in scenes:
         caught = summary([call for call in calls if is_caught(call, scene, asked)], args.payment_ms)
         lasted = max(0, scene.last_claim - scene.began)
+        # A scene that has caught nothing shows nothing.
+        is_met &= bool(caught["count"] or scene.left)
         is_met &= caught["p99"] <= RECEIPT_LIMIT_MS and lasted < CLAIM_LIMIT_S
         print(f"{scene.name:28} {caught}, {len(scene.left)} claims left to sweeps, the last for {lasted:.1f} s")
     sys.exit(0 if is_met else 1)

@@ -62,7 +62,7 @@ impl Site {
     }
 
     async fn has_claim(&self) -> bool {
-        !self.ledger("list --json").await.stdout.is_empty()
+        !self.ledger("list --all --json").await.stdout.is_empty()
     }
 
     /// Kills an edge and its client in mid-payment, just after the backend has acted or long before it would.

@@ -35,6 +35,7 @@ impl Run<'_> {
     pub(super) async fn carry_out(&self, mut head: Head, body: Whole, mut reply: Reply, write: Write) {
         let rules = &self.route.rules;
         let mut pursuit = Pursuit::new(Instant::now(), *rules.running_wait);
+        let mut is_first = true;
         let answer = loop {
             let claim = match self.claim(pursuit, &reply).await {
                 Ok(Decision::Claimed(claim)) => claim,
@@ -42,7 +43,8 @@ impl Run<'_> {
                 Err(refusal) => break Err(refusal),
             };
             let unfinished = Unfinished::new(&self.keyed.attempt.key);
-            let end = self.attempt(claim, &mut head, body.clone(), &mut reply).await;
+            let end = self.attempt(claim, &mut head, body.clone(), &mut reply, is_first).await;
+            is_first = false;
             unfinished.finish();
             match end {
                 End::Collected(answer) => {
@@ -53,10 +55,10 @@ impl Run<'_> {
                     drop(write);
                     return reply.replace(answer);
                 }
-                End::Succeeded if reply.is_awaited() => {
+                End::Again if reply.is_awaited() => {
                     pursuit = Pursuit::voided(Instant::now(), rules.head_timeout());
                 }
-                End::Succeeded => break Err(Refusal::VOIDED),
+                End::Again => break Err(Refusal::VOIDED),
             }
         };
         reply.replace(write.end(answer));
@@ -98,7 +100,14 @@ impl Run<'_> {
         None
     }
 
-    async fn attempt(&self, claim: Claim, head: &mut Head, body: Whole, reply: &mut Reply) -> End {
+    async fn attempt(
+        &self,
+        claim: Claim,
+        head: &mut Head,
+        body: Whole,
+        reply: &mut Reply,
+        is_first: bool,
+    ) -> End {
         let Self { payments, keyed, route, .. } = *self;
         // This claim may have been the first to reach the ledger, and to learn its terms.
         if let Err(refusal) = payments.terms.admit(keyed.attempt.key.host(), &route.rules) {
@@ -115,7 +124,11 @@ impl Run<'_> {
             biased;
             sent = trip::send(&claim, head, body, route, stall.as_ref()) => sent,
             Some((inquiry, finding)) = self.outwait_stall(inquiry.as_ref(), stall.as_deref()) => {
-                return Box::pin(payments.end_own(inquiry, finding, None, keyed)).await;
+                return match Box::pin(payments.end_own(inquiry, finding, None, keyed)).await {
+                    // This edge knows which backend to avoid, and the next that the phone would try may not.
+                    End::Replaced(Err(Refusal::VOIDED)) if is_first => End::Again,
+                    end => end,
+                };
             }
         };
         let arrival = Arrival { claim: &claim, route, reply, lane: payments.turns.lane(keyed.peer) };

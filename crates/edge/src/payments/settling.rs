@@ -28,8 +28,9 @@ pub(super) enum End {
     Collected(Buffered),
     /// The client is to have this instead.
     Replaced(Answer),
-    /// It is void, and another request has claimed the key since.
-    Succeeded,
+    /// It is void, and the request is to meet the ledger again: another has claimed the key since, or its backend had
+    /// stopped answering.
+    Again,
 }
 
 impl Payments {
@@ -108,7 +109,7 @@ impl Payments {
                 })
             }
             Finding::Void(void) => match (timeout(STORE_WAIT, void.free()).await, objection) {
-                (Ok(Ok(Freed::Succeeded)), _) => End::Succeeded,
+                (Ok(Ok(Freed::Succeeded)), _) => End::Again,
                 // Someone else's void has turned the handler away, and nothing is wrong with the request.
                 (Ok(Ok(Freed::Earlier)), Some(refusal)) if refusal.status() == StatusCode::CONFLICT => {
                     End::Replaced(Err(Refusal::VOIDED))

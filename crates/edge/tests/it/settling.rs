@@ -368,6 +368,10 @@ async fn a_result_with_neither_a_length_nor_chunks_is_settled_although_it_is_not
 
 #[tokio::test]
 async fn a_call_at_a_backend_that_has_stopped_answering_is_settled_through_another() {
+    tokio::join!(stall_a_call(true), stall_a_call(false));
+}
+
+async fn stall_a_call(has_run: bool) {
     let mut backends = [Mock::start(), Mock::start()];
     let site = Site::start(&one_route(&[&backends[0].url, &backends[1].url], SETTLES)).await;
     backends.iter().for_each(|backend| backend.set_healthy(false));
@@ -378,7 +382,15 @@ async fn a_call_at_a_backend_that_has_stopped_answering_is_settled_through_anoth
         call = forward(second) => (call, first),
     };
     alive.set_healthy(true);
-    question(alive, &attempt).await.respond(result(201, &attempt, "paid")).await;
+    let asked = question(alive, &attempt).await;
+    if has_run {
+        asked.respond(result(201, &attempt, "paid")).await;
+    } else {
+        asked.respond(void(&attempt)).await;
+        let (call, second) = forward(alive).await;
+        assert_ne!(second, attempt);
+        assert_eq!(call.respond(result(201, &second, "paid")).await, b"10 EUR");
+    }
     assert_eq!(sent.await.unwrap().gist(), (201, None));
 }
 
