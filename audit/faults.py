@@ -48,35 +48,38 @@ class Faults:
             elif name == "reload":
                 process.send(signal.SIGHUP)
             elif name == "take-over":
-                await self.take_over(process)
+                await self.take_over(process, process.child)
             else:
                 await process.stop(signal.SIGTERM if name == "restart" else signal.SIGKILL)
                 if name == "kill":
                     await self.a_while()
                 await process.start()
 
-    async def take_over(self, edge: Process) -> None:
-        elder, edge.child = edge.child, await edge.spawn("--take-over")
-        assert elder
+    async def take_over(self, edge: Process, old: asyncio.subprocess.Process | None) -> None:
+        edge.child = await edge.spawn("--take-over")
+        assert old
         async with asyncio.timeout(PATIENCE):
-            while elder.returncode is None and not edge.has_died():
+            while old.returncode is None and not edge.has_died():
                 await asyncio.sleep(0.1)
-        if elder.returncode != 0:
+        if old.returncode != 0:
             raise RuntimeError(f"a take-over of {edge.name} failed: {edge.log.read_text()[-600:]}")
 
     async def spoil_take_over(self) -> None:
         """The old edge or the new one crashes at some step, and then the operator tries again."""
         edge = self.random.choice(self.system.edges)
         assert edge.child
-        victim, survivor = self.random.sample([edge.child, await edge.spawn("--take-over")], 2)
+        old = edge.child
+        victim, survivor = self.random.sample([old, await edge.spawn("--take-over")], 2)
         await asyncio.sleep(self.random.choice([0.02, 0.1, 0.5, 3]) * self.random.random())
         with self.system.fault(f"crash {edge.name}", victim.pid):
             with contextlib.suppress(ProcessLookupError):  # An old edge with no phones leaves at once.
                 victim.kill()
             await victim.wait()
-            edge.child = survivor
+            # An old edge that has yielded exits, with 0, once it has finished its work.
+            edge.child = None if survivor is old else survivor
             await asyncio.sleep(3)
-        await self.strike(edge, "take-over")
+        with self.system.fault(f"take-over {edge.name}", survivor.pid):
+            await self.take_over(edge, survivor)
 
     async def purge(self) -> None:
         with self.system.fault("purge"):

@@ -2,6 +2,7 @@
 
 import json
 import random
+import time
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -18,6 +19,7 @@ class Mirror(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__((HOST, 0), Handler)
         self.verdict: object = None
+        self.orders = 0
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -25,13 +27,19 @@ class Handler(BaseHTTPRequestHandler):
     server: Mirror
 
     def do_GET(self) -> None:
-        if self.path in ["/page.html", "/early.html"]:
+        if self.path in ["/page.html", "/early.html", "/order.html"]:
             self.answer(Path(__file__).with_name(self.path[1:]).read_bytes(), "text/html")
         else:
             self.answer(body_for(self.path))
 
     def do_POST(self) -> None:
-        """Answers with the status that the path ends in, before it reads the body."""
+        """But for a slow order, answers with the status that the path ends in, before it reads the body."""
+        if self.path == "/order":
+            self.read_body()
+            self.server.orders += 1
+            time.sleep(8)
+            self.answer(b"order %d" % self.server.orders)
+            return
         status = int(self.path.rpartition("/")[2])
         rest = "\r\n" if status == 204 else "content-length: 5\r\n\r\nearly"
         self.wfile.write(f"HTTP/1.1 {status} Early\r\n{rest}".encode())

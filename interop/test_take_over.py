@@ -1,13 +1,15 @@
-"""Other people's clients and our first release's, while one edge after another takes over."""
+"""Other people's clients and our last release's, while one edge after another takes over."""
 
 import json
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from mirror import Mirror
 from rig import HOST, PATIENCE_S, Rig
+from test_chromium import browse
 
 SETTINGS = 'drain_timeout = "5m"'
 ITEMS = range(1, 101)
@@ -22,13 +24,13 @@ def port(rig: Rig, mirror: Mirror) -> int:
 
 
 def take_over(rig: Rig, name: str) -> None:
-    heir = rig.start(name, "larkwire", "edge", "--take-over", f"--config={rig.folder / 'edge.toml'}")
-    rig.wait_until(name, heir, lambda: "listening" in rig.log(name))
+    edge = rig.start(name, "larkwire", "edge", "--take-over", f"--config={rig.folder / 'edge.toml'}")
+    rig.wait_until(name, edge, lambda: "listening" in rig.log(name))
 
 
 def outlast_take_overs(rig: Rig, client: subprocess.Popen[bytes]) -> None:
     for number in range(6):
-        take_over(rig, f"heir-{number}")
+        take_over(rig, f"new-{number}")
         time.sleep(1)
     assert client.wait(PATIENCE_S) == 0, rig.log("client")[-4000:]
 
@@ -55,6 +57,19 @@ def test_curl_follows_from_edge_to_edge(rig: Rig, port: int) -> None:
     files = ["--cacert", rig.cert, "--output", rig.folder / "item-#1"]
     client = rig.start("client", "curl", *flags, *upload, *files, f"https://{HOST}:{port}/item-[1-{len(ITEMS)}]")
     assert_echoes_through_take_overs(rig, client, b"ride")
+
+
+def test_chromium_sends_a_post_once_that_outlasts_drain_timeout(rig: Rig, mirror: Mirror) -> None:
+    settings = 'drain_timeout = "1s"'
+    edge = rig.edge(mirror.server_port, settings=settings)
+    rig.edge_config(f"{HOST}:{edge}", f"http://{HOST}:{mirror.server_port}", settings)
+    with ThreadPoolExecutor() as pool:
+        page = pool.submit(browse, rig, mirror, edge, "order.html")
+        while not mirror.orders and not page.done():
+            time.sleep(0.1)
+        take_over(rig, "new")
+        page.result()
+    assert (mirror.verdict, mirror.orders) == ("200 order 1", 1)
 
 
 @pytest.mark.skipif(not os.environ.get("RELEASED"), reason="no build of the released commit")

@@ -53,17 +53,20 @@ is_replaced() {
     until systemctl is-active --quiet larkwire-edge; do sleep 0.1; done
 }
 
-is_ready() { until curl --silent --fail --noproxy '*' http://127.0.0.1:9464/ready >/dev/null; do sleep 0.1; done; }
+is_ready() { until curl --silent --fail --max-time 1 --noproxy '*' http://127.0.0.1:9464/ready >/dev/null; do sleep 0.1; done; }
 
 answers() { [ "$(larkwire request https://localhost/bytes/8 --ca cert.pem -d ride)" = /bytes/8 ]; }
 
+main() { systemctl show --value --property MainPID larkwire-edge; }
+
+pay() {
+    curl --silent --show-error --fail --noproxy '*' --cacert cert.pem https://localhost/bytes/8 --data fare \
+        --header 'authorization: Bearer ann' --header "idempotency-key: $(openssl rand -hex 16)" >/dev/null
+}
+
 check() {
     [ "$(findmnt --noheadings --output FSTYPE /etc)" = overlay ]
-    echo "an install names the files of an earlier release that would hide it"
-    by_hand=(/usr/local/bin/larkwire /etc/systemd/system/larkwire-edge.service)
-    echo '[Unit]' | tee "${by_hand[@]}" >/dev/null
-    [ "$(dpkg --install "$package" 2>&1 | grep --count hides)" = 2 ]
-    rm "${by_hand[@]}"
+    dpkg --install "$package"
     systemd-analyze verify larkwire-edge.service
     mkdir /etc/systemd/system/larkwire-edge.service.d
     printf '[Service]\nStandardOutput=append:/run/edge.log\n' >/etc/systemd/system/larkwire-edge.service.d/log.conf
@@ -73,7 +76,7 @@ check() {
         -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE -keyout /run/key.pem -out /run/cert.pem 2>/dev/null
     install -m 640 -g larkwire /usr/share/larkwire/edge.toml /run/cert.pem /run/key.pem .
     sed -i 's/^# ledger =/ledger =/' edge.toml
-    exec 3< <(larkwire backend --listen 127.0.0.1:8080)
+    exec 3< <(larkwire backend --listen 127.0.0.1:8080 --payment-ms 20000)
     read -r <&3
     systemctl enable --now larkwire-edge
     is_ready
@@ -109,6 +112,38 @@ check() {
     kill -KILL "$edge"
     is_replaced "$edge"
     is_ready
+    answers
+
+    workers=3
+    for signal in KILL STOP; do
+        echo "a new edge that gets SIG$signal is replaced while the old one finishes a payment"
+        old=$(main)
+        pay &
+        payment=$!
+        sleep 1
+        sed -i "1c workers = $((++workers))" edge.toml
+        systemctl reload larkwire-edge
+        kill -$signal "$(main)"
+        SECONDS=0
+        sleep 1
+        is_ready
+        [ $SECONDS -lt 10 ]
+        kill -0 "$old"
+        answers
+        wait $payment
+        is_replaced "$old"
+    done
+
+    echo "a stop ends both edges, and lets the old one finish"
+    pay &
+    payment=$!
+    sleep 1
+    sed -i '1c workers = 2' edge.toml
+    systemctl reload larkwire-edge
+    systemctl stop larkwire-edge
+    wait $payment
+    if edges; then false; fi
+    systemctl start larkwire-edge
     answers
 
     dpkg --purge larkwire

@@ -6,15 +6,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::header::{CONNECTION, CONTENT_TYPE};
+use http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_socket_reuseport;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::Health;
@@ -26,7 +28,9 @@ use crate::running::Running;
 
 const PURGE_FORM: &str =
     "send POST /purge?prefix=/PATH, with no wildcard, and add &host=NAME for one host alone\n";
-const PURGE_AGAIN: &str = "not purged: another edge has taken over, so send it again on a new connection\n";
+const PURGE_AGAIN: &str =
+    "not purged: another edge has taken over, and has not confirmed it. Send it again on a new connection\n";
+const PASS_ON_LIMIT: Duration = Duration::from_secs(10);
 const PURGE_CREDENTIAL: &str = "send `authorization: Bearer TOKEN` with the token in `purge_token_file`, or if none is set purge over loopback\n";
 
 /// Keeps the old edge's listener, unless another address is `wanted`.
@@ -73,7 +77,8 @@ pub(crate) async fn serve(listener: Arc<TcpListener>, edge: Arc<Running>, until:
             continue;
         };
         let edge = edge.clone();
-        let service = service_fn(move |request| respond(request, peer.ip(), edge.clone()));
+        let Ok(here) = stream.local_addr() else { continue };
+        let service = service_fn(move |request| respond(request, peer.ip(), here, edge.clone()));
         connections.spawn(
             http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
         );
@@ -86,6 +91,7 @@ pub(crate) async fn serve(listener: Arc<TcpListener>, edge: Arc<Running>, until:
 async fn respond(
     request: Request<Incoming>,
     peer: IpAddr,
+    here: SocketAddr,
     edge: Arc<Running>,
 ) -> Result<Response<String>, Infallible> {
     let (status, text) = match request.uri().path() {
@@ -102,7 +108,10 @@ async fn respond(
         "/purge" => match purge_scope(request.uri().query().unwrap_or_default()) {
             Some(scope) => match edge.parts.cache.purge(scope).await {
                 Some(count) => (StatusCode::OK, format!("purged {count}\n")),
-                None => (StatusCode::SERVICE_UNAVAILABLE, PURGE_AGAIN.into()),
+                None => match timeout(PASS_ON_LIMIT, pass_on(&request, here)).await {
+                    Ok(Some(answer)) => (StatusCode::OK, answer),
+                    _ => (StatusCode::SERVICE_UNAVAILABLE, PURGE_AGAIN.into()),
+                },
             },
             None => (StatusCode::BAD_REQUEST, PURGE_FORM.into()),
         },
@@ -115,6 +124,20 @@ async fn respond(
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
+}
+
+/// Repeats a purge at the address that it came to, where the new edge listens now. Gives that edge's confirmation.
+async fn pass_on(purge: &Request<Incoming>, address: SocketAddr) -> Option<String> {
+    let mut request = format!("POST {} HTTP/1.0\r\n", purge.uri().path_and_query()?);
+    if let Some(credential) = purge.headers().get(AUTHORIZATION) {
+        request += &format!("authorization: {}\r\n", credential.to_str().ok()?);
+    }
+    let mut stream = TcpStream::connect(address).await.ok()?;
+    stream.write_all((request + "\r\n").as_bytes()).await.ok()?;
+    let mut answer = String::new();
+    stream.take(1024).read_to_string(&mut answer).await.ok()?;
+    let (_, body) = answer.split_once("\r\n\r\n")?;
+    body.starts_with("purged ").then(|| body.into())
 }
 
 fn purge_scope(query: &str) -> Option<Scope> {

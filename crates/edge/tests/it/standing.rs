@@ -96,8 +96,8 @@ async fn a_renamed_canary_keeps_its_users() {
 async fn doubts_after_a_take_over(backends: &[&str], earlier: usize) -> usize {
     let settings = one_route(backends, "head_timeout = '5s'");
     let folder = folder();
-    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
-    let address = elder.local_addr();
+    let old = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = old.local_addr();
     let numbered = |number| with(payment(), &[("idempotency-key", &format!("the-key-of-payment-{number}"))]);
     for number in 4..4 + earlier {
         connect(address, folder.path()).await.unwrap().send(numbered(number)).await.unwrap();
@@ -113,7 +113,7 @@ async fn doubts_after_a_take_over(backends: &[&str], earlier: usize) -> usize {
 }
 
 #[tokio::test]
-async fn an_heir_sends_no_payment_to_a_frozen_backend() {
+async fn a_new_edge_sends_no_payment_to_a_frozen_backend() {
     let healthy = saying("paid");
     let (_listener, frozen) = frozen();
     assert_eq!(doubts_after_a_take_over(&[&frozen, &healthy.url], 0).await, 0);
@@ -127,18 +127,18 @@ async fn nor_to_one_with_no_peer_and_no_health_check() {
 }
 
 #[tokio::test]
-async fn an_heir_sends_no_payment_to_a_lone_backend_that_its_elder_had_taken_out() {
+async fn a_new_edge_sends_no_payment_to_a_lone_backend_that_the_old_one_had_taken_out() {
     let (_listener, frozen) = frozen();
     assert_eq!(doubts_after_a_take_over(&[&frozen], 2).await, 0);
 }
 
 #[tokio::test]
-async fn an_heir_sends_no_write_to_a_backend_that_its_elder_knew_to_be_silent() {
+async fn a_new_edge_sends_no_write_to_a_backend_that_the_old_one_knew_to_be_silent() {
     let (_listener, frozen) = frozen();
     let settings = one_route(&[&frozen], "pool.health_path = '/health'\nhead_timeout = '5s'");
     let folder = folder();
-    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
-    let address = elder.local_addr();
+    let old = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = old.local_addr();
     let write = async || {
         let phone = connect(address, folder.path()).await.unwrap();
         phone.send(request("POST", "/", &[], "here")).await.unwrap().status()
@@ -146,7 +146,7 @@ async fn an_heir_sends_no_write_to_a_backend_that_its_elder_knew_to_be_silent() 
     while write().await != 503 {}
     let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
     let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
-    elder.next_call().await;
+    old.next_call().await;
     assert_eq!(write().await, 503);
 }
 
@@ -184,8 +184,8 @@ async fn a_frozen_backend_stays_out_when_its_pool_gets_another_server_name() {
         let settings =
             |name| one_route(&[&frozen], &format!("pool.server_name = '{name}'\nhead_timeout = '5s'"));
         let folder = folder();
-        let elder = Edge::take_over(config(folder.path(), &settings("a.test")), || ()).await.unwrap();
-        let address = elder.local_addr();
+        let old = Edge::take_over(config(folder.path(), &settings("a.test")), || ()).await.unwrap();
+        let address = old.local_addr();
         let write = async || {
             let phone = connect(address, folder.path()).await.unwrap();
             phone.send(request("POST", "/", &[], "here")).await.unwrap().status()
@@ -193,11 +193,11 @@ async fn a_frozen_backend_stays_out_when_its_pool_gets_another_server_name() {
         while write().await != 503 {}
         let mut _heir = None;
         if is_reload {
-            elder.reload(&config(folder.path(), &settings("b.test"))).unwrap();
+            old.reload(&config(folder.path(), &settings("b.test"))).unwrap();
         } else {
             let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings("b.test");
             _heir = Some(Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap());
-            elder.next_call().await;
+            old.next_call().await;
         }
         write().await.as_u16()
     };
@@ -252,20 +252,20 @@ async fn write_beside_a_hung_pool(name: &str) -> u16 {
          [[route]]\npath = '/hung'\npool = 'hung'\nhead_timeout = '5s'\n[[route]]\npool = 'well'\n"
     );
     let folder = folder();
-    let elder = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
-    let address = elder.local_addr();
+    let old = Edge::take_over(config(folder.path(), &settings), || ()).await.unwrap();
+    let address = old.local_addr();
     let send =
         async |request| connect(address, folder.path()).await.unwrap().send(request).await.unwrap().status();
     while send(request("POST", "/hung", &[], "here")).await != 503 {}
     let settings = settings.replace("well", name);
     let text = PREAMBLE.replace("127.0.0.1:0", &address.to_string()) + &settings;
     let _heir = Edge::take_over(Config::parse(&text, folder.path()).unwrap(), || ()).await.unwrap();
-    elder.next_call().await;
+    old.next_call().await;
     send(request("POST", "/well", &[], "here")).await.as_u16()
 }
 
 #[tokio::test]
-async fn an_heir_does_not_hold_one_pools_failure_against_another_at_the_same_url() {
+async fn a_new_edge_does_not_hold_one_pools_failure_against_another_at_the_same_url() {
     assert_eq!(write_beside_a_hung_pool("well").await, 200);
 }
 

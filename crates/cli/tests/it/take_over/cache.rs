@@ -75,9 +75,10 @@ async fn the_old_edge_serves_nothing_from_its_cache_and_starts_no_write_where_th
     assert!(kept[0].ask("GET /maps/1").await.ends_with("\r\n\r\n2"));
     assert!(kept[1].ask("PUT /maps/1").await.contains("larkwire-verdict: unavailable"));
     assert!(kept[2].ask("PUT /tiles/1").await.starts_with("HTTP/1.1 200"));
-    admin.write_all(b"POST /purge?prefix=/ HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
-    assert!(admin.lines().next_line().await.unwrap().unwrap().contains("503"));
     assert_eq!(read(&site, "/maps/1").await, "1");
+    admin.write_all(b"POST /purge?prefix=/ HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    assert!(admin.lines().next_line().await.unwrap().unwrap().contains("200"));
+    assert_eq!(read(&site, "/maps/1").await, "3");
     until_stored(&site, "/tiles/1").await;
     assert!(kept[3].ask("PUT /tiles/1").await.contains("larkwire-verdict: unavailable"));
 }
