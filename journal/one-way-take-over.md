@@ -13,9 +13,10 @@ edge kill a new one and serve again. That protected read-after-write at one edge
 | Question | Options | Choice |
 | --- | --- | --- |
 | Who recovers from a dead new edge | The old edge, as before. A supervising process of our own. The service manager | The service manager. A supervisor of our own would restart the edge with the environment that it had at its own start, and so with a ledger's old password |
-| How the unit sees that | `ExitType=cgroup` waits for the old edge. `KillMode=mixed` kills it. `KillMode=process` with `MAINPID` and a watchdog | The last. The old edge names the new one as it yields, since that may hang before it can. The price is that the new edge must pass a stop on |
+| How the unit sees that | `ExitType=cgroup` waits for the old edge. `KillMode=mixed` kills it. `KillMode=process` with `MAINPID` and a watchdog | The last. The old edge names the new one as it yields, since that may hang before it can. The price is that the new edge must pass a stop on. A real systemd also showed that it kills, at once, a main process that was not yet its child when it was named, so `ExecStop` does the waiting |
 | How a restart gets a port that the old edge holds | Join the port's group. End the old edge. Ask it | Ask it, by the same hand-over with no snapshot and nothing to match. A plain start does so too |
 | When the oldest edge is ended | Before the proof, or after | After, so that a bad release cuts nothing |
+| How it is ended | By a stop's own drain. By a stop's deadline alone | The deadline. A stop's GOAWAY refused 83 of 100 uploads that ngtcp2's client had queued, a second after they were promised time |
 | Writes at the old edge | Refuse all on cached routes as it yields. Report each to the new edge. Take them for 15 s on routes that have had one | The last. With `cache = true` on the only route, the first fails every POST on a kept connection. The second is the old design |
 | What a route is, between two edges with different settings | The routing table. A list of prefixes over the cache's own folded names | The list. Both edges then compute one function of a name, and no spelling can fall between two tables |
 | A purge during the copy | Freeze the old cache first, which sends all tiles to the origin for up to 10 s. List the purges as it yields | The list. Past 256 of them, the whole snapshot is dropped |

@@ -13,8 +13,8 @@ use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// An edge that was started from outside the container is no child of this process, so no signal tells of its exit.
-const LOOK_GAP: Duration = Duration::from_millis(100);
+/// No signal tells of a take-over, or of the exit of an edge that was started from outside the container.
+const LOOK_GAP: Duration = Duration::from_millis(250);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) fn is_first_process() -> bool {
@@ -31,6 +31,7 @@ pub(crate) async fn keep_alive(config: &Config) -> anyhow::Result<ExitCode> {
         || command.spawn().map(|edge| Pid::from_raw(edge.id() as i32)).context("cannot start the edge");
     let mut edge = start()?;
     let mut code = None;
+    let mut last_on_port = None;
     let mut is_stopping = false;
     loop {
         let signal = tokio::select! {
@@ -50,11 +51,10 @@ pub(crate) async fn keep_alive(config: &Config) -> anyhow::Result<ExitCode> {
                 _ => {}
             }
         };
-        if (signal.is_some() || !lives(edge))
-            && let Some(latest) = Edge::process_on(config).map(|id| Pid::from_raw(id as i32))
-            && latest != edge
+        if let Some(latest) = Edge::process_on(config)
+            && last_on_port.replace(latest) != Some(latest)
         {
-            edge = latest;
+            edge = Pid::from_raw(latest as i32);
             code = None;
         }
         is_stopping |= matches!(signal, Some(Signal::SIGINT | Signal::SIGTERM));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use larkwire::Server;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
@@ -73,10 +73,21 @@ impl Running {
 
     /// Sends the clients away, and cuts the requests that outlast `grace`.
     pub(crate) async fn end_requests(&self, grace: Duration) {
+        self.set_deadline(grace);
+        self.server.drain(grace).await;
+    }
+
+    /// The same for an old edge, which goes on sending its clients away at their own pace.
+    pub(crate) async fn make_way(&self) {
+        self.set_deadline(self.drain_timeout);
+        sleep(self.drain_timeout).await;
+        self.server.drain(Duration::ZERO).await;
+    }
+
+    fn set_deadline(&self, grace: Duration) {
         self.deadline.get_or_init(|| Instant::now() + grace);
         self.ending.cancel();
         self.parts.streams.tell_to_move(grace);
-        self.server.drain(grace).await;
     }
 
     /// The last steps of an old edge that has no client left. It waits for the ledger without limit.

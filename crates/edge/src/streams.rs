@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
 use http::{Response, StatusCode};
 use http_body::{Body as HttpBody, Frame};
@@ -63,11 +63,15 @@ enum Line {
 }
 
 impl Streams {
-    /// Has all move, over 10 s and within `limit`. Only the first call counts.
+    /// Has all move, over 10 s and within `limit`. A later call can only hasten them.
     pub(crate) fn tell_to_move(&self, limit: Duration) {
         let schedule =
             Schedule { first: Instant::now() + NOTICE.min(limit / 4), spread: LONGEST_SPREAD.min(limit / 2) };
-        self.0.send_modify(|current| _ = current.get_or_insert(schedule));
+        self.0.send_modify(|current| {
+            if current.is_none_or(|current| schedule.moment(1.0) < current.moment(1.0)) {
+                *current = Some(schedule);
+            }
+        });
     }
 
     /// Follows the response to a read, if it is a stream.
@@ -87,12 +91,23 @@ impl Streams {
         let share = request.allowance.as_ref().map_or(0.0, |allowance| allowance.turn_to_move());
         let streams = self.clone();
         let turn = async move {
-            let schedule = streams.0.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| *it);
-            let Schedule { first, spread } = schedule.expect("this holds a sender");
-            sleep_until(first + spread.mul_f32(share)).await;
+            let mut schedule = streams.0.subscribe();
+            loop {
+                let moment = schedule.borrow_and_update().map(|schedule| schedule.moment(share));
+                tokio::select! {
+                    Some(()) = OptionFuture::from(moment.map(sleep_until)) => return,
+                    _ = schedule.changed() => {}
+                }
+            }
         };
         response
             .map(|body| Body::new(Movable { body, framing, turn: Some(Box::pin(turn)), has_moved: false }))
+    }
+}
+
+impl Schedule {
+    fn moment(self, share: f32) -> Instant {
+        self.first + self.spread.mul_f32(share)
     }
 }
 

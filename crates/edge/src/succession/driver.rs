@@ -249,8 +249,10 @@ impl Succession {
                 edge.parts.cache.end_cached_writes().await;
             }),
             Action::EndRequests => self.after(Some(Event::Finished), async move {
-                tracing::info!("a further take-over waits, so this edge ends its requests");
-                edge.end_requests(edge.drain_timeout).await;
+                tracing::info!(
+                    "a further take-over waits, so this edge's requests have `drain_timeout` left"
+                );
+                edge.make_way().await;
             }),
             Action::CutRequests => self.after(Some(Event::Finished), async move {
                 tracing::warn!("this edge hung for so long that the new one has gone on without it");
