@@ -73,7 +73,9 @@ pub(super) async fn run(args: &Args, location: &str, json: bool) -> Result<ExitC
             Finding::Ran(outcome) => Ok(outcome),
             Finding::DidNotRun => {
                 let edge = claim.claimant.id();
-                Ok(Resolution::DidNotRun { dead_edge: args.dead_edge.contains(&edge).then_some(edge) })
+                // A list of dead edges says nothing of the others that have held a claim. Those of an old one have all ended.
+                let is_dead = args.dead_edge.contains(&edge) && (!claim.reclaimed || claim.is_old);
+                Ok(Resolution::DidNotRun { dead_edge: is_dead.then_some(edge) })
             }
         };
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));

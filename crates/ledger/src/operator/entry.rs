@@ -86,6 +86,7 @@ pub enum Resolution {
     /// It did not run, so a retry may. The claimant must be unable to send it.
     DidNotRun {
         /// The [ID](Claimant::id) of an edge that the operator has seen dead. A silent edge's claim needs it.
+        /// So does one that was taken over, and there it stands for every edge that has held the claim.
         dead_edge: Option<u64>,
     },
 }
@@ -103,17 +104,12 @@ pub enum ResolveError {
         .0.pid, .0.machine, .0.id()
     )]
     NoProof(Claimant),
-    /// More than one edge has held the claim.
+    /// The claim was taken over, and its last edge, which has this ID, has not been named as dead.
     #[error(
-        "earlier edges held it too, and may still send it; its backend deduplicates, so a retry settles it"
+        "several edges held it, and may still send it; a retry may settle it, or else restart every edge that was running \
+         then, and once you have seen them all end, say so with `resolve --dead-edge {0:016x}`"
     )]
-    Reclaimed,
-    /// The same for a claim from before the migration, whose last edge has this ID and has not been named as dead.
-    #[error(
-        "several edges of the earlier release held it, and may still send it; once you have seen them all end, say so \
-         with --dead-edge {0:016x}"
-    )]
-    ReclaimedBeforeMigration(u64),
+    Reclaimed(u64),
     /// The key's slot is on two shards.
     #[error("its slot is moving; settle what is in doubt, and run `larkwire ledger spread` to its end first")]
     Moving,
@@ -237,14 +233,11 @@ impl Unsettled {
         match (self.state, resolution) {
             (State::Running, _) => Err(ResolveError::Running),
             (_, Resolution::Ran(_) | Resolution::RanUnstored(_)) => Ok(()),
-            // No retry takes it over any more.
-            (_, Resolution::DidNotRun { dead_edge }) if self.reclaimed && self.is_old => {
-                match *dead_edge == Some(self.claimant.id()) {
-                    true => Ok(()),
-                    false => Err(ResolveError::ReclaimedBeforeMigration(self.claimant.id())),
-                }
+            (_, Resolution::DidNotRun { dead_edge })
+                if self.reclaimed && *dead_edge != Some(self.claimant.id()) =>
+            {
+                Err(ResolveError::Reclaimed(self.claimant.id()))
             }
-            (_, Resolution::DidNotRun { .. }) if self.reclaimed => Err(ResolveError::Reclaimed),
             (State::EdgeSilent, Resolution::DidNotRun { dead_edge })
                 if *dead_edge != Some(self.claimant.id()) && Safeguard::DeadEdge.holds() =>
             {

@@ -141,7 +141,11 @@ async fn a_claim_that_changed_since_it_was_listed_is_left_alone(location: &str) 
 
     takeover.release().await.unwrap();
     let listed = only_claim(&mut operator).await;
-    assert_eq!(operator.resolve(&listed, DID_NOT_RUN).await, Err(ResolveError::Reclaimed));
+    let last_edge = listed.claimant.id();
+    assert_eq!(operator.resolve(&listed, DID_NOT_RUN).await, Err(ResolveError::Reclaimed(last_edge)));
+    // Its app may be gone, so an operator must be able to end it.
+    operator.resolve(&listed, Resolution::DidNotRun { dead_edge: Some(last_edge) }).await.unwrap();
+    assert_eq!(ledger.status(&attempt("a")).await.unwrap(), Status::Absent);
 }
 
 async fn every_claim_is_listed_and_a_key_is_found_in_any_scope(location: &str) {
