@@ -15,7 +15,7 @@ pub use larkwire_h3::{Field, HeaderBytes, Sensitivity, Timeouts};
 pub use larkwire_runtime::{Body, BoxError, Error, ErrorKind, HeaderList, Outcome, net, payment, tls};
 use larkwire_runtime::{delivery, driver, http2, probe, rewritten, shedding, untimed};
 #[doc(hidden)]
-pub use larkwire_runtime::{directory, message, naming, order, semantics, whole_writes};
+pub use larkwire_runtime::{directory, message, naming, order, safeguard, semantics, whole_writes};
 #[cfg(feature = "server")]
 pub use larkwire_server::{self as server, Server};
 

@@ -4,10 +4,65 @@
 
 use std::fmt::Debug;
 
+/// Lists each variant in `ALL` too, so that none can go untested.
+macro_rules! safeguards {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Those of the client and the edge. The ledger has its own.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Safeguard {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Safeguard {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+safeguards! {
+    /// The client does not repeat a write with no key once it may have run.
+    WriteOnce,
+    /// A call with an attempt that may have run never ends as not processed.
+    LastingDoubt,
+    /// Nor does its payment take another key or stamp.
+    LastingKey,
+    /// Latest values of one name go one at a time.
+    LatestTurn,
+    /// A response that was cut ends in an error.
+    CutBody,
+    /// The edge does not repeat a write with no key once it may have run.
+    ForwardOnce,
+    /// Nor a payment, unless its backend deduplicates.
+    ForwardPaymentOnce,
+    /// A payment that may have reached a backend keeps its key.
+    UnknownKeepsKey,
+    /// An error that a proxy may have made is no payment's result.
+    GatewayError,
+    /// Under `settle_path`, nor is any error that names no attempt.
+    UnnamedError,
+    /// The cache stores only what is marked as shareable.
+    Shareable,
+    /// It serves nothing past its lifetime.
+    Lifetime,
+    /// A write removes its URL from it.
+    WriteRemoves,
+    /// A fetch that began before a write stores nothing after it.
+    OvertakenFetch,
+    /// A new edge stores nothing on a route that the old one may still be writing to.
+    OldEdgesWrites,
+}
+
 #[cfg(debug_assertions)]
 static TAKEN_OUT: std::sync::OnceLock<String> = std::sync::OnceLock::new();
 
-/// Whether the safeguard of that name holds. The ledger has its own list of them.
+impl Safeguard {
+    #[inline]
+    pub fn holds(self) -> bool {
+        holds(self)
+    }
+}
+
+/// Whether the safeguard of that name holds, in whichever list it is.
 #[inline]
 pub fn holds(_safeguard: impl Debug) -> bool {
     #[cfg(debug_assertions)]

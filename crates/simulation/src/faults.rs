@@ -11,6 +11,7 @@ use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
 use crate::world::edge::Signal;
 use crate::world::net::Node;
+use crate::world::net::datagrams::{CELLULAR, WIFI};
 use crate::world::{CALM_AT, backend, is_stormy, ledger, world};
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +45,9 @@ enum Fault {
     Tunnel,
     NatForgets,
     SwitchNetwork,
+    /// One of a phone's radios loses everything, and its system does not notice.
+    DeadRadio,
+    JoinOrLeaveWifi,
     /// The wall clock of a phone is set, by up to a day.
     SetPhoneClock,
 }
@@ -81,6 +85,8 @@ const ALL: &[Fault] = &[
     Fault::Tunnel,
     Fault::NatForgets,
     Fault::SwitchNetwork,
+    Fault::DeadRadio,
+    Fault::JoinOrLeaveWifi,
     Fault::SetPhoneClock,
 ];
 
@@ -116,6 +122,7 @@ impl Fault {
         let edge = &world.edges[e];
         let backend = &world.backends[b];
         let phone = &world.phones[p];
+        let radio = &phone.radios[if phone.has_wifi { below(2) } else { CELLULAR }];
         story::count(format_args!("fault: {self:?}"));
         let at = |node: Node| note!(WORLD, "{self:?} at {node}");
         let lasts = |node: Node| note!(WORLD, "{self:?} at {node}, for {length:.3?}");
@@ -193,14 +200,24 @@ impl Fault {
             Self::RestoreShard => world.operator.restore().await,
             Self::NatForgets => {
                 at(Node::Phone(p));
-                phone.radio.expire_mappings();
+                radio.expire_mappings();
             }
             Self::SwitchNetwork => {
                 at(Node::Phone(p));
-                phone.radio.switch_network();
+                radio.switch_network();
                 if one_in(2) {
                     phone.network_changed.notify_one();
                 }
+            }
+            Self::DeadRadio => {
+                lasts(Node::Phone(p));
+                radio.dead_until.set(kernel::elapsed() + length);
+            }
+            Self::JoinOrLeaveWifi => {
+                at(Node::Phone(p));
+                phone.is_on_wifi.set(!phone.is_on_wifi.get());
+                phone.radios[WIFI].switch_network();
+                phone.network_changed.notify_one();
             }
             Self::SetPhoneClock => {
                 let skew = draw::size(86_400_000) as i64 * pick(&[-1, 1]);

@@ -28,7 +28,7 @@ pub(crate) fn play(seed: u64) {
         faults::play().await;
         note!(WORLD, "the faults have ended");
         wait_for_all().await;
-        sleep((CALM_AT + RECOVERY).saturating_sub(kernel::elapsed())).await;
+        sleep(RECOVERY).await;
         requests::call_last_round().await;
         wait_for_all().await;
         story::pass()

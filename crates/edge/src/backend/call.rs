@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use http::Response;
+use larkwire::safeguard::Safeguard;
 use larkwire::semantics;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -292,8 +293,11 @@ impl Call<'_> {
     fn may_repeat(&self, first: &Arc<Backend>) -> bool {
         match self.delivery {
             Delivery::Repeatable(_) => true,
-            Delivery::Keyed => self.rules.backend_deduplicates && self.pool.has_healthy_besides(first),
-            Delivery::AtMostOnce => false,
+            Delivery::Keyed => {
+                (self.rules.backend_deduplicates || !Safeguard::ForwardPaymentOnce.holds())
+                    && self.pool.has_healthy_besides(first)
+            }
+            Delivery::AtMostOnce => !Safeguard::ForwardOnce.holds(),
         }
     }
 

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkwire::safeguard::Safeguard;
 use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
@@ -91,7 +92,7 @@ impl Cache {
             move |name: &Name| areas.cached(name).is_some_and(|area| area.is_written())
         };
         Bars {
-            on_cached_routes: Some(self.store.bar(Arc::new(is_written))),
+            on_cached_routes: Safeguard::OldEdgesWrites.holds().then(|| self.store.bar(Arc::new(is_written))),
             _elsewhere: Some(self.store.bar(Arc::new(move |name| areas.cached(name).is_none()))),
         }
     }

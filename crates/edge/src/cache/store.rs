@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use larkwire::safeguard::Safeguard;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -171,9 +172,13 @@ impl Store {
     pub(super) fn invalidate(&self, target: &Key) {
         let resource = self.resource(target);
         let mut rights = self.rights.lock();
-        rights.void(resource);
-        for key in self.index.keys_of(resource) {
-            self.slots.remove(&key);
+        if Safeguard::OvertakenFetch.holds() {
+            rights.void(resource);
+        }
+        if Safeguard::WriteRemoves.holds() {
+            for key in self.index.keys_of(resource) {
+                self.slots.remove(&key);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use http::header::{LOCATION, SERVER, VIA};
 use http::{Response, StatusCode, Uri};
 use larkwire::payment::{VERDICT, Verdict};
+use larkwire::safeguard::Safeguard;
 use larkwire_ledger::{Author, Claim};
 use tokio::sync::Notify;
 
@@ -44,6 +45,7 @@ impl Trip {
     pub(super) fn failed(refusal: Refusal) -> Self {
         match refusal.verdict {
             Verdict::Unavailable | Verdict::Invalid => Self::NotRun(Err(refusal)),
+            _ if !Safeguard::UnknownKeepsKey.holds() => Self::NotRun(Err(refusal)),
             _ => Self::unknown(refusal),
         }
     }
@@ -68,7 +70,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
             None if is_refused(route, status) && !is_repeat => {
                 return Trip::NotRun(Ok(response.map(Buffer::new)));
             }
-            None if status.as_u16() >= 400 => {
+            None if status.as_u16() >= 400 && Safeguard::UnnamedError.holds() => {
                 // A repeat meets the first copy's row, or its void.
                 let is_objection = status.is_client_error() && !is_repeat;
                 let objection = is_objection.then(|| response.map(Buffer::new));
@@ -147,7 +149,7 @@ fn is_refused(route: &Route, status: StatusCode) -> bool {
 /// section 15.6). Others say 500 or 503, or 404 if their error page is missing, and need not name themselves.
 fn may_be_a_gateways(status: StatusCode, is_direct: bool) -> bool {
     match status.as_u16() {
-        502 | 504 => true,
+        502 | 504 => Safeguard::GatewayError.holds(),
         404 | 500.. => !is_direct,
         _ => false,
     }

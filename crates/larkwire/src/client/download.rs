@@ -124,6 +124,9 @@ enum Event {
 impl Download {
     async fn next(mut self: Box<Self>) -> (Box<Self>, Next) {
         let next = self.read().await.map_err(|error| conclude(error, true, self.handle.as_ref())).transpose();
+        if matches!(next, Some(Err(_))) && !crate::safeguard::Safeguard::CutBody.holds() {
+            return (self, None);
+        }
         (self, next)
     }
 

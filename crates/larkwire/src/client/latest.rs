@@ -110,10 +110,11 @@ impl Latest {
                 turn = Deadline::at(deadline).bound(self.line.turn.lock()) => turn,
                 never = meanwhile => match never {},
             };
-            let Some(_turn) = turn else {
+            let Some(turn) = turn else {
                 let cause = "the deadline passed while an earlier request of the same name was open";
                 return Err(Error::new(Outcome::NotProcessed, ErrorKind::Timeout, cause));
             };
+            let _turn = crate::safeguard::Safeguard::LatestTurn.holds().then_some(turn);
             call.await
         };
         self.unless_replaced(departure, work).await?

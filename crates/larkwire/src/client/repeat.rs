@@ -5,7 +5,7 @@ use http::request::Parts;
 use larkwire_h3::Profile;
 
 use crate::payment::Handle;
-use crate::semantics;
+use crate::{safeguard, semantics};
 
 /// A request extension for a PUT or DELETE that does no harm if a copy of it runs late, after later requests.
 ///
@@ -58,7 +58,7 @@ impl Safeguard {
         match self {
             Self::Read | Self::Ledger => true,
             Self::Mark => past < Past::Answered,
-            Self::None => past == Past::NoneRan,
+            Self::None => past == Past::NoneRan || !safeguard::Safeguard::WriteOnce.holds(),
         }
     }
 

@@ -55,6 +55,7 @@ pub(crate) struct Machine {
 
 pub(crate) struct Process {
     pub(crate) id: u64,
+    pub(crate) started: Duration,
     machine: Rc<Machine>,
     runtime: RefCell<Option<LocalRuntime>>,
     metrics: RuntimeMetrics,
@@ -85,6 +86,7 @@ impl Machine {
         });
         let process = Rc::new(Process {
             id: next_number(),
+            started: elapsed(),
             machine: self.clone(),
             metrics: runtime.metrics(),
             runtime: Some(runtime).into(),

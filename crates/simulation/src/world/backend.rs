@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use http::request::Parts;
 use http::{Request, Response};
@@ -23,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::draw::{one_in, spell, up_to};
 use crate::kernel::{self, Machine};
 use crate::story::WORLD;
-use crate::world::call::{Call, Visit};
+use crate::world::call::{Call, Visit, trickle};
 use crate::world::net::Node;
 use crate::world::net::streams::{Stream, Watch};
 use crate::world::{Open, world};
@@ -160,7 +161,22 @@ impl Backend {
         let ailment =
             self.ailment.get().filter(|(_, until)| kernel::elapsed() < *until).map(|(ailment, _)| ailment);
         let ailment = if one_in(3) { None } else { ailment };
-        let Some(call) = Call::arriving(&head) else { return Ok(others(head).await) };
+        let delay = if matches!(ailment, Some(Ailment::Slow)) { spell(15_000) } else { up_to(20) };
+        let Some(call) = Call::arriving(&head) else {
+            sleep(delay).await;
+            return match ailment {
+                Some(Ailment::Refusing | Ailment::Proxied) => {
+                    Ok(Response::builder().status(503).body(Body::empty()).expect("it is valid"))
+                }
+                Some(Ailment::Hanging) => {
+                    others(head).map(|_| Err(io::ErrorKind::ConnectionAborted.into())).await
+                }
+                Some(Ailment::Breaking) => Ok(others(head)
+                    .await
+                    .map(|_| trickle([Err(io::ErrorKind::ConnectionAborted.into())], 20))),
+                _ => Ok(others(head).await),
+            };
+        };
         let at_work = Rc::new(world().open(&call.subject));
         self.at_work.borrow_mut().push(Rc::downgrade(&at_work));
         let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
@@ -175,7 +191,7 @@ impl Backend {
         let is_breaking = matches!(ailment, Some(Ailment::Breaking));
         let visit = Visit { call: call.clone(), edge, headers: head.headers, is_breaking };
         let error = |status| visit.answer(Response::builder().status(status), Bytes::new());
-        sleep(if matches!(ailment, Some(Ailment::Slow)) { spell(15_000) } else { up_to(20) }).await;
+        sleep(delay).await;
         match ailment {
             Some(Ailment::Refusing) => Ok(error(503)),
             Some(Ailment::Proxied) if !world().settings.backend_is_direct => {

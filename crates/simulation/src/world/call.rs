@@ -14,15 +14,16 @@ use futures_util::{FutureExt, StreamExt, stream};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
+use larkwire::client::{NoIndexing, SafeToRunLate};
 use larkwire::payment::Verdict;
-use larkwire::{Body, Error, Outcome};
+use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
 use tokio::time::sleep;
 
 use crate::draw::{self, below, one_in, spell};
 use crate::world::net::Node;
 use crate::world::phone::App;
 use crate::world::users::Login;
-use crate::world::world;
+use crate::world::{is_stormy, world};
 use crate::{kernel, story};
 
 const CALL: &str = "x-call";
@@ -86,6 +87,12 @@ impl Call {
         let request = request.header(CALL, id).header("authorization", &*login.authorization);
         let mut request = request.body(body).expect("the request is valid");
         app.add_headers(request.headers_mut());
+        if one_in(10) {
+            request.extensions_mut().insert(NoIndexing);
+        }
+        if one_in(10) && is_stormy() {
+            request.extensions_mut().insert(Timeouts { head: spell(10_000), body_stall: spell(10_000) });
+        }
         note!(
             subject,
             "call {id}: {} {} as {}, with {} bytes",
@@ -135,7 +142,7 @@ impl Call {
         note!(subject, "call {id} runs");
         check!(subject, !self.is_disowned.get(), "call {id} has run, after it was reported as not processed");
         self.runs.set(self.runs.get() + 1);
-        check!(subject, self.runs.get() == 1 || self.is_read(), "call {id} has run twice");
+        check!(subject, self.runs.get() == 1 || self.may_repeat(), "call {id} has run twice");
     }
 
     /// Checks the client's result, and reads all of its body.
@@ -144,6 +151,10 @@ impl Call {
             Ok(begun) => begun,
             Err(ending) => return ending,
         };
+        if one_in(20) && is_stormy() {
+            // The app is slow to read.
+            sleep(spell(10_000)).await;
+        }
         match body.bytes(usize::MAX).await {
             Ok(body) => {
                 let sent = answer.response.body();
@@ -194,8 +205,8 @@ impl Call {
             ),
             (Some(verdict), _) => {
                 self.note_end(&format!("{verdict:?}"), format_args!("{status}, {:?}", response.headers()));
-                // A verdict is about one attempt, and only a read may have had an earlier one that ran.
-                if matches!(verdict, Verdict::Unavailable | Verdict::Invalid) && !self.is_read() {
+                // A verdict is about one attempt, and such a call may have had an earlier one that ran.
+                if matches!(verdict, Verdict::Unavailable | Verdict::Invalid) && !self.may_repeat() {
                     self.disown();
                 }
                 Err(Ending::Refused(status, verdict))
@@ -205,6 +216,12 @@ impl Call {
 
     pub(crate) fn fail(&self, error: &Error) -> Ending {
         self.note_end(&format!("{} ({:?})", error.outcome(), error.kind()), error.cause());
+        check!(
+            self.subject,
+            error.kind() != ErrorKind::InvalidRequest,
+            "call {} follows the manual, and is refused as invalid",
+            self.id
+        );
         if error.outcome() == Outcome::NotProcessed {
             self.disown();
             return Ending::NotProcessed;
@@ -216,8 +233,8 @@ impl Call {
             .map_or(Ending::Unknown, |(status, verdict)| Ending::Refused(status, verdict))
     }
 
-    fn is_read(&self) -> bool {
-        self.request.method() == Method::GET
+    fn may_repeat(&self) -> bool {
+        self.request.method() == Method::GET || self.request.extensions().get::<SafeToRunLate>().is_some()
     }
 
     fn disown(&self) {

@@ -13,8 +13,8 @@ use tokio::time::{interval, sleep};
 use crate::draw::{below, one_in, spell};
 use crate::kernel::{self, Machine, Process};
 use crate::story::{self, WORLD};
-use crate::world::net::Node;
 use crate::world::net::datagrams::Inbox;
+use crate::world::net::{EdgeNetwork, Node};
 use crate::world::settings::{Build, Rules};
 use crate::world::{is_stormy, world};
 
@@ -153,7 +153,7 @@ impl Edge {
         let rules = Rules::draw(settings);
         note!(WORLD, "{rules:?}");
         match Config::parse(&settings.edge_file(self.index, ledger, build, &rules), Path::new(".")) {
-            Ok(config) => config.on_network(Arc::new(Node::Edge(self.index))),
+            Ok(config) => config.on_network(Arc::new(EdgeNetwork(self.index))),
             Err(error) => story::fail(WORLD, error),
         }
     }

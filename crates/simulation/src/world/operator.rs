@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use larkwire_ledger::operator::{self, Resolution, State, Unsettled};
 use larkwire_ledger::{Error, Growth};
@@ -12,12 +12,12 @@ use tokio::time::sleep;
 use crate::draw::{below, spell, up_to};
 use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
-use crate::world::edge::Signal;
+use crate::world::edge::{MOST_SKEW, Signal};
 use crate::world::ledger::{LATEST_ARRIVAL, STORES};
 use crate::world::net::Node;
 use crate::world::requests::payment;
 use crate::world::settings::PER_USER_HOST;
-use crate::world::world;
+use crate::world::{is_stormy, world};
 
 pub(crate) struct Operator {
     pub(crate) machine: Rc<Machine>,
@@ -54,8 +54,9 @@ impl Operator {
             let mut operator = operator::Operator::open(&location).await?;
             for doubt in operator.list().await?.iter().filter(|doubt| doubt.state != State::Running) {
                 let edge = doubt.claimant.id();
-                // An edge that has died since can send nothing more, but one that dies after the look may have.
-                let dead_edge = (!kernel::is_alive(edge)).then_some(edge);
+                // This comes before the look at the backends, since an edge may send until it dies.
+                let dead_edge = if doubt.reclaimed { have_all_ended(doubt) } else { !kernel::is_alive(edge) }
+                    .then_some(edge);
                 let subject = payment::subject_of(&doubt.key);
                 let resolution = match payment::look_up(&doubt.key) {
                     payment::Finding::Ran(response) => Resolution::Ran(response),
@@ -161,4 +162,19 @@ impl Operator {
             sleep(Duration::from_millis(500) + spell(3000)).await;
         }
     }
+}
+
+/// Whether every edge that may have held a claim has ended. Once the faults have, those that are left are told to stop.
+fn have_all_ended(doubt: &Unsettled) -> bool {
+    let claimed_at = doubt.claimed_at.duration_since(UNIX_EPOCH + kernel::WALL_START).unwrap_or_default();
+    let mut have_ended = true;
+    for edge in &world().edges {
+        if edge.machine.processes().iter().any(|process| process.started <= claimed_at + MOST_SKEW) {
+            have_ended = false;
+            if !is_stormy() {
+                edge.signal(Signal::Stop);
+            }
+        }
+    }
+    have_ended
 }

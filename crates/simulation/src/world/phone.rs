@@ -1,13 +1,13 @@
 //! A phone, and the app that runs the real client on it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkwire::Client;
-use larkwire::client::SavedState;
+use larkwire::client::{DeviceNetwork, Metering, SavedState};
 use larkwire_lab::link::LinkSpec;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -17,15 +17,29 @@ use crate::draw::{self, below, one_in, pick, spell};
 use crate::kernel::Machine;
 use crate::story::WORLD;
 use crate::world::net::Node;
-use crate::world::net::datagrams::Radio;
+use crate::world::net::datagrams::{CELLULAR, Radio, WIFI, Way};
 use crate::world::settings::SHARED_HOST;
 use crate::world::users::Login;
 use crate::world::{is_stormy, world};
 
+type Preset = fn() -> LinkSpec;
+
+const LINKS: &[(&str, Preset)] = &[
+    ("clean", LinkSpec::clean),
+    ("city", LinkSpec::city),
+    ("fading", LinkSpec::fading),
+    ("rural", LinkSpec::rural),
+];
+
 pub(crate) struct Phone {
     pub(crate) index: usize,
     pub(crate) machine: Rc<Machine>,
-    pub(crate) radio: Radio,
+    pub(crate) radios: [Radio; 2],
+    /// Whether its app gives the client both networks.
+    pub(crate) has_wifi: bool,
+    pub(crate) is_on_wifi: Cell<bool>,
+    /// For how long its app has not been running, in all.
+    pub(crate) downtime: Cell<Duration>,
     pub(crate) user: Rc<str>,
     token_lifetime: Duration,
     /// The headers that all of its requests have.
@@ -47,20 +61,22 @@ pub(crate) struct App {
 
 impl Phone {
     pub(crate) fn new(index: usize) -> Self {
-        let (name, preset) = pick(&[
-            ("clean", LinkSpec::clean as fn() -> LinkSpec),
-            ("city", LinkSpec::city),
-            ("fading", LinkSpec::fading),
-            ("rural", LinkSpec::rural),
-        ]);
-        let link = LinkSpec { seed: rand::random(), duplicate: pick(&[0.0, 0.05]), ..preset() };
+        let links = [CELLULAR, WIFI].map(|_| pick(LINKS));
+        let has_wifi = one_in(3);
         let token_lifetime = Duration::from_secs(pick(&[8, 30, 3600]));
-        note!(WORLD, "phone-{index} has a {name} link, and tokens for {token_lifetime:?}");
+        let names = &links.map(|(name, _)| name)[..1 + usize::from(has_wifi)];
+        note!(WORLD, "phone-{index} has the links {names:?}, and tokens for {token_lifetime:?}");
+        let radio = |preset: Preset| {
+            Radio::new(LinkSpec { seed: rand::random(), duplicate: pick(&[0.0, 0.05]), ..preset() })
+        };
         let tag = |tag| (field_name(format!("x-device-{tag}")), field_value(draw::text(draw::size(150))));
         Self {
             index,
             machine: Machine::named(Node::Phone(index).to_string()),
-            radio: Radio::new(link),
+            radios: links.map(|(_, preset)| radio(preset)),
+            has_wifi,
+            is_on_wifi: has_wifi.into(),
+            downtime: Cell::default(),
             user: format!("user-{index}").into(),
             token_lifetime,
             device: (0..below(20)).map(tag).collect(),
@@ -74,7 +90,9 @@ impl Phone {
     pub(crate) async fn supervise<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {
         loop {
             self.machine.spawn(self.run(main)).ended().await;
-            sleep(spell(8000)).await;
+            let rest = spell(8000);
+            sleep(rest).await;
+            self.downtime.set(self.downtime.get() + rest);
         }
     }
 
@@ -85,21 +103,27 @@ impl Phone {
         let mut builder = Client::builder()
             .server_name(SHARED_HOST)
             .root_pem(&world.certificate)
-            .network(Arc::new(Node::Phone(self.index)))
+            .network(Arc::new(Way { phone: self.index, radio: CELLULAR }))
             .standard(is_standard)
             .tcp_fallback(one_in(2));
         for edge in 0..world.edges.len() {
             builder = builder.edge(Node::Edge(edge).address());
+        }
+        if one_in(4) {
+            builder = builder.silence_limit(Duration::from_secs(pick(&[5, 15])));
         }
         if let Some(saved) = self.saved.take() {
             builder = builder.restore(saved);
         }
         let login = Rc::new(world.issuer.log_in(&self.user, self.token_lifetime).into());
         let app = App { phone: self, client: builder.build().expect("the settings are valid"), login };
+        if self.has_wifi {
+            app.report_networks();
+        }
         spawn_local(main(app.clone()));
         loop {
             self.network_changed.notified().await;
-            app.client.network_changed();
+            app.report_networks();
         }
     }
 }
@@ -123,12 +147,28 @@ impl App {
         headers.extend(self.phone.device.clone());
         headers.insert("traceparent", field_value(format!("00-{}-{}-01", draw::text(32), draw::text(16))));
         headers.insert("x-battery", below(8).into());
+        if one_in(4) {
+            headers.insert("priority", field_value(format!("u={}", below(8))));
+        }
         while one_in(8) {
             headers.append(
                 field_name(format!("x-flag-{}", below(4))),
                 field_value(draw::text(draw::size(3000) - 1)),
             );
         }
+    }
+
+    fn report_networks(&self) {
+        let phone = self.phone;
+        if !phone.has_wifi {
+            return self.client.network_changed();
+        }
+        let network = |name, radio, metering| {
+            let way = Way { phone: phone.index, radio };
+            DeviceNetwork::new(&format!("{name} {}", way.get().network.get()), metering, Arc::new(way))
+        };
+        let wifi = phone.is_on_wifi.get().then(|| network("Wi-Fi", WIFI, Metering::Unmetered));
+        self.client.set_networks(wifi.into_iter().chain([network("cellular", CELLULAR, Metering::Metered)]));
     }
 
     /// Saves the client's state for the app's next start.

@@ -48,6 +48,10 @@ pub(crate) struct Rules {
     reads_body_first: bool,
     head_seconds: u64,
     running_wait_millis: u64,
+    /// The backend that has a pool of its own, and its percentage of the requests.
+    canary: (usize, u32),
+    requests_a_second: u32,
+    max_waiting: usize,
 }
 
 impl Settings {
@@ -82,7 +86,15 @@ impl Settings {
             cache_kib,
             drain_seconds,
         } = build;
-        let Rules { hedges, reads_body_first, head_seconds, running_wait_millis, .. } = rules;
+        let Rules {
+            hedges,
+            reads_body_first,
+            head_seconds,
+            running_wait_millis,
+            requests_a_second,
+            max_waiting,
+            ..
+        } = rules;
         let listen = Node::Edge(edge).address();
         let retention = self.key_retention.as_secs();
         let url = |backend: &usize| format!("{backend_scheme}://{}", Node::Backend(*backend).address());
@@ -91,12 +103,20 @@ impl Settings {
         let health_path = line_if(rules.has_health_path, "health_path = '/health'");
         let settle_path = line_if(self.settles, &format!("settle_path = '{SETTLE_PATH}'"));
         let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
+        let canary = url(&rules.canary.0);
+        let every_route = format!(
+            "pool = 'main'
+            head_timeout = '{head_seconds}s'
+            rate_limit = {{ requests = {requests_a_second}, per = '1s', by = 'connection' }}
+            canary = [{{ pool = 'canary', percent = {}, shares_keys = true }}]",
+            rules.canary.1
+        );
         let payments = |host| {
             format!(
                 "[[route]]
                 host = '{host}'
                 path = '/payments'
-                head_timeout = '{head_seconds}s'
+                {every_route}
                 require_key = true
                 refused_statuses = [401]
                 caller_headers = ['authorization']
@@ -128,17 +148,20 @@ impl Settings {
             standard = {is_standard}
             [pool.main]
             backends = {backends:?}
+            max_waiting = {max_waiting}
             {health_path}
+            [pool.canary]
+            backends = ['{canary}']
             [[route]]
             host = '{SHARED_HOST}'
             hedge = {hedges}
-            head_timeout = '{head_seconds}s'
+            {every_route}
             [[route]]
             host = '{SHARED_HOST}'
             path = '/tiles'
             cache = true
             hedge = {hedges}
-            head_timeout = '{head_seconds}s'
+            {every_route}
             {}
             {}
             {}",
@@ -156,7 +179,7 @@ impl Build {
             table_bytes: pick(&[0, 512, 4096, 16_384, 16_384]),
             blocked_streams: pick(&[0, 2, 16, 512]),
             is_standard: one_in(4),
-            memory_mib: pick(&[24, 64, 1024]),
+            memory_mib: pick(&[4, 12, 64, 1024]),
             cache_kib: pick(&[1024, 65_536]),
             drain_seconds: pick(&[2, 10, 30]),
         }
@@ -184,6 +207,9 @@ impl Rules {
             reads_body_first: one_in(2),
             head_seconds: pick(&[3, 10, 60]),
             running_wait_millis: pick(&[100, 5000]),
+            canary: (below(settings.backends), pick(&[0, 0, 30])),
+            requests_a_second: pick(&[2, 1000, 1000, 1000]),
+            max_waiting: pick(&[4, 1024, 1024]),
         }
     }
 }

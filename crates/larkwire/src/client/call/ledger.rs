@@ -46,7 +46,7 @@ impl Call {
     }
 
     pub(super) fn may_restamp(&self) -> bool {
-        self.prepared.is_none() && !self.may_have_run()
+        self.prepared.is_none() && !(self.may_have_run() && crate::safeguard::Safeguard::LastingKey.holds())
     }
 
     /// A new key is a new payment, so the old one must be known to nobody and must never run.

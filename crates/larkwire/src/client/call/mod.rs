@@ -657,6 +657,7 @@ async fn before_sending<T>(
 
 /// Turns an attempt's error into the whole request's.
 pub(super) fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error {
+    let may_have_run = may_have_run && crate::safeguard::Safeguard::LastingDoubt.holds();
     if !may_have_run && error.outcome() == Outcome::NotProcessed {
         return error;
     }

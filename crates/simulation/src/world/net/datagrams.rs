@@ -1,4 +1,4 @@
-//! UDP between phones and edges. Each phone has a radio link from the lab, and a NAT.
+//! UDP between phones and edges. Each of a phone's two radios has a link from the lab, and a NAT.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -6,9 +6,10 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use larkwire::net::{Datagram, Socket, Transmit};
+use futures_util::future::BoxFuture;
+use larkwire::net::{Datagram, Network, Socket, Stream, Transmit};
 use larkwire_lab::link::{Direction, Fate, Link, LinkSpec};
 use parking_lot::Mutex;
 
@@ -16,6 +17,8 @@ use super::Node;
 use crate::world::world;
 use crate::{kernel, story};
 
+pub(crate) const CELLULAR: usize = 0;
+pub(crate) const WIFI: usize = 1;
 /// What a socket's kernel keeps for a process that does not read.
 const MOST_UNREAD: usize = 2048;
 
@@ -29,6 +32,14 @@ struct Unread {
     readers: Vec<Waker>,
 }
 
+/// Names a radio. It is also the [`Network`] that the client has by that radio.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Way {
+    pub(crate) phone: usize,
+    /// [`CELLULAR`] or [`WIFI`].
+    pub(crate) radio: usize,
+}
+
 /// One phone's way to the edges.
 pub(crate) struct Radio {
     /// Each packet has the address that it is for.
@@ -38,11 +49,13 @@ pub(crate) struct Radio {
     mappings: RefCell<BTreeMap<SocketAddr, Arc<Inbox>>>,
     mappings_made: Cell<u16>,
     /// Sockets that were opened on an earlier network no longer send.
-    network: Cell<u32>,
+    pub(crate) network: Cell<u32>,
+    /// Until then it loses everything, and nobody is told.
+    pub(crate) dead_until: Cell<Duration>,
 }
 
-pub(super) struct PhoneSocket {
-    phone: usize,
+struct PhoneSocket {
+    way: Way,
     network: u32,
     public: Option<SocketAddr>,
     inbox: Arc<Inbox>,
@@ -86,6 +99,7 @@ impl Radio {
             mappings: RefCell::default(),
             mappings_made: 0.into(),
             network: 0.into(),
+            dead_until: Cell::default(),
         }
     }
 
@@ -105,47 +119,72 @@ impl Radio {
     }
 }
 
-fn send(phone: usize, direction: Direction, from: SocketAddr, transmit: &Transmit<'_>) {
+fn send(way: Way, direction: Direction, from: SocketAddr, transmit: &Transmit<'_>) {
     if !kernel::current().is_alive() {
         return;
     }
     story::witness(transmit.contents);
     let datagram = Datagram { ecn: transmit.ecn, ..Datagram::new(from, transmit.contents.into()) };
-    let link = world().phones[phone].radio.link(direction);
+    let link = way.get().link(direction);
     let fate =
         link.borrow_mut().push(Instant::now(), transmit.contents.len(), (transmit.destination, datagram));
     if let Fate::Arrives(at) = fate {
         kernel::after(at - Instant::now(), move || {
             while let Some((to, datagram)) = link.borrow_mut().pop(Instant::now()) {
-                arrive(phone, direction, to, datagram);
+                arrive(way, direction, to, datagram);
             }
         });
     }
 }
 
-fn arrive(phone: usize, direction: Direction, to: SocketAddr, datagram: Datagram) {
+fn arrive(way: Way, direction: Direction, to: SocketAddr, datagram: Datagram) {
     let world = world();
+    let phone = way.phone;
+    if kernel::elapsed() < way.get().dead_until.get() {
+        return;
+    }
     let inbox = if direction == Direction::Up {
         let edge = Node::index_at(to);
         let passes = world.cuts.passes(Node::Phone(phone), Node::Edge(edge));
         if passes { world.edges[edge].port.borrow().upgrade() } else { None }
     } else {
         let passes = world.cuts.passes(Node::Edge(Node::index_at(datagram.remote)), Node::Phone(phone));
-        if passes { world.phones[phone].radio.mappings.borrow().get(&to).cloned() } else { None }
+        if passes { way.get().mappings.borrow().get(&to).cloned() } else { None }
     };
     if let Some(inbox) = inbox {
         inbox.push(datagram);
     }
 }
 
-impl PhoneSocket {
-    pub(super) fn open(phone: usize) -> Self {
-        Self {
-            phone,
-            network: world().phones[phone].radio.network.get(),
+impl Way {
+    pub(crate) fn get(self) -> &'static Radio {
+        &world().phones[self.phone].radios[self.radio]
+    }
+
+    fn address(self) -> Ipv4Addr {
+        Ipv4Addr::new(100, 64 + self.radio as u8, self.get().network.get() as u8, 1 + self.phone as u8)
+    }
+
+    fn with_address(address: SocketAddr) -> Self {
+        let SocketAddr::V4(address) = address else { unreachable!("nobody has {address}") };
+        let [_, radio, _, phone] = address.ip().octets().map(usize::from);
+        Self { phone: phone - 1, radio: radio - 64 }
+    }
+}
+
+impl Network for Way {
+    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        Ok(Box::new(PhoneSocket {
+            way: *self,
+            network: self.get().network.get(),
             public: None,
             inbox: Arc::default(),
-        }
+        }))
+    }
+
+    /// The edges serve no TCP here.
+    fn connect(&self, _: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        Box::pin(std::future::pending())
     }
 }
 
@@ -155,18 +194,18 @@ impl Socket for PhoneSocket {
     }
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        let radio = &world().phones[self.phone].radio;
+        let radio = self.way.get();
         if radio.network.get() != self.network {
             return Poll::Ready(Err(io::ErrorKind::NetworkUnreachable.into()));
         }
         self.public.take_if(|public| !radio.mappings.borrow().contains_key(public));
         let public = *self.public.get_or_insert_with(|| {
             let port = 1024 + radio.mappings_made.replace(radio.mappings_made.get() + 1);
-            let public = (Ipv4Addr::new(100, 64, self.network as u8, 1 + self.phone as u8), port).into();
+            let public = (self.way.address(), port).into();
             radio.mappings.borrow_mut().insert(public, self.inbox.clone());
             public
         });
-        send(self.phone, Direction::Up, public, transmit);
+        send(self.way, Direction::Up, public, transmit);
         Poll::Ready(Ok(()))
     }
 }
@@ -186,8 +225,12 @@ impl Socket for EdgeSocket {
     }
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        let phone = Node::index_at(transmit.destination);
-        send(phone, Direction::Down, Node::Edge(self.edge).address(), transmit);
+        send(
+            Way::with_address(transmit.destination),
+            Direction::Down,
+            Node::Edge(self.edge).address(),
+            transmit,
+        );
         Poll::Ready(Ok(()))
     }
 }

@@ -14,7 +14,7 @@ use larkwire::net::{Network, Socket, Stream};
 use crate::kernel;
 use crate::world::world;
 
-/// A machine's place on the network. It is also the [`Network`] that the product has on that machine.
+/// A machine's place on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Node {
     Phone(usize),
@@ -23,6 +23,10 @@ pub(crate) enum Node {
     Store(usize),
     Operator,
 }
+
+/// The network as the edge of this number has it.
+#[derive(Debug)]
+pub(crate) struct EdgeNetwork(pub(crate) usize);
 
 #[derive(Default)]
 pub(crate) struct Cuts(RefCell<Vec<Cut>>);
@@ -61,28 +65,18 @@ impl fmt::Display for Node {
     }
 }
 
-impl Network for Node {
+impl Network for EdgeNetwork {
     fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
-        Ok(match *self {
-            Self::Phone(phone) => Box::new(datagrams::PhoneSocket::open(phone)),
-            Self::Edge(edge) => Box::new(datagrams::EdgeSocket::open(edge)),
-            _ => unreachable!("{self} has no UDP"),
-        })
+        Ok(Box::new(datagrams::EdgeSocket::open(self.0)))
     }
 
-    fn is_taken(&self, local: SocketAddr) -> bool {
-        world().edges[Node::index_at(local)].port.borrow().strong_count() > 0
+    fn is_taken(&self, _: SocketAddr) -> bool {
+        world().edges[self.0].port.borrow().strong_count() > 0
     }
 
     fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let from = *self;
-        Box::pin(async move {
-            match from {
-                Self::Edge(_) => Ok(Box::new(streams::connect(from, Node::index_at(remote)).await?) as _),
-                // The edges serve no TCP here.
-                _ => std::future::pending().await,
-            }
-        })
+        let from = Node::Edge(self.0);
+        Box::pin(async move { Ok(Box::new(streams::connect(from, Node::index_at(remote)).await?) as _) })
     }
 }
 

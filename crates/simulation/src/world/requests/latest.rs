@@ -1,23 +1,34 @@
 //! Positions, of which only the newest matters.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::time::Duration;
 
 use http::{Request, Response};
+use larkwire::Body;
+use larkwire::client::SafeToRunLate;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{perhaps_cancelled, url};
-use crate::draw;
 use crate::world::call::{Call, Ending, Visit, number};
+use crate::world::edge::MOST_SKEW;
 use crate::world::phone::App;
 use crate::world::world;
+use crate::{draw, story};
 
 const NEWEST: &str = "x-newest";
 
-/// The newest call that has run, for each phone.
+/// Each that has run.
 #[derive(Default)]
-pub(super) struct Records(RefCell<BTreeMap<usize, usize>>);
+pub(super) struct Records(RefCell<Vec<Report>>);
+
+struct Report {
+    phone: usize,
+    /// The phone's, as its app began to run.
+    downtime: Duration,
+    call: usize,
+    order: usize,
+}
 
 /// A few in quick succession.
 pub(super) async fn report(app: App) {
@@ -31,17 +42,15 @@ pub(super) async fn report(app: App) {
 
 async fn report_one(app: App) {
     let phone = app.phone.index;
+    let downtime = app.phone.downtime.get();
     let subject = format!("position of phone-{phone}").into();
     let _open = world().open(&subject);
-    let request = Request::put(url("/position")).extension(app.client.latest("position"));
-    let serve = move |visit: Visit| async move {
-        visit.call.run();
-        let mut all = world().records.positions.0.borrow_mut();
-        let newest = all.entry(phone).or_default();
-        *newest = visit.call.id.max(*newest);
-        visit.answer(Response::builder().header(NEWEST, *newest), Default::default())
-    };
-    let call = Call::new(&app, &subject, request, draw::bytes(160), serve);
+    let mut request = Request::put(url("/position")).extension(app.client.latest("position"));
+    if draw::one_in(2) {
+        request = request.extension(SafeToRunLate);
+    }
+    let call =
+        Call::new(&app, &subject, request, draw::bytes(160), move |visit| serve(visit, phone, downtime));
     if let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, call.make(&app)).await
         && let Some(newest) = number(answer.response.headers(), NEWEST)
     {
@@ -52,4 +61,29 @@ async fn report_one(app: App) {
             call.id
         );
     }
+}
+
+async fn serve(visit: Visit, phone: usize, downtime: Duration) -> Response<Body> {
+    let Call { id, subject, .. } = &*visit.call;
+    visit.call.run();
+    let Some(order) = number(&visit.headers, "larkwire-order") else {
+        story::fail(subject, format_args!("call {id} has no `larkwire-order`"))
+    };
+    let mut all = world().records.positions.0.borrow_mut();
+    all.push(Report { phone, downtime, call: *id, order });
+    let own = || all.iter().filter(|report| report.phone == phone);
+    for other in own() {
+        // Numbers may fall back if the edges' clocks differ by more than the app took to restart.
+        let is_comparable = other.downtime == downtime || other.downtime.abs_diff(downtime) > 2 * MOST_SKEW;
+        let is_in_order = order.cmp(&other.order) == id.cmp(&other.call);
+        check!(
+            subject,
+            is_in_order || !is_comparable,
+            "call {id} has the order {order}, and call {} had {}",
+            other.call,
+            other.order
+        );
+    }
+    let newest = own().map(|report| report.call).max().expect("this one is there");
+    visit.answer(Response::builder().header(NEWEST, newest), Default::default())
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use http::{Method, Request, Response};
 use larkwire::Body;
+use larkwire::client::Streaming;
 
 use super::{perhaps_cancelled, url};
 use crate::draw::{self, below, one_in, pick};
@@ -33,6 +34,9 @@ pub(super) async fn upload(app: App) {
     let mut request = call.to_send();
     if one_in(2) {
         request.headers_mut().insert(http::header::CONTENT_LENGTH, body.len().into());
+    }
+    if one_in(4) {
+        request.extensions_mut().insert(Streaming);
     }
     let mut pieces = Vec::new();
     while !body.is_empty() {

@@ -55,7 +55,7 @@ async fn load_one(app: &App) {
         return check!(subject, !is_shared, "call {} has got the error of another", call.id);
     };
     if world().settings.checks_users {
-        let is_valid = call.began < call.login.expires_at + MOST_SKEW + Duration::from_secs(61);
+        let is_valid = call.began < call.login.expires_at + MOST_SKEW + Duration::from_secs(1);
         check!(subject, is_valid, "call {} was served under a token that had expired", call.id);
     }
     if !is_shared {
