@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +17,7 @@ use crate::metrics::Setup;
 use crate::parts::{Parts, ledger_options};
 use crate::running::Running;
 use crate::spool;
+use crate::start_error::StartError;
 use crate::succession::{self, Alarm, Call, Offered, Succession};
 
 const NO_HAND_OVER: &str = "Only an edge with the same `listen` address hands over";
@@ -47,42 +47,6 @@ enum Start {
     /// From an old edge whose successor has died.
     Restart,
     TakingOver,
-}
-
-/// Why an edge could not start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// The clients' address is taken or not allowed, or a worker cannot be started.
-    #[error(transparent)]
-    Serve(io::Error),
-    /// The admin address is taken or not allowed.
-    #[error("cannot listen on the admin address {0}")]
-    Admin(SocketAddr, #[source] io::Error),
-    /// The edge that runs on this address has not handed over, and goes on.
-    #[error("cannot take over from the edge on {0}")]
-    TakeOver(SocketAddr, #[source] io::Error),
-    /// The edge that runs on this address keeps its settings.
-    #[error("cannot reload the edge on {0}")]
-    Reload(SocketAddr, #[source] io::Error),
-    /// No file can be made where long bodies are to be kept.
-    #[error("cannot keep long bodies in {}: set `spool_dir` or TMPDIR to a folder that the edge may write in", .0.display())]
-    Spool(PathBuf, #[source] io::Error),
-    /// The ledger's location or settings are wrong. One that is merely down is no error.
-    #[error(transparent)]
-    Ledger(#[from] larkwire_ledger::Error),
-    /// The routes leave unsaid what this ledger needs to have stated.
-    #[error(transparent)]
-    Routes(#[from] ConfigError),
-}
-
-impl StartError {
-    fn has_old_edge_gone(&self) -> bool {
-        matches!(self, Self::TakeOver(_, error) if error.kind() == io::ErrorKind::UnexpectedEof)
-    }
-
-    fn is_port_taken(&self) -> bool {
-        matches!(self, Self::Serve(error) | Self::Admin(_, error) if error.kind() == io::ErrorKind::AddrInUse)
-    }
 }
 
 impl Edge {
@@ -159,7 +123,12 @@ impl Edge {
             Start::Restart => Offered::ask(config.listen, workers, false).await.map_err(refused)?,
             Start::TakingOver => Offered::ask(config.listen, workers, true).await.map_err(refused)?,
         };
-        let parts = Parts::new(&config, offered.as_ref().map(|offered| &offered.arrival)).await?;
+        let parts = match &offered {
+            Some(Offered { arrival, .. }) => {
+                Parts::new(&config, arrival.testimony(), arrival.listed_names()).await?
+            }
+            None => Parts::new(&config, None, &[]).await?,
+        };
 
         let builder = parts.configure_server(&config);
         let (listener, admin, mut arrival) = match offered {

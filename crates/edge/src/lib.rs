@@ -41,6 +41,7 @@ mod refusal;
 mod routes;
 mod running;
 mod spool;
+mod start_error;
 mod streams;
 mod succession;
 mod trail;
@@ -48,6 +49,7 @@ mod users;
 mod whole;
 
 pub use config::{BackendUrl, Config, ConfigError, Flags};
-pub use edge::{Edge, StartError};
+pub use edge::Edge;
 pub use log::Log;
+pub use start_error::StartError;
 pub use succession::{Alarm, Call};

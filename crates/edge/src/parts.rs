@@ -13,16 +13,16 @@ use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::Config;
 use crate::directory::Served;
-use crate::edge::StartError;
 use crate::head::Head;
+use crate::listed_name::ListedName;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
 use crate::proxy::{Live, Proxy};
 use crate::rate_limit::RateLimits;
 use crate::routes::Routes;
 use crate::spool::{Disk, Spool};
+use crate::start_error::StartError;
 use crate::streams::Streams;
-use crate::succession::Arrival;
 
 pub(crate) struct Parts {
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
@@ -39,13 +39,17 @@ pub(crate) struct Parts {
 }
 
 impl Parts {
-    /// In a take-over, `arrival` has what the old edge has learned.
-    pub(crate) async fn new(config: &Config, arrival: Option<&Arrival>) -> Result<Self, StartError> {
+    /// In a take-over, the old edge gives its ledger's `testimony` and the `names` that it has found.
+    pub(crate) async fn new(
+        config: &Config,
+        testimony: Option<Vec<Vec<u8>>>,
+        names: &[ListedName],
+    ) -> Result<Self, StartError> {
         let settings = &config.settings;
         let metrics = Arc::new(Metrics::new());
         let disk = Disk::open(&config.spool_dir, settings.spool_budget.map(|size| size.as_u64()));
         let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
-        let ledger = open_ledger(config, arrival.and_then(Arrival::testimony)).await?;
+        let ledger = open_ledger(config, testimony).await?;
         let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
         let terms = Terms::new(ledger.clone(), config)?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
@@ -62,7 +66,7 @@ impl Parts {
             metrics,
         };
         parts.install_routes(config);
-        parts.directory.adopt_names(arrival.map_or(&[], Arrival::listed_names));
+        parts.directory.adopt_names(names);
         parts.directory.follow(config);
         Ok(parts)
     }

@@ -9,7 +9,6 @@ use larkwire::server::Ports;
 use tokio::time::{Instant, timeout};
 
 use super::TICK;
-use super::driver::OldEdge;
 use super::link::{Door, Link, unexpected};
 use super::machine::{Action, Event, Machine, Signal};
 use super::message::{Hello, Note, Pulse, Service, VERSION};
@@ -40,6 +39,13 @@ pub(crate) struct Arrival {
     pub(super) bars: Bars,
     ledger: Option<u64>,
     service: Option<Service>,
+}
+
+pub(super) struct OldEdge {
+    pub(super) link: Link,
+    pub(super) process: Option<OwnedFd>,
+    pub(super) silent_ticks: u32,
+    pub(super) has_payments: bool,
 }
 
 impl Offered {

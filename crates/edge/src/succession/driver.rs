@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::TICK;
-use super::arrival::{Arrival, pulse};
+use super::arrival::{Arrival, OldEdge, pulse};
 use super::link::{Door, Link, unexpected};
 use super::machine::{Action, Event, Machine, Refusal, Signal};
 use super::message::{Hello, Note, Offer, Service, VERSION};
@@ -63,13 +63,6 @@ pub(crate) struct Succession {
     calls: mpsc::UnboundedSender<Call>,
     events: VecDeque<Event>,
     tasks: JoinSet<Option<Event>>,
-}
-
-pub(super) struct OldEdge {
-    pub(super) link: Link,
-    pub(super) process: Option<OwnedFd>,
-    pub(super) silent_ticks: u32,
-    pub(super) has_payments: bool,
 }
 
 struct NewEdge {
