@@ -20,7 +20,7 @@ mod search;
 use std::time::Duration;
 
 pub use self::alarm::Alarm;
-pub(crate) use self::arrival::{Arrival, Offered, ask_for_reload, process_on};
+pub(crate) use self::arrival::{Offered, ask_for_reload, process_on};
 pub use self::driver::Call;
 pub(crate) use self::driver::Succession;
 
