@@ -1,8 +1,8 @@
 //! The ledger's former identities, and the slots that have lost commits since each. Every other slot honours their stamps.
 
+use larkwire_runtime::payment::Slots;
 use serde::{Deserialize, Serialize};
 
-use crate::charter::SLOTS;
 use crate::safeguard::Safeguard;
 
 /// How many identities are remembered. A stamp of an earlier one counts as lost in every slot.
@@ -24,7 +24,7 @@ struct Former {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct SlotSet([u64; SLOTS / 64]);
+struct SlotSet([u64; Slots::COUNT / 64]);
 
 impl History {
     /// Notes that the ledger gives up `identity`, since these slots may have lost commits.
@@ -50,7 +50,7 @@ impl History {
 }
 
 impl SlotSet {
-    const ALL: Self = Self([u64::MAX; SLOTS / 64]);
+    const ALL: Self = Self([u64::MAX; Slots::COUNT / 64]);
 
     fn insert(&mut self, slot: usize) {
         self.0[slot / 64] |= 1 << (slot % 64);
@@ -69,8 +69,9 @@ mod tests {
     fn an_identity_is_honoured_where_nothing_was_lost_since() {
         let mut history = History::default();
         history.note_loss(1, 0..10);
-        history.note_loss(2, 1000..SLOTS);
-        let honoured = |identity| Vec::from_iter((0..SLOTS).filter(|&slot| history.honours(identity, slot)));
+        history.note_loss(2, 1000..Slots::COUNT);
+        let honoured =
+            |identity| Vec::from_iter((0..Slots::COUNT).filter(|&slot| history.honours(identity, slot)));
         assert_eq!(honoured(1), Vec::from_iter(10..1000));
         assert_eq!(honoured(2), Vec::from_iter(0..1000));
         assert_eq!(honoured(3), [0; 0]);
@@ -82,7 +83,7 @@ mod tests {
         (0..100).for_each(|identity| history.note_loss(identity, [7]));
         assert_eq!(history.former.len(), MOST);
         assert!(history.honours(99, 8) && !history.honours(0, 8));
-        history.note_loss(100, 0..SLOTS);
+        history.note_loss(100, 0..Slots::COUNT);
         assert!(history.former.is_empty());
     }
 }

@@ -10,7 +10,7 @@ use x25519_dalek::{PublicKey, SharedSecret, StaticSecret};
 use crate::key::KeyId;
 use crate::seal::RecordKey;
 use crate::token::Token;
-use crate::{Error, Key, Response, record};
+use crate::{Error, Key, Response};
 
 /// Each letter has a key of its own, so one nonce serves them all.
 const NONCE: Token = Token(0);
@@ -42,7 +42,8 @@ impl Recipient {
         let secret = StaticSecret::from(rand::random::<[u8; 32]>());
         let sender = PublicKey::from(&secret).to_bytes();
         let key = agreed_key(&secret.diffie_hellman(&self.0.into()), &sender);
-        Letter { sender, data: key.seal(NONCE, record::encode(response)).into() }
+        let plain = postcard::to_stdvec(response).expect("its lists have known lengths");
+        Letter { sender, data: key.seal(NONCE, plain).into() }
     }
 }
 
@@ -52,7 +53,7 @@ impl Letter {
         for recipient in [record_key, &key_of_text(address, key)] {
             let shared = StaticSecret::from(recipient.private_key()).diffie_hellman(&self.sender.into());
             if let Some(response) = agreed_key(&shared, &self.sender).unseal(NONCE, &mut self.data.to_vec()) {
-                return record::decode(response);
+                return postcard::from_bytes(response).map_err(|_| Error::Damaged);
             }
         }
         Err(Error::Damaged)

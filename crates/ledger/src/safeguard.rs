@@ -11,6 +11,8 @@ pub(crate) enum Safeguard {
     LostSlots,
     /// Nor in one that was lost later.
     LaterLoss,
+    /// Nor at a store that has found itself to be a copy.
+    Copy,
     /// Nor under a stamp from before the horizon.
     Horizon,
     /// Nor with no date, after lost commits.

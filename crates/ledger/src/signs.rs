@@ -6,6 +6,7 @@
 //!   keys wait. A stamp from after the backup shows the loss by itself.
 
 use crate::random;
+use crate::safeguard::Safeguard;
 
 /// The longest stop after an unclean end that needs no operator, in milliseconds.
 pub(crate) const LONGEST_GAP: i64 = 3_600_000;
@@ -23,6 +24,9 @@ pub(crate) const MAY_BE_A_BACKUP: &str = "the ledger ended uncleanly over an hou
 /// The assignments that declare a copy's loss in the table `ledger`. A loss that was open already may concern other
 /// shards, so it does not pass for a copy's.
 pub(crate) fn declare_a_copy() -> String {
+    if !Safeguard::Copy.holds() {
+        return "is_lost = is_lost".into();
+    }
     let identity = random::identity();
     let marked = identity & !MARK | OF_A_COPY;
     format!("identity = CASE WHEN is_lost THEN {identity} ELSE {marked} END, is_lost = TRUE, has_gaps = TRUE")

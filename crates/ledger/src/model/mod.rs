@@ -153,6 +153,7 @@ is_needed!(
     it_fails_if_a_rolled_back_shard_honours_the_charters_identity: Intact,
     it_fails_if_a_lost_slot_honours_a_former_identity: LostSlots,
     it_fails_if_a_former_identity_outlasts_a_later_loss: LaterLoss,
+    it_fails_if_a_copy_that_is_noticed_goes_on: Copy,
     it_fails_without_the_horizon: Horizon,
     it_fails_without_the_refusal_after_a_loss: Loss,
     it_fails_without_the_claims_own_view: SameTransaction,

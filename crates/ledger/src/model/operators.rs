@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
+use super::world::{Edge, Machine, Twin, World, below, one_in, pick, up_to};
 use super::{PER_USER_HOST, any_host, buy};
 use crate::operator::{Operator, Resolution};
-use crate::{Error, Growth};
+use crate::{Error, Growth, signs};
 
 fn version(db: &rusqlite::Connection) -> i64 {
     db.query_row("SELECT version FROM charter", [], |row| row.get(0)).unwrap()
@@ -269,9 +269,23 @@ impl World {
         if listed.iter().any(Machine::is_lost) {
             let has_old_list = |edge: &&Rc<Edge>| !listed.iter().all(|machine| edge.process.lists(machine));
             self.live_edges().iter().filter(has_old_list).for_each(|edge| edge.process.kill());
-            self.purchases.borrow().iter().for_each(|purchase| purchase.give_up_unless_dated());
-            self.routine(async |location| Operator::open(location).await?.accept_loss().await.map(drop))
-                .await;
+            let imports = one_in(2);
+            let mut paid = Vec::new();
+            for purchase in self.purchases.borrow().iter() {
+                if !imports {
+                    purchase.give_up_unless_dated();
+                } else if !purchase.is_dated() && (purchase.has_run() || purchase.is_at_a_live_edge()) {
+                    paid.extend(purchase.under_every_login());
+                }
+            }
+            self.routine(async |location| {
+                let mut operator = Operator::open(location).await?;
+                let mut keys = operator.paid_keys()?;
+                paid.iter().for_each(|attempt| keys.add(&attempt.key).unwrap());
+                operator.import(keys).await?;
+                operator.accept_loss().await.map(drop)
+            })
+            .await;
         }
     }
 
@@ -279,14 +293,18 @@ impl World {
     async fn copy_stores(&self) {
         let mut copies = Vec::new();
         let mut copied_at = 0;
+        let is_noticed = one_in(3);
         for original in self.listed.borrow().iter() {
             let backup = original.back_up().unwrap();
             copied_at = backup.query_row("SELECT now FROM ledger", [], |row| row.get(0)).unwrap();
+            if is_noticed {
+                backup.execute(&format!("UPDATE ledger SET {}", signs::declare_a_copy()), []).unwrap();
+            }
             let copy = Machine::new(original.disk.is_file);
             copy.restore(backup);
             copies.push(copy);
         }
         *self.clone.borrow_mut() =
-            self.start_edge(&copies, u64::MAX, None).await.map(|edge| (edge, copied_at));
+            self.start_edge(&copies, u64::MAX, None).await.map(|edge| Twin { edge, copied_at, is_noticed });
     }
 }

@@ -87,7 +87,7 @@ impl Purchase {
         handles.iter().flat_map(|handle| LOGINS.map(|login| self.attempt(handle, login))).collect()
     }
 
-    fn is_dated(&self) -> bool {
+    pub(super) fn is_dated(&self) -> bool {
         self.handles.borrow()[0].stamp.is_some() && !self.key_may_be_older
     }
 
@@ -161,16 +161,17 @@ pub(super) async fn buy(world: Rc<World>, host: String, delay: Duration) {
     let patience = pick(&[300, 3000, 10_000]).unwrap();
     for _ in 0..8 {
         let mut edges = world.live_edges();
-        // Two equal copies give equal answers, so only a later reading, or a file's later stamp, can tell them apart.
-        if let Some((clone, copied_at)) = &*world.clone.borrow()
-            && purchase.is_dated()
+        // Two equal copies give equal answers, so only a sign, a later reading, or a file's later stamp, can tell them apart.
+        if let Some(twin) = &*world.clone.borrow()
             && purchase.backend != Backend::HasTable
         {
             let has_later_stamp =
-                world.is_file() && handle.stamp.is_some_and(|stamp| stamp.millis() > *copied_at);
+                world.is_file() && handle.stamp.is_some_and(|stamp| stamp.millis() > twin.copied_at);
             let has_later_reading = follows_a_copy && handle.reading.iter().any(|&number| number != 0);
-            if has_later_stamp || has_later_reading {
-                edges.push(clone.clone());
+            // Where a backend deduplicates, each copy may take a doubt over.
+            let is_refused = twin.is_noticed && purchase.backend == Backend::Plain;
+            if is_refused || purchase.is_dated() && (has_later_stamp || has_later_reading) {
+                edges.push(twin.edge.clone());
             }
         }
         if let Some(edge) = pick(&edges)

@@ -23,8 +23,7 @@ pub(super) struct World {
     /// The stores that edges are told to list, in their order.
     pub(super) listed: RefCell<Vec<Machine>>,
     pub(super) edges: RefCell<Vec<Rc<Edge>>>,
-    /// An edge on a copy of the ledger, and the ledger's time as it was copied.
-    pub(super) clone: RefCell<Option<(Rc<Edge>, i64)>>,
+    pub(super) clone: RefCell<Option<Twin>>,
     /// No edge and no command starts, as during a restore.
     pub(super) is_closed: Cell<bool>,
     /// The operators' commands that have been started.
@@ -47,6 +46,15 @@ pub(super) struct World {
 pub(super) struct Machine {
     pub(super) disk: Arc<Disk>,
     pub(super) down_until: Arc<Mutex<Instant>>,
+}
+
+/// An edge on a copy of the ledger.
+pub(super) struct Twin {
+    pub(super) edge: Rc<Edge>,
+    /// The ledger's time as it was copied.
+    pub(super) copied_at: i64,
+    /// Its stores have found the [signs](crate::signs) of a copy.
+    pub(super) is_noticed: bool,
 }
 
 pub(super) struct Edge {

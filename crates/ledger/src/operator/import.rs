@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Operator;
-use crate::charter::{Charter, Scope};
+use crate::charter::{Charter, PerUser, Scope};
 use crate::clock::View;
 use crate::key::KeyId;
 use crate::store::{Day, KeyOp, Op};
@@ -28,10 +28,11 @@ pub struct NoUser(String);
 impl PaidKeys {
     /// Adds a key. On a shared host its user does not count.
     pub fn add(&mut self, key: &Key) -> Result<(), NoUser> {
-        let scope = match self.charter.per_user.contains_key(key.host()) {
-            true if key.user().is_none() => return Err(NoUser(key.host().into())),
-            true => Scope::PerUser,
-            false => Scope::Shared,
+        // A host that has had a key does not become per user.
+        let scope = match self.charter.per_user.get(key.host()) {
+            None | Some(PerUser { is_pending: true, .. }) => Scope::Shared,
+            Some(_) if key.user().is_none() => return Err(NoUser(key.host().into())),
+            Some(_) => Scope::PerUser,
         };
         if scope == Scope::Shared {
             self.hosts.insert(KeyId::of_host(key.host()));

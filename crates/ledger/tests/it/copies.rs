@@ -24,7 +24,7 @@ async fn a_copy_refuses_a_stamp_from_after_it_was_made(store: fn() -> Store) {
     giver.flush().await.unwrap();
     let attempts = Vec::from_iter(many("later").into_iter().map(|it| with_reading(it, &giver)));
     giver.close().await.unwrap();
-    stores[1].restore();
+    stores[1].roll_back();
 
     let edge = open(&location).await;
     let mut refused = 0;

@@ -76,7 +76,7 @@ async fn freeing_excuses_no_lost_reading(store: fn() -> Store) {
     pay(&edge, &handle).await;
     let retry = Attempt { reading: edge.reading(), ..handle };
     edge.close().await.unwrap();
-    store.restore();
+    store.roll_back();
     assert_eq!(refusal(&open(&store.location()).await, &retry).await, Status::WrongLedger);
 }
 

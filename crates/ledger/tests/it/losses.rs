@@ -85,7 +85,7 @@ mod sharded {
         let (lost, new) = ([many("undated"), dated("dated")].concat(), dated("new"));
         pay_all(&edge, &lost).await;
         edge.close().await.unwrap();
-        stores[0].restore();
+        stores[0].roll_back();
         spread_shards(&location).await;
 
         let edge = machine.start(&location).await;

@@ -98,7 +98,7 @@ async fn a_restore_while_the_edge_is_stopped_runs_nothing_again(store: fn() -> S
     let left = Vec::from_iter(machine.files().into_iter().map(|path| (fs::read(&path).unwrap(), path)));
     edge.close().await.unwrap();
     left.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    store.restore();
+    store.roll_back();
 
     let edge = machine.start(&location).await;
     assert_eq!(refusal(&edge, &attempts[0]).await, Status::MayBeLost);
@@ -114,7 +114,7 @@ async fn a_command_on_a_backup_does_not_hide_its_loss(store: fn() -> Store) {
     store.back_up();
     Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
     machine.pay(&location, "lost").await;
-    store.restore();
+    store.roll_back();
     tokio::time::sleep(Duration::from_millis(10)).await;
     Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
     assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
@@ -131,10 +131,10 @@ async fn a_backup_that_was_tried_out_excuses_no_later_commit(store: fn() -> Stor
     let tried = fs::read(store.backup_file()).unwrap();
 
     fs::write(store.backup_file(), live).unwrap();
-    store.restore();
+    store.roll_back();
     machine.pay(&location, "lost").await;
     fs::write(store.backup_file(), tried).unwrap();
-    store.restore();
+    store.roll_back();
     assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
 }
 
@@ -169,7 +169,7 @@ async fn a_copy_that_is_spread_honours_no_later_reading(store: fn() -> Store) {
         let handles = Vec::from_iter(many("later").into_iter().map(handle));
         giver.close().await.unwrap();
         if is_copy {
-            stores[0].restore();
+            stores[0].roll_back();
         }
         join_shards(&location).await;
         spread_shards(&location).await;
@@ -189,7 +189,7 @@ async fn a_loss_is_declared_once_and_ends_when_it_is_accepted(store: fn() -> Sto
     store.back_up();
     let running = machine.start(&location).await;
     machine.pay(&location, "lost").await;
-    store.restore();
+    store.roll_back();
     until("it notices", async || running.has_lost_commits() && running.stamp().is_some()).await;
     let since = stamped("since", &running);
 
@@ -205,7 +205,7 @@ async fn an_announced_restore_raises_no_alarm_on_a_machine_that_was_off(store: f
     let (machine, location) = ledger_on(&store).await;
     store.back_up();
     machine.pay(&location, "lost").await;
-    store.restore();
+    store.roll_back();
     Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
     machine.pay(&location, "new").await;
 }
@@ -217,7 +217,7 @@ async fn a_loss_that_was_only_accepted_raises_no_alarm_on_a_machine_that_was_off
     store.back_up();
     first.pay(&location, "lost").await;
     late.pay(&location, "also lost").await;
-    store.restore();
+    store.roll_back();
     // There is no loss to accept yet.
     accept_loss(&location).await;
     assert!(first.start(&location).await.has_lost_commits());
@@ -232,7 +232,7 @@ async fn an_heir_refuses_a_store_that_is_behind_and_declares_nothing(store: fn()
     store.back_up();
     let testimony = elder.testimony(PATIENT).await;
     elder.close().await.unwrap();
-    store.restore();
+    store.roll_back();
 
     let heir = machine.start_after(Some(testimony), &location).await;
     assert!(refutation(&heir).await.contains("identity --change"));
@@ -319,7 +319,7 @@ async fn each_restored_shard_is_noticed(store: fn() -> Store) {
     init(&location).await;
     stores.iter().for_each(Store::back_up);
     machine.pay(&location, "lost").await;
-    stores.iter().for_each(Store::restore);
+    stores.iter().for_each(Store::roll_back);
     assert_eq!(replays(&machine.start(&location).await, &many("lost")).await, 0);
     assert_eq!(Operator::open(&location).await.unwrap().lost_shards().await.unwrap(), [0, 1]);
 }
@@ -401,7 +401,7 @@ async fn a_short_rollback_that_takes_every_witness_along_goes_unnoticed() {
     let (machine, location) = ledger_on(&store).await;
     store.back_up();
     machine.pay(&location, "lost").await;
-    store.restore();
+    store.roll_back();
     assert_eq!(Machine::new().start(&location).await.status(&many("lost")[0]).await, Ok(Status::Absent));
 }
 
@@ -435,7 +435,7 @@ async fn a_command_on_a_backup_of_an_unwitnessed_identity_does_not_hide_its_loss
     store.back_up();
     Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
     machine.pay(&location, "lost").await;
-    store.restore();
+    store.roll_back();
     Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
     assert_eq!(refusal(&machine.start(&location).await, &many("lost")[0]).await, Status::MayBeLost);
 }

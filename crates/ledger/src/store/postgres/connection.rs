@@ -117,7 +117,9 @@ pub(super) struct Connection {
 impl Login {
     pub(super) async fn new(target: &Target, server: usize) -> Result<Self, Error> {
         let address = &target.servers[server];
-        let (socket, trial) = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let (socket, trial) = dial(&address.host, address.port, &address.turn)
+            .await
+            .map_err(|error| Error::Unavailable(error.to_string()))?;
         let dialled =
             if let Either::Left(tcp) = &socket { tcp.peer_addr().ok().map(|peer| peer.ip()) } else { None };
         let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls()?, address.tls_name())

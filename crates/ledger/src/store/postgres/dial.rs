@@ -14,7 +14,6 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::config::Host;
 use tokio_util::either::Either;
 
-use super::target::Server;
 use super::timeout::SERVER_TIMEOUT;
 
 /// A login may wait for long, and only a probe shows that its address has passed to another machine.
@@ -40,12 +39,11 @@ impl Trial<'_> {
     }
 }
 
-pub(super) async fn dial(server: &Server) -> io::Result<(Socket, Trial<'_>)> {
-    let turn = &server.turn;
-    match &server.host {
+pub(super) async fn dial<'a>(host: &Host, port: u16, turn: &'a Turn) -> io::Result<(Socket, Trial<'a>)> {
+    match host {
         Host::Tcp(name) => {
             let connect = async {
-                let addresses = Vec::from_iter(lookup_host((name.as_str(), server.port)).await?);
+                let addresses = Vec::from_iter(lookup_host((name.as_str(), port)).await?);
                 race(&addresses, turn.0.load(Relaxed)).await
             };
             let (socket, address) = timeout(SERVER_TIMEOUT, connect).await??;
@@ -56,7 +54,7 @@ pub(super) async fn dial(server: &Server) -> io::Result<(Socket, Trial<'_>)> {
             Ok((Either::Left(socket), Trial { turn, address }))
         }
         Host::Unix(folder) => {
-            let socket = UnixStream::connect(folder.join(format!(".s.PGSQL.{}", server.port))).await?;
+            let socket = UnixStream::connect(folder.join(format!(".s.PGSQL.{port}"))).await?;
             Ok((Either::Right(socket), Trial { turn, address: 0 }))
         }
     }

@@ -58,12 +58,22 @@ impl Store {
     }
 
     pub(crate) fn restore(&self) {
+        self.restore_and("");
+    }
+
+    /// The same as a disk's snapshot does it, with no sign of a dump.
+    pub(crate) fn roll_back(&self) {
+        self.restore_and("DROP TABLE larkwire.homes, larkwire.copied_runs");
+    }
+
+    fn restore_and(&self, on_postgres: &str) {
         match self {
             Self::Postgres(server) => {
                 let drop = "DROP TABLE larkwire.runs; DROP SCHEMA larkwire CASCADE";
+                let url = server.url();
                 server.call(
                     "psql",
-                    &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "backup", &server.url()],
+                    &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "backup", "-c", on_postgres, &url],
                 );
             }
             Self::Sqlite(folder, _) | Self::Simulated(folder, _) => {
