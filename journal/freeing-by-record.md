@@ -1,4 +1,4 @@
-# Only the backend's own record frees a key
+# Only the backend's own record frees a key (replaced by [freeing-by-attempt.md](freeing-by-attempt.md))
 
 `reconcile` first freed the keys that an export lacked, and then those for which the manual's query said `ran` false. That query made false of any miss, so absence still freed.
 Outside tests charged twice in that way three times: with escapes and parameters (F1134), upper case (F1176), and a spelling that an earlier release had not kept (F1177).

@@ -1,4 +1,4 @@
-# F1141: A doubt in a moved SQLite file could never run once it was freed
+# F1141: A doubt in a moved SQLite file could never run once it was freed (replaced by [freeing-by-attempt.md](../freeing-by-attempt.md))
 
 The outside test of double runs found it.
 

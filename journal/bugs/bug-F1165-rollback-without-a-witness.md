@@ -1,4 +1,4 @@
-# F1165: A rollback that no witness saw runs lost payments again
+# F1165: A rollback that no witness saw runs lost payments again (replaced by [copies-fail-closed.md](../copies-fail-closed.md))
 
 It is what [the witness](../kept-witness.md) left of the outside tests' finds. **It is only partly fixed.**
 

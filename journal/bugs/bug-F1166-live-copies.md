@@ -1,4 +1,4 @@
-# F1166: Each live copy of a ledger can run a key
+# F1166: Each live copy of a ledger can run a key (replaced by [copies-fail-closed.md](../copies-fail-closed.md))
 
 It is what readings left of the outside tests' finds. **It is open.**
 

@@ -1,4 +1,4 @@
-# F1585: A response that an operator gives is stored unencrypted (open)
+# F1585: A response that an operator gives is stored unencrypted (open) (replaced by [operators-responses.md](../operators-responses.md))
 
 A reading of the manual found it: docs/ledger.md states it, beside the promise that a finished payment leaves only an encrypted response.
 

@@ -1,4 +1,4 @@
-# F963: No command freed a stored 401, 429 or 503
+# F963: No command freed a stored 401, 429 or 503 (replaced by [freeing-by-attempt.md](../freeing-by-attempt.md))
 
 The outside test of double runs found it. An order's number was lost for good.
 

@@ -10,7 +10,6 @@ use tokio::time::Instant;
 use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::letter::Recipient;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
@@ -306,7 +305,7 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
             is_deduplicated: self.is_deduplicated && may_be_taken_over,
             owner: terms.owner,
-            recipient: Some(Recipient::of(&key)),
+            recipient: Some(driver.key_pairs.lock().recipient(&key)),
             settle_route: route.as_deref().map(str::to_owned),
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });

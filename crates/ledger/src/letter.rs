@@ -1,6 +1,6 @@
 //! Encrypts an operator's response for the payer alone, although the operator has none of the payer's proofs.
 //!
-//! A claim holds a public key, whose private half comes from its [`RecordKey`]. So whoever can open the record can open
+//! A claim holds a public key, and the private half locked by its [`RecordKey`]. So whoever can open the record can open
 //! a response that was sent to that key, and nothing in the ledger, its log or its backups can.
 
 use bytes::Bytes;
@@ -14,36 +14,59 @@ use crate::{Error, Key, Response};
 
 /// Each letter has a key of its own, so one nonce serves them all.
 const NONCE: Token = Token(0);
+/// Drawing a pair takes some 30 µs, which every payment would pay. So this many claims share one. Their payers could
+/// unlock it, given the ledger's files, but a letter also needs its own payment's idempotency key.
+const CLAIMS_A_PAIR: u32 = 64;
 
-/// Where a [`Letter`] is sent: an X25519 public key.
+/// The X25519 keys that one process puts in its claims.
+#[derive(Default)]
+pub(crate) struct KeyPairs {
+    private: [u8; 32],
+    public: [u8; 32],
+    uses_left: u32,
+}
+
+/// Where a [`Letter`] is sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Recipient([u8; 32]);
+pub(crate) struct Recipient {
+    public: [u8; 32],
+    locked_private: [u8; 32],
+}
 
 /// An encrypted [`Response`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Letter {
     /// The public half of a key that was drawn for it, and then forgotten.
     sender: [u8; 32],
+    locked_private: [u8; 32],
     data: Bytes,
 }
 
-impl Recipient {
+impl KeyPairs {
     /// Whoever has `key`.
-    pub(crate) fn of(key: &RecordKey) -> Self {
-        Self(PublicKey::from(&StaticSecret::from(key.private_key())).to_bytes())
+    pub(crate) fn recipient(&mut self, key: &RecordKey) -> Recipient {
+        if self.uses_left == 0 {
+            let private: [u8; 32] = rand::random();
+            let public = PublicKey::from(&StaticSecret::from(private)).to_bytes();
+            *self = Self { private, public, uses_left: CLAIMS_A_PAIR };
+        }
+        self.uses_left -= 1;
+        Recipient { public: self.public, locked_private: key.lock_private_key(self.private) }
     }
+}
 
+impl Recipient {
     /// For a claim of 0.5.0 or earlier, which names none: whoever knows the idempotency key. Its result no longer shows that.
     pub(crate) fn of_text(address: KeyId, key: &Key) -> Self {
-        Self::of(&key_of_text(address, key))
+        KeyPairs::default().recipient(&key_of_text(address, key))
     }
 
-    pub(crate) fn seal(self, response: &Response) -> Letter {
+    /// Encrypts the response of the payment with that `key`.
+    pub(crate) fn seal(self, key: &Key, response: &Response) -> Letter {
         let secret = StaticSecret::from(rand::random::<[u8; 32]>());
-        let sender = PublicKey::from(&secret).to_bytes();
-        let key = agreed_key(&secret.diffie_hellman(&self.0.into()), &sender);
         let plain = postcard::to_stdvec(response).expect("its lists have known lengths");
-        Letter { sender, data: key.seal(NONCE, plain).into() }
+        let data = agreed_key(&secret.diffie_hellman(&self.public.into()), key).seal(NONCE, plain).into();
+        Letter { sender: PublicKey::from(&secret).to_bytes(), locked_private: self.locked_private, data }
     }
 }
 
@@ -51,8 +74,9 @@ impl Letter {
     /// For an attempt at `key` that has opened the record at `address`.
     pub(crate) fn open(&self, record_key: &RecordKey, address: KeyId, key: &Key) -> Result<Response, Error> {
         for recipient in [record_key, &key_of_text(address, key)] {
-            let shared = StaticSecret::from(recipient.private_key()).diffie_hellman(&self.sender.into());
-            if let Some(response) = agreed_key(&shared, &self.sender).unseal(NONCE, &mut self.data.to_vec()) {
+            let private = StaticSecret::from(recipient.lock_private_key(self.locked_private));
+            let shared = private.diffie_hellman(&self.sender.into());
+            if let Some(response) = agreed_key(&shared, key).unseal(NONCE, &mut self.data.to_vec()) {
                 return postcard::from_bytes(response).map_err(|_| Error::Damaged);
             }
         }
@@ -60,8 +84,8 @@ impl Letter {
     }
 }
 
-fn agreed_key(shared: &SharedSecret, sender: &[u8; 32]) -> RecordKey {
-    RecordKey::from_secret("letter", [shared.as_bytes(), sender])
+fn agreed_key(shared: &SharedSecret, key: &Key) -> RecordKey {
+    RecordKey::from_secret("letter", [shared.as_bytes(), key.bare().text()])
 }
 
 fn key_of_text(address: KeyId, key: &Key) -> RecordKey {
@@ -82,11 +106,14 @@ mod tests {
             [(); 2].map(|()| Lock::new(key.id(), &Caller::new([], Some(b"secret"))));
         let response = Response { status: 201, headers: Vec::new(), body: "paid".into() };
 
-        let letter = Recipient::of(&own).seal(&response);
+        let mut pairs = KeyPairs::default();
+        pairs.recipient(&strangers);
+        let letter = pairs.recipient(&own).seal(&key, &response);
+        assert_eq!(letter.open(&own, key.id(), &other), Err(Error::Damaged));
         assert_eq!(letter.open(&own, key.id(), &key), Ok(response.clone()));
         assert_eq!(letter.open(&strangers, key.id(), &key), Err(Error::Damaged));
 
-        let letter = Recipient::of_text(key.id(), &key).seal(&response);
+        let letter = Recipient::of_text(key.id(), &key).seal(&key, &response);
         assert_eq!(letter.open(&own, key.id(), &key), Ok(response));
         assert_eq!(letter.open(&own, key.id(), &other), Err(Error::Damaged));
     }

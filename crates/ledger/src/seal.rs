@@ -220,9 +220,10 @@ impl RecordKey {
         Self(*hash(purpose, parts).first_chunk().expect("32 bytes"))
     }
 
-    /// What opens a [letter](crate::letter) to its holder.
-    pub(crate) fn private_key(&self) -> [u8; 32] {
-        hash("private key", [&self.0[..]])
+    /// Locks the key that opens a [letter](crate::letter) to its holder. It is its own inverse.
+    pub(crate) fn lock_private_key(&self, private: [u8; 32]) -> [u8; 32] {
+        let pad = hash("private key", [&self.0[..]]);
+        std::array::from_fn(|i| private[i] ^ pad[i])
     }
 
     /// Each token seals at most one response, so it serves as the nonce.

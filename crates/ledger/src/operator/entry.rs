@@ -256,7 +256,7 @@ impl Unsettled {
             // A caller with no proof is never given a response, and anyone could open one.
             Some(response) if !lock.is_anonymous() => {
                 let recipient = self.recipient.unwrap_or_else(|| Recipient::of_text(self.address, &self.key));
-                Stored::Letter(recipient.seal(response))
+                Stored::Letter(recipient.seal(&self.key, response))
             }
             _ => Stored::ByOperator(None),
         };
