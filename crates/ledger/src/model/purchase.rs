@@ -217,7 +217,10 @@ pub(super) async fn serve(world: Rc<World>, edge: Rc<Edge>, purchase: Rc<Purchas
     let work = async {
         if one_in(8) {
             let Ok(status) = edge.ledger.status(&attempt).await else { return };
-            check(!had_run || status != Status::Absent, "a payment that ran is absent");
+            // A store that was replaced cannot know what has passed its loss at the one in its place.
+            let may_be_unaware = purchase.backend == Backend::HasTable
+                && edge.process.lists_a_store_besides(&world.listed.borrow());
+            check(!had_run || status != Status::Absent || may_be_unaware, "a payment that ran is absent");
             // A handle that has no pin learns nothing by asking about a row that another handle made.
             if status == Status::Taken && purchase.host == PER_USER_HOST && purchase.was_prepared_again.get()
             {

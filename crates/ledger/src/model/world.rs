@@ -244,6 +244,10 @@ impl Process {
         self.life.lock().cut_off = (store, until);
     }
 
+    pub(super) fn lists_a_store_besides(&self, machines: &[Machine]) -> bool {
+        self.ways.iter().any(|way| !machines.iter().any(|machine| Arc::ptr_eq(&way.disk, &machine.disk)))
+    }
+
     pub(super) fn lists(&self, machine: &Machine) -> bool {
         self.ways.iter().any(|way| Arc::ptr_eq(&way.disk, &machine.disk))
     }

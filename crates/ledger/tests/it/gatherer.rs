@@ -196,6 +196,7 @@ async fn a_restored_dump_does_not_lead_edges_to_the_original_ledger() {
     let witness = open(&gathered(&original.url())).await;
     copy.call("pg_dump", &["-d", &original.url(), "-f", "dump.sql"]);
     copy.call("psql", &["-d", &copy.url(), "-f", "dump.sql"]);
+    accept_loss(&copy.url()).await;
 
     let (ledger, admin) = (open(&copy.url()).await, copy.admin().await);
     let looked_again = "SELECT FROM pg_stat_user_tables WHERE relname = 'gatherers' AND seq_scan >= 2";
@@ -266,5 +267,6 @@ async fn a_gatherer_that_outlasts_a_restore_is_used_again() {
     let without_its_row = "--exclude-table-data=larkwire.gatherers";
     server.call("pg_dump", &["--schema=larkwire", without_its_row, "--file=backup", &server.url()]);
     store.restore();
+    accept_loss(&server.url()).await;
     pay(&open(&gathered(&server.url())).await, &attempt("after")).await;
 }
