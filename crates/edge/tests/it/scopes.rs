@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use http::Request;
 use larkwire::Body;
 use larkwire::payment::Verdict::{
-    self, Absent, Invalid, Mismatch, Replayed, Running, Taken, Unavailable, Unknown,
+    self, Absent, Completed, Invalid, Mismatch, Replayed, Running, Taken, Unavailable, Unknown,
 };
 use larkwire_ledger::operator::{Operator, Resolution};
 use rcgen::{KeyPair, PKCS_ED25519};
@@ -89,8 +89,11 @@ async fn on_a_shared_host_no_change_of_user_lets_a_key_run_again() {
         for site in [&site, &restarted] {
             for (retry, expected) in [
                 (with(payment(), &[("authorization", &token)]), Replayed),
-                (with(issuer.payment_of("7"), &[SECRET]), Replayed),
-                (question(to("/elsewhere", with(issuer.payment_of("7"), &[SECRET]))), Replayed),
+                (question(to("/elsewhere", with(payment(), &[("authorization", &token), SECRET]))), Replayed),
+                // The record names its user another way, so nothing tells a renewed token from another user's.
+                (with(issuer.payment_of("7"), &[SECRET]), Completed),
+                (with(issuer.payment_of("8"), &[SECRET]), Completed),
+                (question(with(issuer.payment_of("8"), &[SECRET])), Completed),
                 (with(issuer.payment_of("7"), &[SECRET]).map(|_| "11 EUR".into()), Mismatch),
                 (to("/v2", with(issuer.payment_of("7"), &[SECRET])), Mismatch),
                 (issuer.payment_of("7"), Taken),

@@ -2,7 +2,7 @@
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Absent, Replayed, Taken, Unavailable, Unknown};
+use larkwire::payment::Verdict::{Absent, Completed, Replayed, Taken, Unavailable, Unknown};
 use larkwire_edge::Edge;
 use larkwire_ledger::Migration;
 use larkwire_ledger::operator::{Operator, Resolution};
@@ -135,7 +135,7 @@ async fn no_old_key_runs_again_in_any_scope_or_spelling_and_none_opens_without_i
 }
 
 #[tokio::test]
-async fn an_old_record_is_replayed_to_its_secret_in_any_scope_and_spelling() {
+async fn an_old_record_answers_its_secret_in_any_scope_and_spelling_and_gives_its_receipt_only_to_its_user() {
     for (rules, claim) in SCOPES {
         let issuer = Issuer::new();
         let (site, backend) = migrated(&issuer, rules, claim).await;
@@ -144,13 +144,16 @@ async fn an_old_record_is_replayed_to_its_secret_in_any_scope_and_spelling() {
             .flat_map(both_spellings)
         {
             let retry = |secret| with(under(&key, issuer.payment_of("7")), &[(SECRET.0, secret)]);
+            // Only its address shows whose it is.
+            let is_shown = rules == if key.contains("subject") { SUB } else { "" };
+            let expected = if is_shown { (201, Some(Replayed)) } else { (410, Some(Completed)) };
             let replay = site.ask(retry(SECRET.1)).await;
             assert_eq!(
-                (replay.gist(), &*replay.body),
-                ((201, Some(Replayed)), "paid"),
+                (replay.gist(), replay.body == "paid"),
+                (expected, is_shown),
                 "{key} {rules} {claim:?}"
             );
-            assert_eq!(verdict(&site, question(retry(SECRET.1))).await, Some(Replayed), "{key} {rules}");
+            assert_eq!(verdict(&site, question(retry(SECRET.1))).await, expected.1, "{key} {rules}");
             assert_eq!(verdict(&site, retry("the-secret-of-bob")).await, Some(Taken), "{key} {rules}");
         }
         assert_eq!(backend.requests(), 0);
