@@ -13,7 +13,7 @@ use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_range_header::{ParsedRanges, StartPosition, parse_range_header};
 use larkwire::{Body, BoxError, semantics};
 
-use super::policy::date;
+use super::policy::{date, is_coded};
 use crate::head::Head;
 use crate::headers;
 
@@ -107,6 +107,10 @@ impl Selected<'_> {
     /// A range that cannot be read, and a list of several, get the whole (RFC 9110 section 14.2).
     fn part(&self, request: &Head, length: u64) -> Part {
         if self.0.status() != StatusCode::OK || request.method != Method::GET || length == 0 {
+            return Part::All;
+        }
+        // Its bytes may differ each time that it is made, and a client takes its range to be of the plain ones.
+        if is_coded(self.0.headers()) {
             return Part::All;
         }
         if !request.values(b"if-range").all(|validator| self.is_exactly(validator)) {

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use http::header::{AGE, CACHE_CONTROL, DATE, ETAG, EXPIRES, LAST_MODIFIED, SET_COOKIE, VARY};
+use http::header::{
+    ACCEPT_ENCODING, AGE, CACHE_CONTROL, CONTENT_ENCODING, DATE, ETAG, EXPIRES, LAST_MODIFIED, SET_COOKIE,
+    VARY,
+};
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_cache_semantics::{CacheOptions, CachePolicy};
 use larkwire::semantics;
@@ -104,6 +107,12 @@ pub(super) fn shareable_news(mut news: HeaderMap) -> HeaderMap {
     news
 }
 
+/// Whether a response's body has a content coding, such as gzip.
+pub(super) fn is_coded(fields: &HeaderMap) -> bool {
+    headers::list(fields, CONTENT_ENCODING)
+        .any(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
+}
+
 /// The time in a field that holds one date.
 pub(super) fn date(value: &[u8]) -> Option<SystemTime> {
     httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
@@ -143,7 +152,13 @@ fn is_personal(fields: &HeaderMap) -> bool {
 /// `None` if no other request can be shown to match (RFC 9111 section 4.1).
 fn vary(fields: &HeaderMap) -> Option<Vec<HeaderName>> {
     let names = headers::list(fields, VARY).filter(|name| !name.is_empty());
-    names.map(|name| if name == b"*" { None } else { HeaderName::from_bytes(name).ok() }).collect()
+    let names = names.map(|name| if name == b"*" { None } else { HeaderName::from_bytes(name).ok() });
+    let mut names = names.collect::<Option<Vec<_>>>()?;
+    // Some servers compress without saying that they chose to, as nginx does by default.
+    if is_coded(fields) && !names.contains(&ACCEPT_ENCODING) {
+        names.push(ACCEPT_ENCODING);
+    }
+    Some(names)
 }
 
 /// RFC 9111 section 4.2.3.

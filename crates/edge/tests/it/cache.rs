@@ -425,3 +425,31 @@ async fn a_response_with_no_vary_is_one_more_variant_where_there_are_some() {
     assert_eq!(rig.hit("/t", &browser).await.body, "for browsers");
     assert_eq!(rig.hit("/t", &[]).await.body, "for phones");
 }
+
+#[tokio::test]
+async fn a_coded_response_varies_by_accept_encoding_whatever_it_says() {
+    let gzip = [("accept-encoding", "gzip, br")];
+    for vary in ["", "\r\nvary: origin", "\r\nvary: Accept-Encoding"] {
+        for other in [&[][..], &[("accept-encoding", "identity")], &[("accept-encoding", "br")]] {
+            let mut rig = Rig::start().await;
+            rig.miss("/t", &gzip, &format!("{PUBLIC}\r\ncontent-encoding: gzip{vary}"), "packed").await;
+            assert_eq!(rig.hit("/t", &gzip).await.body, "packed");
+            let (head, _) = rig.forward(request("HEAD", "/t", other, ()), &response(200, PUBLIC, "")).await;
+            assert!(!head.headers.contains_key("content-encoding"));
+            rig.miss("/t", other, &format!("{PUBLIC}{vary}"), "plain").await;
+            assert_eq!(rig.hit("/t", other).await.body, "plain");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_coded_response_still_varies_once_it_is_confirmed_or_stands_in_for_an_error() {
+    let gzip = [("accept-encoding", "gzip")];
+    let mut rig = Rig::start().await;
+    let fields = format!("{STALE}, stale-if-error=99999\r\ncontent-encoding: gzip");
+    rig.miss("/t", &gzip, &fields, "packed").await;
+    assert_eq!(rig.forward(get("/t"), &response(500, "a: b", "")).await.0.status, 500);
+    let confirmation = response(304, &format!("{PUBLIC}\r\nvary: origin"), "");
+    assert_eq!(rig.forward(request("GET", "/t", &gzip, ()), &confirmation).await.0.body, "packed");
+    rig.miss("/t", &[], PUBLIC, "plain").await;
+}

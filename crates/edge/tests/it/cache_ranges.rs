@@ -143,3 +143,19 @@ async fn a_file_that_has_outgrown_the_cache_is_passed_on_rather_than_read_to_its
     assert_eq!(opened.status(), 200);
     assert_eq!(next_data(opened.body_mut()).await, "0123");
 }
+
+#[tokio::test]
+async fn no_range_is_cut_from_a_coded_response_whether_it_is_stored_or_not() {
+    let asked = [("accept-encoding", "gzip"), ("range", "bytes=1-2")];
+    for (control, is_stored) in [(PUBLIC, true), ("cache-control: private", false)] {
+        let mut rig = Rig::start().await;
+        rig.miss("/t", &asked, &format!("{control}\r\ncontent-encoding: gzip"), "packed").await;
+        if is_stored {
+            let hit = rig.hit("/t", &asked).await;
+            assert_eq!((hit.status, &*hit.body), (200, "packed"));
+        }
+    }
+    let mut rig = Rig::start().await;
+    rig.miss("/t", &[], &format!("{PUBLIC}\r\ncontent-encoding: identity"), "plain").await;
+    assert_eq!(rig.hit("/t", &asked).await.body, "la");
+}
