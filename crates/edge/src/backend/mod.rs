@@ -48,7 +48,7 @@ pub(crate) use self::delivery::Delivery;
 pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
-pub(crate) use self::relay::Relayed;
+pub(crate) use self::relay::{Relayed, UploadAtRisk};
 pub(crate) use self::transport::Ending;
 pub(crate) use self::unattended::Caretaker;
 pub(crate) use self::upload::Upload;

@@ -57,6 +57,11 @@ pub(crate) struct Relayed {
     pub(crate) is_repeat: bool,
 }
 
+/// Marks a success whose upload may yet be lost. Nothing shows that an HTTP/2 handler has read a body, and its server
+/// discards what it has not when the stream is reset. Only the response's end rules that reset out.
+#[derive(Clone)]
+pub(crate) struct UploadAtRisk;
+
 struct Relay {
     /// What came while the request was still being written.
     start: Body,
@@ -179,6 +184,8 @@ impl Answered<'_> {
             Length::Stated
         };
         let is_uploading = connection.is_uploading();
+        let reset_loses_upload =
+            matches!(connection, Connection::Http2(..)) && matches!(afterwards, Afterwards::MayReadBody(_));
         let read_ahead = connection.read_ahead();
         let link = Link::new(connection, slot, afterwards);
         let progress = self.progress.clone();
@@ -211,6 +218,9 @@ impl Answered<'_> {
             Poll::Pending => None,
         };
         head.extensions_mut().insert(self.timeouts(stall_limit));
+        if reset_loses_upload {
+            head.extensions_mut().insert(UploadAtRisk);
+        }
         if relay.source.is_some() {
             relay._read_ahead = self.head.allowance.as_ref().map(|allowance| allowance.count(read_ahead));
         }

@@ -13,6 +13,7 @@ use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire::{Body, Timeouts};
 
 use super::access::Line;
+use crate::backend::UploadAtRisk;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::metrics::Metrics;
@@ -75,10 +76,12 @@ impl Visit {
         let mut response = answer.unwrap_or_else(|refusal| refuse(refusal, payments, metrics));
         headers::date(response.headers_mut());
         if reason.is_none() {
-            response.headers_mut().extend(self.write.map(|flow| match flow {
-                Flow::Whole => (UPLOAD, OVER),
-                Flow::Stream => (STREAM, FLAG),
-            }));
+            let is_at_risk = response.extensions().get::<UploadAtRisk>().is_some();
+            response.headers_mut().extend(match self.write {
+                Some(Flow::Whole) if !is_at_risk => Some((UPLOAD, OVER)),
+                Some(Flow::Stream) => Some((STREAM, FLAG)),
+                Some(Flow::Whole) | None => None,
+            });
         }
         let status = response.status();
         let waited = self.started.elapsed();

@@ -283,28 +283,40 @@ async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F935")]
-async fn an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2() {
-    let (site, mut backend) = Backend::with_site("body_timeout = '5s'").await;
-    let opened = site.open(request("PUT", "/", &[], "a photo"));
+async fn an_app_is_told_of_no_success_while_an_http2_backend_can_lose_its_upload() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
+    let client = site.client();
+    let sent = tokio::spawn(async move { client.send(request("PUT", "/", &[], "a photo")).await });
     let (_unread, mut respond) = backend.next().await;
-    let mut response = respond.send_response(Response::new(()), false).unwrap();
-    assert_eq!(opened.await.unwrap().unwrap().status(), 200);
-    let reset = timeout(Duration::from_secs(40), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
-    assert!(reset.is_err(), "known bug F935");
+    let _open = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(sent.await.unwrap().unwrap_err().outcome(), larkwire::Outcome::OutcomeUnknown);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F935")]
-async fn nor_is_one_whose_backend_writes_on_after_its_client_has_left() {
+async fn a_success_reaches_the_app_once_its_http2_backend_has_read_late_and_ended_it() {
     let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
-    let opened = site.open(request("PUT", "/", &[], "a photo"));
-    let (_unread, mut respond) = backend.next().await;
+    let client = site.client();
+    let sent = tokio::spawn(async move { client.send(request("PUT", "/", &[], "a photo")).await.map(drop) });
+    let (mut late, mut respond) = backend.next().await;
     let mut response = respond.send_response(Response::new(()), false).unwrap();
-    assert_eq!(opened.await.unwrap().unwrap().status(), 200);
-    for _ in 0..400 {
-        response.send_data(".".into(), false).expect("known bug F935");
+    for _ in 0..40 {
+        response.send_data(".".into(), false).unwrap();
         sleep(Duration::from_millis(100)).await;
+    }
+    assert!(!sent.is_finished());
+    assert_eq!(read_slowly(late.body_mut()).await, "a photo".len());
+    response.send_data("".into(), true).unwrap();
+    sent.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn an_open_http2_response_says_that_the_upload_is_over_only_if_there_was_none() {
+    for (body, is_over) in [("a photo", false), ("", true)] {
+        let (site, mut backend) = Backend::with_site("").await;
+        let opened = site.open(request("PUT", "/", &[], body));
+        let (_unread, mut respond) = backend.next().await;
+        let _open = respond.send_response(Response::new(()), false).unwrap();
+        assert_eq!(opened.await.unwrap().unwrap().headers().contains_key("larkwire-upload"), is_over);
     }
 }
 
