@@ -3,6 +3,10 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use http::Method;
+use http_body::Body as _;
+use larkwire::Body;
+
 use crate::head::Head;
 use crate::rate_limit::{Arrival, RateLimit};
 use crate::refusal::Refusal;
@@ -13,10 +17,38 @@ use crate::users::Users;
 pub(crate) struct Gate {
     pub(crate) requires_key: bool,
     pub(crate) rate_limit: Option<Arc<RateLimit>>,
-    /// Whose token a keyed request must have.
+    /// Whose token a request must have.
     pub(crate) users: Option<Arc<Users>>,
-    /// Whether a read must have one too, since no backend checks the caller of a cached route.
-    pub(crate) guards_reads: bool,
+}
+
+/// What a request is, as far as a gate cares.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    /// A payment, or a query for its status.
+    Keyed,
+    /// A browser's question whether it may send a request, which never has a token.
+    Preflight,
+    Plain,
+}
+
+impl Kind {
+    /// A preflight has these two fields and no body (Fetch Standard, "CORS-preflight fetch"). One that a backend might run
+    /// as anything else is not let through as such.
+    pub(crate) fn of(head: &Head, body: &Body, is_keyed: bool) -> Self {
+        let has = |name| head.values(name).next().is_some();
+        if is_keyed {
+            Self::Keyed
+        } else if head.method == Method::OPTIONS
+            && has(b"origin")
+            && has(b"access-control-request-method")
+            && (body.is_end_stream() || head.length == Some(0))
+            && head.method_overrides().next().is_none()
+        {
+            Self::Preflight
+        } else {
+            Self::Plain
+        }
+    }
 }
 
 impl Gate {
@@ -30,22 +62,26 @@ fn requires_key(gates: &[Gate]) -> bool {
 }
 
 /// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass.
-pub(crate) fn admit(gates: &[Gate], head: &Head, is_keyed: bool, arrival: Arrival) -> Result<(), Refusal> {
-    if !is_keyed && requires_key(gates) && may_mean(head, &["POST", "PATCH"]) {
+pub(crate) fn admit(gates: &[Gate], head: &Head, kind: Kind, arrival: Arrival) -> Result<(), Refusal> {
+    if kind != Kind::Keyed && requires_key(gates) && may_mean(head, &["POST", "PATCH"]) {
         return Err(Refusal::NO_KEY);
     }
     for gate in gates {
-        if let Some(limit) = &gate.rate_limit
-            && (limit.counts_reads() || may_write(head))
+        let limit = gate.rate_limit.as_ref().filter(|limit| limit.counts_reads() || may_write(head));
+        // A limit that needs no user comes first, so that it also bounds the signatures that are checked.
+        if let Some(limit) = limit
+            && !limit.is_by_user()
         {
-            limit.admit(head, gate.users.as_deref(), arrival)?;
+            limit.admit(head, None, arrival)?;
         }
-        // Not OPTIONS, since a browser's preflight has no token.
-        if let Some(users) = &gate.users
-            && (is_keyed || gate.guards_reads && may_mean(head, &["GET", "HEAD", "QUERY"]))
-            && users.identify(head).is_none()
+        let user = match &gate.users {
+            Some(users) if kind != Kind::Preflight => Some(users.identify(head).ok_or(Refusal::BAD_TOKEN)?),
+            Some(_) | None => None,
+        };
+        if let Some(limit) = limit
+            && limit.is_by_user()
         {
-            return Err(Refusal::BAD_TOKEN);
+            limit.admit(head, user, arrival)?;
         }
     }
     Ok(())

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::config::{CountedBy, RateSettings};
 use crate::head::Head;
 use crate::refusal::Refusal;
-use crate::users::Users;
+use crate::users::UserHash;
 
 /// Clients that have earned their whole burst back are forgotten this often.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -42,7 +42,7 @@ pub(crate) enum Arrival {
 enum Client {
     Connection(ConnectionKey),
     Address(IpAddr),
-    User([u8; 32]),
+    User(UserHash),
 }
 
 impl RateLimits {
@@ -72,23 +72,21 @@ impl RateLimit {
         !self.settings.writes_only
     }
 
-    /// Counts a request, unless it is one too many.
-    pub(crate) fn admit(&self, head: &Head, users: Option<&Users>, arrival: Arrival) -> Result<(), Refusal> {
+    pub(crate) fn is_by_user(&self) -> bool {
+        self.settings.by == CountedBy::User
+    }
+
+    /// Counts a request, unless it is one too many. Under a limit by user, only a preflight has no `user`.
+    pub(crate) fn admit(&self, head: &Head, user: Option<UserHash>, arrival: Arrival) -> Result<(), Refusal> {
         if arrival == Arrival::Counted {
             return Ok(());
         }
-        let by = self.settings.by;
-        let client = if by == CountedBy::User
-            && let Some(user) = users.and_then(|users| users.identify(head))
-        {
-            Client::User(user)
-        } else if by != CountedBy::Address
-            && arrival == Arrival::Direct
-            && let Some(allowance) = &head.allowance
-        {
-            Client::Connection(allowance.connection())
-        } else {
-            Client::Address(network_of(head.peer.expect("only clients' requests are routed").addr.ip()))
+        let client = match (self.settings.by, user, &head.allowance) {
+            (CountedBy::User, Some(user), _) => Client::User(user),
+            (CountedBy::Connection, _, Some(allowance)) if arrival == Arrival::Direct => {
+                Client::Connection(allowance.connection())
+            }
+            _ => Client::Address(network_of(head.peer.expect("only clients' requests are routed").addr.ip())),
         };
         self.clients
             .check_key(&client)

@@ -49,7 +49,7 @@ refusals! {
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret, larkwire-stamp or larkwire-reading header is malformed, or came without an idempotency-key.";
-    BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request, or a cached read, on this route needs a valid bearer token.";
+    BAD_TOKEN: Invalid, 401, "bad_token", "This route needs a valid bearer token. This attempt was not processed, but an earlier one may have been: renew the token, and keep any idempotency-key.";
     TOO_LARGE: Invalid, 413, "too_large", "The request body is longer than this route's max_body, or than half of spool_budget. It was not processed.";
     NO_LENGTH: Invalid, 411, "no_length", "This stream has no length and has not ended, so it was not processed. Send a content-length, or set the pool's `reads_chunks` if its backends read chunked bodies.";
     BAD_TRAILERS: Invalid, 501, "bad_trailers", "These trailers cannot reach the backend, so the request was not processed. Send them as headers.";

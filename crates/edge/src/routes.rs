@@ -74,7 +74,6 @@ impl Routes {
                 requires_key: rules.require_key,
                 rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),
                 users: route.users.clone(),
-                guards_reads: rules.cache,
             };
             let with_pool = |name: &str, canaries| {
                 Arc::new(Route {

@@ -1,4 +1,4 @@
-//! Finds the verified user of a payment, or of a cached read.
+//! Finds the verified user of a request.
 //!
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
@@ -46,9 +46,12 @@ pub(crate) struct Users {
     keys: Vec<PublicKey>,
     claim: String,
     validation: Validation,
-    /// The SHA-256 of each `authorization` that a read has lately shown, its token's `exp`, and a hash of its user.
-    admitted: Cache<[u8; 32], (u64, [u8; 32])>,
+    /// The SHA-256 of each `authorization` that a request has lately shown, its token's `exp`, and a hash of its user.
+    admitted: Cache<[u8; 32], (u64, UserHash)>,
 }
+
+/// The SHA-256 of a user's issuer and ID.
+pub(crate) type UserHash = [u8; 32];
 
 pub(crate) struct User {
     pub(crate) id: String,
@@ -82,7 +85,7 @@ impl Users {
     }
 
     /// A hash of the user of a valid token. A signature costs more than a whole hit, so each is checked once.
-    pub(crate) fn identify(&self, head: &Head) -> Option<[u8; 32]> {
+    pub(crate) fn identify(&self, head: &Head) -> Option<UserHash> {
         let mut values = head.values(b"authorization");
         let (Some(value), None) = (values.next(), values.next()) else { return None };
         let hash: [u8; 32] = digest(&SHA256, value).as_ref().try_into().expect("SHA-256 has 32 bytes");

@@ -77,8 +77,12 @@ async fn the_edge_asks_again_after_a_425_unless_the_mark_was_an_earlier_hops() {
 
 #[tokio::test]
 async fn a_read_that_is_repeated_after_a_425_counts_once() {
-    let world =
-        World::start(seconds(0), "", "hedge = true\nrate_limit = { requests = 1, per = '1000h' }").await;
+    let world = World::start(
+        seconds(0),
+        "",
+        "hedge = true\nrate_limit = { requests = 1, per = '1000h', by = 'connection' }",
+    )
+    .await;
     let phone = away(&world).await;
     let response = phone.send(request("GET", "/wary", "")).await.unwrap();
     assert_eq!((gist(&response), world.executions()), ((200, None), 2));

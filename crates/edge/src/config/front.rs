@@ -29,9 +29,9 @@ pub(crate) struct RateSettings {
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum CountedBy {
-    #[default]
     Connection,
     Address,
+    #[default]
     User,
 }
 
@@ -57,7 +57,10 @@ impl RateSettings {
     pub(super) fn check(&self, has_user: bool) -> Result<(), &'static str> {
         const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
         if self.by == CountedBy::User && !has_user {
-            Err("a `rate_limit` by user needs the route's `user`, which verifies who that is")
+            Err(
+                "a `rate_limit` counts by user unless it has another `by`, and this route has no `user` to verify who \
+                 that is: add one, or set `by = \"address\"`",
+            )
         } else if self.burst.is_some_and(|burst| *self.per / self.requests.get() * burst.get() > YEAR) {
             Err("the `burst` of this `rate_limit` is more than a year's requests")
         } else {

@@ -16,7 +16,7 @@ use larkwire::whole_writes;
 use larkwire::{Body, HeaderList, semantics};
 
 use super::{body, clients, forwarded};
-use crate::admission;
+use crate::admission::{self, Kind};
 use crate::config::Networks;
 use crate::head::{Flow, Head};
 use crate::headers;
@@ -121,7 +121,7 @@ pub(super) fn job(
     let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
     let head = Head::forward(parts, peer, flow);
-    admission::admit(&route.gates, &head, keyed, arrival)?;
+    admission::admit(&route.gates, &head, Kind::of(&head, content, keyed), arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
         invite_body(parts);

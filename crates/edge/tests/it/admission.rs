@@ -1,20 +1,25 @@
 //! Every route that a request may mean must admit it.
 
 use jsonwebtoken::get_current_timestamp;
-use larkwire::payment::Verdict::Invalid;
+use larkwire::payment::Verdict::{Invalid, Replayed};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::json;
 
-use crate::support::{Mock, Site, connect, folder, get, one_route, request};
+use crate::support::{
+    KEY, Mock, PREAMBLE, SECRET, Site, connect, folder, get, one_route, payment, request, with,
+};
 use crate::users::{claims, public_key, token};
 
 const SIGNED_IN: &str = "cache = true\nuser = { jwks = 'jwks.json' }";
 const STAFF: &str = "cache = true\nuser = { jwks = 'jwks.json', audience = 'staff' }";
 const KEYED: &str = "require_key = true\nrefused_statuses = []";
-const TWICE: &str = "rate_limit = { requests = 2, per = '1h' }";
+const USER: &str = "user = { jwks = 'jwks.json' }";
+const TWICE: &str = "rate_limit = { requests = 2, per = '1h', by = 'address' }";
+const PREFLIGHT: [(&str, &str); 2] =
+    [("origin", "https://app.test"), ("access-control-request-method", "PUT")];
 
 /// An edge whose first route is `/`, and the issuer of its tokens.
 async fn site(routes: &str) -> (Site, KeyPair) {
@@ -62,37 +67,90 @@ async fn a_path_that_may_mean_two_routes_needs_the_token_and_the_allowance_of_bo
 }
 
 #[tokio::test]
-async fn whatever_may_run_as_a_read_needs_a_token_but_a_preflight_does_not() {
-    let (site, _) = site(SIGNED_IN).await;
-    for method in ["get", "Head", "QUERY"] {
-        assert_eq!(status(&site, method, "/t", &[]).await, 401, "{method}");
+async fn every_request_needs_its_routes_token() {
+    let forged = token(&KeyPair::generate_for(&PKCS_ED25519).unwrap(), &claims("ann"));
+    let kinds: [&[_]; 6] = [
+        &[],
+        &[("content-type", "application/grpc")],
+        &[("accept", "text/event-stream")],
+        &[("larkwire-stream", "?1")],
+        &[("x-http-method-override", "OPTIONS"), PREFLIGHT[0], PREFLIGHT[1]],
+        &[("origin", "https://app.test")],
+    ];
+    for rules in [USER, SIGNED_IN] {
+        let (site, issuer) = site(rules).await;
+        let ann = token(&issuer, &claims("ann"));
+        for method in
+            ["GET", "get", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "TRACE", "QUERY", "MOVE"]
+        {
+            for kind in kinds {
+                assert_eq!(status(&site, method, "/t", kind).await, 401, "{method} {kind:?}");
+                let fields = [kind, &[("authorization", &forged)]].concat();
+                assert_eq!(status(&site, method, "/t", &fields).await, 401, "{method} {kind:?}");
+            }
+            assert_eq!(status(&site, method, "/t", &[("authorization", &ann)]).await, 200, "{method}");
+        }
+        let upgrade =
+            "GET /t HTTP/1.1\r\nhost: api.test\r\nupgrade: websocket\r\nconnection: upgrade, close\r\n\r\n";
+        assert!(site.send_http1(upgrade).await.unwrap().starts_with("HTTP/1.1 401"));
     }
-    assert_eq!(status(&site, "POST", "/t", &[("x-http-method-override", "GET")]).await, 401);
-    assert_eq!(status(&site, "OPTIONS", "/t", &[("access-control-request-method", "GET")]).await, 200);
+}
+
+#[tokio::test]
+async fn only_a_preflight_as_a_browser_sends_it_needs_no_token() {
+    let (site, _) = site(USER).await;
+    assert_eq!(status(&site, "OPTIONS", "/t", &PREFLIGHT).await, 200);
+    // The edge answers this by itself, and it says nothing of any route.
     assert_eq!(status(&site, "OPTIONS", "/t", &[("larkwire-query", "stamp")]).await, 204);
-    assert_eq!(status(&site, "POST", "/t", &[]).await, 200);
+    let status_query = [("larkwire-query", "status"), ("idempotency-key", KEY), PREFLIGHT[0], PREFLIGHT[1]];
+    for other in [
+        request("OPTIONS", "/t", &PREFLIGHT[..1], ()),
+        request("OPTIONS", "/t", &PREFLIGHT[1..], ()),
+        request("OPTIONS", "/t", &PREFLIGHT, "_method=DELETE"),
+        request("OPTIONS", "/t?_method=DELETE", &PREFLIGHT, ()),
+        request("OPTIONS", "/t", &status_query, ()),
+        request("options", "/t", &PREFLIGHT, ()),
+        request("GET", "/t", &PREFLIGHT, ()),
+    ] {
+        let text = format!("{other:?}");
+        assert_eq!(site.ask(other).await.gist(), (401, Some(Invalid)), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_payment_whose_token_has_expired_is_replayed_under_the_next_token() {
+    let (site, issuer) = site(USER).await;
+    let mut expired = claims("ann");
+    expired["exp"] = (get_current_timestamp() - 1).into();
+    let mut renewed = claims("ann");
+    renewed["jti"] = "2".into();
+    for (claims, gist) in
+        [(claims("ann"), (200, None)), (expired, (401, Some(Invalid))), (renewed, (200, Some(Replayed)))]
+    {
+        let attempt = with(payment(), &[("authorization", &token(&issuer, &claims)), SECRET]);
+        assert_eq!(site.ask(attempt).await.gist(), gist);
+    }
 }
 
 #[tokio::test]
 async fn a_method_in_the_query_counts_as_one_in_a_header_does() {
-    let (site, _) = site(&(SIGNED_IN.to_owned() + &route("", "/pay", KEYED))).await;
-    for query in ["_method=GET", "a=1&_method=get", "%5Fmethod=%47ET", "_method=PUT&_method=GET"] {
-        assert_eq!(status(&site, "POST", &format!("/t?{query}"), &[]).await, 401, "{query}");
+    let (site, _) = site(KEYED).await;
+    for query in ["_method=POST", "a=1&_method=post", "%5Fmethod=%50OST", "_method=PUT&_method=POST"] {
+        assert_eq!(status(&site, "PUT", &format!("/t?{query}"), &[]).await, 400, "{query}");
     }
-    assert_eq!(status(&site, "PUT", "/pay?_method=POST", &[]).await, 400);
-    for query in ["payment_method=GET", "next=_method%3DGET", "_method=PUT"] {
-        assert_eq!(status(&site, "POST", &format!("/t?{query}"), &[]).await, 200, "{query}");
+    for query in ["payment_method=POST", "next=_method%3DPOST", "_method=PUT"] {
+        assert_eq!(status(&site, "PUT", &format!("/t?{query}"), &[]).await, 200, "{query}");
     }
 }
 
 #[tokio::test]
 async fn a_parameter_that_a_backend_may_read_as_the_method_counts_as_that() {
-    let (site, _) = site(SIGNED_IN).await;
+    let (site, _) = site(KEYED).await;
     for name in [".method", "+_method", "%20%20.method", "_method%00x", "_method[]", "a=1;_method"] {
-        assert_eq!(status(&site, "POST", &format!("/t?{name}=GET"), &[]).await, 401, "{name}");
+        assert_eq!(status(&site, "PUT", &format!("/t?{name}=POST"), &[]).await, 400, "{name}");
     }
     for name in ["method", "%20method", "payment.method", "payment[_method]", "_methods"] {
-        assert_eq!(status(&site, "POST", &format!("/t?{name}=GET"), &[]).await, 200, "{name}");
+        assert_eq!(status(&site, "PUT", &format!("/t?{name}=POST"), &[]).await, 200, "{name}");
     }
 }
 
@@ -115,7 +173,8 @@ async fn the_challenge_for_a_token_has_the_parameter_that_its_scheme_demands() {
 
 #[tokio::test]
 async fn whatever_may_run_as_a_write_counts_as_one() {
-    let (site, _) = site("rate_limit = { requests = 1, per = '1h', writes_only = true }").await;
+    let (site, _) =
+        site("rate_limit = { requests = 1, per = '1h', writes_only = true, by = 'address' }").await;
     for (method, expected) in [("POST", 200), ("GET", 200), ("QUERY", 429)] {
         assert_eq!(status(&site, method, "/login", &[]).await, expected, "{method}");
     }
@@ -123,18 +182,37 @@ async fn whatever_may_run_as_a_write_counts_as_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug J87")]
 async fn a_client_does_not_escape_a_rate_limit_by_dialling_again() {
-    let after_dialling_again = async |rules| {
-        let (mut site, _) = site(rules).await;
-        for expected in [200, 200, 429] {
-            assert_eq!(status(&site, "POST", "/login", &[]).await, expected);
+    for rules in [TWICE, &format!("{USER}\nrate_limit = {{ requests = 2, per = '1h' }}")] {
+        let (mut site, issuer) = site(rules).await;
+        for expected in [200, 200, 429, 429] {
+            site.phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+            let ann = token(&issuer, &claims("ann"));
+            assert_eq!(
+                status(&site, "POST", "/login", &[("authorization", &ann)]).await,
+                expected,
+                "{rules}"
+            );
         }
+    }
+}
+
+#[tokio::test]
+async fn preflights_have_a_limit_too_and_use_up_no_users() {
+    let (mut site, issuer) = site(&format!("{USER}\nrate_limit = {{ requests = 2, per = '1h' }}")).await;
+    for expected in [200, 200, 429] {
         site.phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
-        status(&site, "POST", "/login", &[]).await
-    };
-    assert_eq!(after_dialling_again("rate_limit = { requests = 2, per = '1h', by = 'address' }").await, 429);
-    assert_eq!(after_dialling_again(TWICE).await, 429, "known bug J87");
+        assert_eq!(status(&site, "OPTIONS", "/t", &PREFLIGHT).await, expected);
+    }
+    assert_eq!(status(&site, "PUT", "/t", &[("authorization", &token(&issuer, &claims("ann")))]).await, 200);
+}
+
+#[test]
+fn a_rate_limit_that_names_nobody_to_count_is_refused() {
+    let settings = one_route(&["http://127.0.0.1:1"], "rate_limit = { requests = 2, per = '1h' }");
+    let error =
+        larkwire_edge::Config::parse(&format!("{PREAMBLE}{settings}"), folder().path()).err().unwrap();
+    assert!(error.to_string().contains("by = \"address\""), "{error}");
 }
 
 #[tokio::test]
@@ -252,11 +330,9 @@ async fn a_token_may_come_a_little_early_but_never_late() {
 
 #[tokio::test]
 async fn each_item_of_any_override_may_be_the_method() {
-    let (site, _) = site(&format!("{SIGNED_IN}{}", route("", "/pay", KEYED))).await;
+    let (site, _) = site(&route("", "/pay", KEYED)).await;
     for name in ["x-http-method-override", "x.http.method", "x-override-method", "x-app-method-override"] {
         for list in ["#, x", "x,\t#", ",#"] {
-            let read = list.replace('#', "GET");
-            assert_eq!(status(&site, "POST", "/t", &[(name, &read)]).await, 401, "{name}: {read}");
             let write = list.replace('#', "post");
             assert_eq!(status(&site, "PUT", "/pay", &[(name, &write)]).await, 400, "{name}: {write}");
         }

@@ -14,6 +14,8 @@ use crate::support::{
     Answer, Mock, Site, client_tls, config, connect, eventually, get, one_route, payment, request, with,
 };
 
+const BY_CONNECTION: &str = ", by = 'connection'";
+
 fn limit(more: &str) -> String {
     format!("rate_limit = {{ requests = 2, per = '10h'{more} }}")
 }
@@ -33,7 +35,7 @@ async fn client_of(backend: &mut Mock) -> String {
 #[tokio::test]
 async fn a_payment_past_the_limit_claims_no_key_and_holds_up_no_other_phone() {
     let backend = saying("done");
-    let settings = one_route(&[&backend.url], &limit(", writes_only = true"));
+    let settings = one_route(&[&backend.url], &limit(", writes_only = true, by = 'connection'"));
     let site = Site::start(&settings).await;
     for _ in 0..2 {
         assert_eq!(site.ask(request("POST", "/rides", &[], "7")).await.status, 200);
@@ -52,23 +54,26 @@ async fn a_payment_past_the_limit_claims_no_key_and_holds_up_no_other_phone() {
 #[tokio::test]
 async fn a_users_limit_spans_connections_and_tokens() {
     let (issuer, backend) = (Issuer::new(), saying("done"));
-    let site = Site::start(&issuer.route(&backend, &format!("{SUB}\n{}", limit(", by = 'user'")))).await;
+    let site = Site::start(&issuer.route(&backend, &format!("{SUB}\n{}", limit("")))).await;
     for (user, status) in [("7", 200), ("7", 200), ("7", 429), ("8", 200)] {
         let mut write = issuer.payment_of(user);
         write.headers_mut().remove("idempotency-key");
         let phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
         assert_eq!(phone.send(write).await.unwrap().status(), status);
     }
-    for (token, status) in [("Bearer a", 200), ("Bearer b", 200), ("Bearer c", 429)] {
-        assert_eq!(site.ask(with(get("/"), &[("authorization", token)])).await.status, status);
+    for token in ["Bearer a", "Bearer b", "Bearer c"] {
+        assert_eq!(site.ask(with(get("/"), &[("authorization", token)])).await.status, 401);
     }
 }
 
 #[tokio::test]
 async fn no_other_spelling_of_a_routes_path_escapes_its_limit() {
     let backend = saying("done");
-    let site =
-        Site::start(&one_route(&[&backend.url], &format!("[[route]]\npath = '/login'\n{}", limit("")))).await;
+    let site = Site::start(&one_route(
+        &[&backend.url],
+        &format!("[[route]]\npath = '/login'\n{}", limit(BY_CONNECTION)),
+    ))
+    .await;
     for (path, status) in [("/login.json", 200), ("/index.php/login", 200), ("/login", 429), ("/a.json", 200)]
     {
         assert_eq!(site.ask(to(path, get("/"))).await.status, status, "{path}");
@@ -97,7 +102,7 @@ async fn only_listed_balancers_are_believed_about_the_client() {
 
 #[tokio::test]
 async fn clients_on_one_balancers_connection_have_limits_of_their_own() {
-    let (site, mut backend) = site_with("forwarded_for_from = ['127.0.0.1']", &limit("")).await;
+    let (site, mut backend) = site_with("forwarded_for_from = ['127.0.0.1']", &limit(BY_CONNECTION)).await;
     backend.always("");
     for (client, status) in
         [("2001:db8::1", 200), ("2001:db8::2", 200), ("2001:db8::3", 429), ("192.0.2.7", 200)]
