@@ -6,6 +6,7 @@ import json
 import os
 from collections import Counter
 from statistics import median
+from typing import Protocol
 
 import pytest
 from cryptography import x509
@@ -24,8 +25,12 @@ OFFLINE = [
 ]
 
 
-def browse(rig: Rig, mirror: Mirror, port: int, page: str) -> None:
-    """Opens a page, and waits for its verdict."""
+class Judged(Protocol):
+    verdict: object
+
+
+def browse(rig: Rig, mirror: Judged, port: int, page: str, transport: list[str] | None = None) -> None:
+    """Opens a page, and waits for its verdict. Without flags for its `transport`, the browser uses QUIC alone."""
     key = x509.load_pem_x509_certificate(rig.cert.read_bytes()).public_key()
     pin = base64.b64encode(hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest())
     flags = [
@@ -33,7 +38,7 @@ def browse(rig: Rig, mirror: Mirror, port: int, page: str) -> None:
         "--disable-gpu",
         f"--user-data-dir={rig.folder / 'profile'}",
         f"--log-net-log={rig.folder / 'net.json'}",
-        f"--origin-to-force-quic-on={HOST}:{port}",
+        *(transport or [f"--origin-to-force-quic-on={HOST}:{port}"]),
         f"--ignore-certificate-errors-spki-list={pin.decode()}",
         *OFFLINE,
         *(["--no-sandbox"] if os.geteuid() == 0 else []),

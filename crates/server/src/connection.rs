@@ -33,6 +33,7 @@ impl Connection {
             let h3 = &mut session.lock().h3;
             h3.decode_on_demand();
             h3.mark_refusals(&crate::own_answers::UNREADABLE_FIELD);
+            h3.set_stand_in(&crate::own_answers::CUT_OFF);
         }
         Self { session, handshaking: true, early: None, quota: Quota::new(account, now) }
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderValue, Response, StatusCode};
+use larkwire_h3::StandIn;
 use larkwire_runtime::order::TIME;
 use larkwire_runtime::payment::{REASON, VERDICT, Verdict};
 use larkwire_runtime::shedding::SHEDDING;
@@ -10,6 +11,17 @@ use larkwire_runtime::shedding::SHEDDING;
 /// The name and value of the field that marks the answer to a head which cannot be read, for answers that other layers
 /// write. Without it a client could take such an answer for its payment's result.
 pub(super) const UNREADABLE_FIELD: (&str, &str) = ("larkwire-verdict", "invalid");
+
+/// What a write gets if it ends before its response has begun: its service has failed, or its connection must close.
+pub(super) const CUT_OFF: StandIn = StandIn {
+    fields: &[
+        ("larkwire-verdict", "unknown"),
+        ("larkwire-reason", "cut_off"),
+        ("content-type", "text/plain; charset=utf-8"),
+        ("cache-control", "no-store"),
+    ],
+    text: "cut_off: The server gave this request up before it had a response. It may have run.\n",
+};
 
 /// The request's head cannot be read. Its method is not known, so the answer has no body.
 pub(super) fn unreadable(status: StatusCode) -> Response<()> {
@@ -42,6 +54,16 @@ pub(super) fn head_too_large() -> Response<Bytes> {
     let text =
         "head_too_large: The response has more headers than this client takes. The request may have run.\n";
     answer(StatusCode::BAD_GATEWAY, Verdict::Unknown, text)
+}
+
+/// [`CUT_OFF`] as a response.
+pub(super) fn cut_off() -> Response<Bytes> {
+    let mut response =
+        Response::builder().status(StatusCode::BAD_GATEWAY).header(CONTENT_LENGTH, CUT_OFF.text.len());
+    for &(name, value) in CUT_OFF.fields {
+        response = response.header(name, value);
+    }
+    response.body(CUT_OFF.text.into()).expect("the fields are valid")
 }
 
 fn answer(status: StatusCode, verdict: Verdict, text: &'static str) -> Response<Bytes> {

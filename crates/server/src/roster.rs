@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use larkwire_runtime::driver;
@@ -21,8 +21,10 @@ pub(super) struct Member {
     pub(super) account: Arc<Account>,
     pub(super) activity: watch::Sender<Activity>,
     pub(super) is_shaking_hands: AtomicBool,
-    /// Cancelled when the connection must close at once.
+    /// Cancelled when the connection must close.
     pub(super) closing: CancellationToken,
+    /// How many of its writes must be answered first.
+    pub(super) debts: AtomicUsize,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +37,8 @@ pub(super) struct Activity {
 impl Roster {
     pub(super) fn join(&self, account: Arc<Account>, closing: CancellationToken) -> Arc<Member> {
         let activity = watch::Sender::new(Activity { running: 0, since: driver::now() });
-        let member = Arc::new(Member { account, activity, is_shaking_hands: true.into(), closing });
+        let member =
+            Arc::new(Member { account, activity, is_shaking_hands: true.into(), closing, debts: 0.into() });
         self.0.lock().insert(Arc::as_ptr(&member).addr(), member.clone());
         member
     }
@@ -100,6 +103,10 @@ pub(super) fn cut_down(holders: &mut [Holder<Arc<Member>>], part: usize) {
 }
 
 impl Member {
+    pub(super) fn has_debts(&self) -> bool {
+        self.debts.load(Relaxed) > 0
+    }
+
     /// A request has come or ended, which changes the number that run by `change`.
     pub(super) fn on_request(&self, change: isize) {
         self.activity.send_modify(|activity| {

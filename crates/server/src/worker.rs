@@ -4,6 +4,7 @@ use std::future::{pending, poll_fn};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -136,6 +137,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             self.close_all();
             // One more turn tells the clients.
             self.serve_until(tokio::task::yield_now()).await;
+            // One that has had a write may need more.
+            while self.dispatcher.connections().any(|it| !it.session.lock().h3.quic().is_closed()) {
+                self.serve_until(tokio::time::sleep(FAREWELL_GAP)).await;
+            }
             self.serving = None;
             self.serve_until(pending()).await;
         };
@@ -362,7 +367,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         if is_for_phone {
             roster::cut_down(&mut over_tcp, half);
         }
-        let holders = self.dispatcher.connections().map(|Connection { session, quota, .. }| {
+        let staying = self.dispatcher.connections().filter(|it| !it.quota.account.is_cut_off.load(Relaxed));
+        let holders = staying.map(|Connection { session, quota, .. }| {
             let since = session.lock().h3.silent_since().filter(|_| is_for_phone || !is_crowded);
             Holder {
                 connection: Victim::Http3(session.handle, quota.account.clone()),

@@ -38,6 +38,7 @@ impl Connection {
         self.early_priorities.shrink_to_fit();
         self.unread_heads.shrink_to_fit();
         self.answered_writes.shrink_to_fit();
+        self.last_words.shrink_to_fit();
         self.events.shrink_to_fit();
     }
 

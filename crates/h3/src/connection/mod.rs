@@ -6,6 +6,7 @@ mod control;
 mod early;
 mod event;
 mod ids;
+mod last_word;
 mod liveness;
 mod memory;
 mod our_streams;
@@ -28,6 +29,8 @@ use rustc_hash::FxHashMap;
 use self::control::Control;
 use self::early::Early;
 pub use self::event::Event;
+use self::last_word::LastWord;
+pub use self::last_word::{LAST_WORD_TIME, StandIn};
 use self::liveness::{Liveness, earliest};
 use self::our_streams::OurStreams;
 use self::peer_streams::PeerStreams;
@@ -80,6 +83,8 @@ pub struct Connection {
     shutdown: Shutdown,
     /// Writes with no key whose responses may be unacknowledged. A client cannot ask for one again, so a drain waits.
     answered_writes: Vec<StreamId>,
+    last_words: Vec<LastWord>,
+    stand_in: Option<&'static StandIn>,
     connected: bool,
     closed: Option<ConnectionError>,
     events: VecDeque<Event>,
@@ -139,6 +144,8 @@ impl Connection {
             liveness: Liveness::new(now),
             shutdown: Shutdown::Open,
             answered_writes: Vec::new(),
+            last_words: Vec::new(),
+            stand_in: None,
             connected: false,
             closed: None,
             events: VecDeque::new(),
@@ -186,7 +193,12 @@ impl Connection {
     /// When [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let ours = match self.closed {
-            None => earliest([self.liveness_due(), self.shutdown_due(), self.feedback_due()]),
+            None => earliest([
+                self.liveness_due(),
+                self.shutdown_due(),
+                self.feedback_due(),
+                self.last_words_due(),
+            ]),
             Some(_) => None,
         };
         earliest([ours, self.quic.poll_timeout()]).map(|due| self.liveness.once_awake(due))
@@ -295,7 +307,9 @@ impl Connection {
         // Inserts take new credit first, or a block could hold the credit that its own insert needs
         // (RFC 9204 section 2.1.3).
         self.ours.flush(&mut self.quic)?;
+        self.tend_last_words(now);
         self.resume_sending(now, writable);
+        self.close_if_heard(now);
         if !self.connected && self.peer_settings.is_some() && !self.quic.is_handshaking() {
             self.connected = true;
             self.events.push_back(Event::Connected);

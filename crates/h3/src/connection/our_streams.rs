@@ -23,6 +23,8 @@ pub(super) struct OurStreams {
     encoder: Critical,
     decoder: Critical,
     feedback: Feedback,
+    /// How many bytes of instructions the encoder stream has been given.
+    insert_bytes: u64,
 }
 
 /// Decoder instructions that wait for the next batch.
@@ -52,6 +54,7 @@ impl OurStreams {
             encoder: Critical::new(ENCODER_STREAM, Class::Control),
             decoder: Critical::new(DECODER_STREAM, Class::Feedback { pressing: true }),
             feedback: Feedback::default(),
+            insert_bytes: 0,
         }
     }
 
@@ -80,7 +83,18 @@ impl OurStreams {
     }
 
     pub(super) fn send_inserts(&mut self, quic: &mut Quic, inserts: Vec<u8>) {
+        self.insert_bytes += inserts.len() as u64;
         self.encoder.send(quic, inserts.into());
+    }
+
+    pub(super) fn insert_bytes(&self) -> u64 {
+        self.insert_bytes
+    }
+
+    /// How many of those the peer has, with none missing before them.
+    pub(super) fn acknowledged_insert_bytes(&self, quic: &Quic) -> u64 {
+        let backlog = self.encoder.id.and_then(|id| quic.backlog(id)).unwrap_or_default();
+        self.insert_bytes.saturating_sub(backlog.unacknowledged + self.encoder.outbox.len() as u64)
     }
 
     pub(super) fn send_goaway(&mut self, quic: &mut Quic, first_refused: u64) {

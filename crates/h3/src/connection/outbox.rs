@@ -36,6 +36,15 @@ impl Outbox {
         self.0.push_back(chunk);
     }
 
+    /// Drops the chunks that lie within the last `most` bytes, and says how long they were.
+    pub(super) fn drop_last(&mut self, most: u64) -> u64 {
+        let mut dropped = 0;
+        while let Some(chunk) = self.0.pop_back_if(|chunk| dropped + chunk.len() as u64 <= most) {
+            dropped += chunk.len() as u64;
+        }
+        dropped
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -130,6 +130,7 @@ impl Connection {
             }
             Some(Inbound { phase: Phase::Over, .. }) | None if u64::from(id) < self.next_request => {
                 self.discard(id);
+                self.on_discarded(now, id);
                 Ok(())
             }
             _ => self.read_request(now, id),

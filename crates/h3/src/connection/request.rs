@@ -76,6 +76,8 @@ pub(super) struct Outbound {
     /// The size of the body, once known.
     pub(super) size: Option<u64>,
     pub(super) body_bytes: u64,
+    /// The length of the frames that have been given to send since the final head.
+    pub(super) bytes_after_head: u64,
     /// The outbox's share of [`Connection::queued_bytes`].
     pub(super) queued: usize,
     /// Set while the outbox waits.
@@ -125,7 +127,8 @@ impl Connection {
         self.requests.contains_key(&id)
     }
 
-    /// Gives a request up, in both directions. It stops using the link at once.
+    /// Gives a request up, in both directions. It stops using the link at once, unless it is a third party's write. That
+    /// client first gets the head of the response, or a [502](Self::set_stand_in).
     pub fn cancel(&mut self, id: StreamId) {
         self.abort(id, Code::REQUEST_CANCELLED);
     }
@@ -141,18 +144,22 @@ impl Connection {
     /// A third-party client's upload of a stated length is let run instead. Chromium reads no response until its
     /// upload has ended, and never learns of that end if STOP_SENDING finds it waiting for credit.
     pub fn stop_receiving(&mut self, id: StreamId) {
-        let is_third_party =
-            self.is_server() && !self.peer_settings.as_ref().is_some_and(|it| it.decoder_limits().compact);
         let Some(request) = self.requests.get_mut(&id) else { return };
         let inbound =
             std::mem::replace(&mut request.inbound, Inbound { phase: Phase::Over, ..Inbound::default() });
+        self.decline(id, &inbound);
+        self.forget_if_over(id);
+    }
+
+    fn decline(&mut self, id: StreamId, inbound: &Inbound) {
+        let is_third_party =
+            self.is_server() && !self.peer_settings.as_ref().is_some_and(|it| it.decoder_limits().compact);
         if is_third_party && inbound.phase == Phase::Body && inbound.length.0.is_some() {
-            self.cancel_blocks(id, &inbound);
+            self.cancel_blocks(id, inbound);
             self.discard(id);
         } else {
-            self.abandon(id, &inbound, Code::NO_ERROR);
+            self.abandon(id, inbound, Code::NO_ERROR);
         }
-        self.forget_if_over(id);
     }
 
     /// Drops what has arrived on a stream whose message is no longer wanted.
@@ -212,10 +219,18 @@ impl Connection {
         }
     }
 
+    /// Every request that is given up passes here.
     fn abort(&mut self, id: StreamId, code: Code) {
         let Some(request) = self.forget(id) else { return };
-        self.abandon(id, &request.inbound, code);
-        self.quic.reset(id, code.into());
+        // A rejected request has not run, and a malformed one is its client's own doing.
+        let is_ours_to_explain = code != Code::REQUEST_REJECTED && code != Code::MESSAGE_ERROR;
+        if is_ours_to_explain && self.owes_a_head(id, &request) {
+            self.decline(id, &request.inbound);
+            self.break_off(id, request.outbound, code);
+        } else {
+            self.abandon(id, &request.inbound, code);
+            self.quic.reset(id, code.into());
+        }
     }
 
     /// Stops reading before the end of the stream.

@@ -234,7 +234,7 @@ impl Connection {
     }
 
     /// Encodes a field section. Its inserts go out first, and only if the encoder stream has credit for them.
-    fn headers_frame(
+    pub(super) fn headers_frame(
         &mut self,
         now: Instant,
         id: StreamId,
@@ -257,6 +257,9 @@ impl Connection {
 
     fn write(&mut self, now: Instant, id: StreamId, chunks: &mut [Bytes], next: Phase) {
         let Some(request) = self.requests.get_mut(&id) else { return };
+        if request.outbound.phase != Phase::Head {
+            request.outbound.bytes_after_head += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+        }
         request.outbound.phase = next;
         let progress = request.outbound.outbox.send(&mut self.quic, id, chunks);
         self.after_write(now, id, progress);

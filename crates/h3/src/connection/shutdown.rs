@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::request::{Phase, Request};
-use super::{Connection, Event};
+use super::{Connection, Event, LAST_WORD_TIME};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::profile::Effect;
 use crate::quic::StreamId;
@@ -65,6 +65,10 @@ pub(super) enum Shutdown {
         tell_until: Instant,
         patience: Patience,
     },
+    /// Every request has been given up. The connection closes once the client has a head for each write.
+    Closing {
+        until: Instant,
+    },
 }
 
 /// How long a peer that has gone silent is waited for.
@@ -89,7 +93,7 @@ impl Shutdown {
         match self {
             Self::Draining { first_refused, .. } => u64::from(id) < first_refused,
             // The client may have been told that this one would not run.
-            Self::Released { .. } => false,
+            Self::Released { .. } | Self::Closing { .. } => false,
             _ => true,
         }
     }
@@ -113,7 +117,8 @@ impl Connection {
             Shutdown::Forewarned { .. }
             | Shutdown::Announced { .. }
             | Shutdown::Told { .. }
-            | Shutdown::Released { .. } => {}
+            | Shutdown::Released { .. }
+            | Shutdown::Closing { .. } => {}
         }
     }
 
@@ -138,9 +143,35 @@ impl Connection {
         !matches!(self.shutdown, Shutdown::Open)
     }
 
-    /// Closes at once. Open requests fail with their outcome unknown.
+    /// Closes. Open requests fail at once, with their outcome unknown.
+    ///
+    /// A server first tells a third party of its writes, as [`cancel`](Self::cancel) does, for up to [`LAST_WORD_TIME`].
     pub fn close(&mut self, now: Instant) {
+        if !self.owes_last_words() {
+            return self.close_at_once(now);
+        }
+        match self.shutdown {
+            Shutdown::Closing { .. } => return,
+            Shutdown::Draining { .. } => {}
+            _ => self.ours.send_goaway(&mut self.quic, self.next_request),
+        }
+        self.shutdown = Shutdown::Closing { until: now + LAST_WORD_TIME };
+        for id in self.request_ids() {
+            let failure = Failure::unknown(Cause::Connection(ConnectionError::Closed));
+            self.fail(id, self.giving_up_code(id), failure);
+        }
+        self.close_if_heard(now);
+    }
+
+    /// The same with no wait, for a caller that will run the connection no longer.
+    pub fn close_at_once(&mut self, now: Instant) {
         self.terminate(now, ConnectionError::Closed);
+    }
+
+    pub(super) fn close_if_heard(&mut self, now: Instant) {
+        if matches!(self.shutdown, Shutdown::Closing { .. }) && !self.owes_last_words() {
+            self.close_at_once(now);
+        }
     }
 
     /// Ends it as the silence limit would, for a caller who knows that the silence is the peer's.
@@ -189,7 +220,8 @@ impl Connection {
             Shutdown::Open => None,
             Shutdown::Forewarned { until: due, .. }
             | Shutdown::Announcing { next_look: due, .. }
-            | Shutdown::Announced { until: due, .. } => Some(due),
+            | Shutdown::Announced { until: due, .. }
+            | Shutdown::Closing { until: due } => Some(due),
             Shutdown::Told { at: due }
             | Shutdown::Released { at: due }
             | Shutdown::Draining { linger: due, .. } => self.requests.is_empty().then_some(due),
@@ -202,7 +234,7 @@ impl Connection {
         }
         match self.shutdown {
             Shutdown::Open => {}
-            Shutdown::Released { .. } => self.close(now),
+            Shutdown::Released { .. } | Shutdown::Closing { .. } => self.close_at_once(now),
             Shutdown::Told { .. } => {
                 if self.is_peer_larkwire() {
                     self.ours.send_goaway(&mut self.quic, 0);
@@ -238,7 +270,7 @@ impl Connection {
                     let linger = now + SHORTEST_STEP;
                     self.shutdown = Shutdown::Draining { first_refused, linger, tell_until, patience };
                 } else {
-                    self.close(now);
+                    self.close_at_once(now);
                 }
             }
         }

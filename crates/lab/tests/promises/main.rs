@@ -10,6 +10,7 @@ mod harness;
 mod header_memory;
 mod hoarding;
 mod isolation;
+mod last_words;
 mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;

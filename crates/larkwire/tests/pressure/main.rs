@@ -3,6 +3,7 @@
 mod drains;
 mod every_protocol;
 mod framing;
+mod last_words;
 mod making_way;
 #[cfg(target_os = "linux")]
 mod memory;

@@ -136,11 +136,15 @@ impl Driver {
         session
     }
 
-    /// Closes a connection and forgets it at once. If the peer misses that, its next packet gets a stateless reset.
+    /// Closes a connection and forgets it at once, unless it must first tell its client of a write. If the peer misses
+    /// the close, its next packet gets a stateless reset.
     pub fn evict(&mut self, cx: &mut Context<'_>, handle: ConnectionHandle, owner: &mut impl Owner) {
         let Some(entry) = &self.router.entries[handle.0] else { return };
-        let _ = entry.session.lock().guard(|state| state.h3.close(now()));
-        self.visit(cx, handle, true, owner);
+        let is_telling = entry.session.lock().guard(|state| {
+            state.h3.close(now());
+            !state.h3.quic().is_closed()
+        });
+        self.visit(cx, handle, !is_telling.unwrap_or(false), owner);
     }
 
     /// Carries on through another socket.
@@ -376,7 +380,7 @@ impl Drop for Driver {
     /// No request may be left waiting for a driver that is gone, and peers are told if the socket allows.
     fn drop(&mut self) {
         for entry in self.router.entries.iter().flatten() {
-            let _ = entry.session.lock().guard(|state| state.h3.close(now()));
+            let _ = entry.session.lock().guard(|state| state.h3.close_at_once(now()));
         }
         let mut cx = Context::from_waker(std::task::Waker::noop());
         for index in 0..self.router.entries.len() {

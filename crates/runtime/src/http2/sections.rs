@@ -98,6 +98,9 @@ pub trait Observer {
     /// A frame of data has left.
     fn on_data_written(&self) {}
 
+    /// A head or trailers have begun to leave. Nothing can overtake the rest of them.
+    fn on_section_written(&self, _id: u32) {}
+
     /// The last frame of a stream has left.
     fn on_end_written(&self, _id: u32) {}
 }
@@ -123,6 +126,10 @@ impl<O: Observer> Observer for Rc<O> {
 
     fn on_data_written(&self) {
         O::on_data_written(self);
+    }
+
+    fn on_section_written(&self, id: u32) {
+        O::on_section_written(self, id);
     }
 
     fn on_end_written(&self, id: u32) {
@@ -401,6 +408,8 @@ impl<O: Observer> Rewrite for Sections<O> {
             *skip = u32::from_be_bytes([0, a, b, c]) as usize;
             if kind == DATA {
                 self.observer.on_data_written();
+            } else if kind == HEADERS {
+                self.observer.on_section_written(stream_id(stream));
             }
             match kind {
                 DATA | HEADERS if flags & END_STREAM != 0 => self.observer.on_end_written(stream_id(stream)),

@@ -43,10 +43,15 @@ pub async fn send_http2_body<B>(
 where
     B: Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    send_in_turn(stream, body, stall.unwrap_or(Duration::MAX), || 0).await
+    let sent = send_in_turn(stream, body, stall.unwrap_or(Duration::MAX), || 0).await;
+    if sent.is_err() {
+        stream.send_reset(Reason::INTERNAL_ERROR);
+    }
+    sent
 }
 
-/// The same, but frames that wait behind those of other streams have not stalled while `progress` changes.
+/// The same, but the reset is left to the caller. Frames that wait behind those of other streams have not stalled while
+/// `progress` changes.
 pub async fn send_in_turn<B>(
     stream: &mut SendStream<Bytes>,
     body: B,
@@ -62,7 +67,6 @@ where
         if let Poll::Ready(Ok(_)) = poll_fn(|cx| Poll::Ready(stream.poll_reset(cx))).await {
             return Ok(());
         }
-        stream.send_reset(Reason::INTERNAL_ERROR);
     }
     sent
 }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -20,6 +20,7 @@ use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
 
 use super::front::Front;
+use super::last_word::{BodyGuard, Debt};
 use super::rewrite;
 use super::socket::Limits;
 use crate::admission::Quota;
@@ -52,9 +53,14 @@ pub(super) struct Admission {
     hold: Hold,
     class: Class,
     member: Arc<Member>,
+    debt: Option<Debt>,
 }
 
 impl Admission {
+    pub(super) fn is_owed_a_head(&self) -> bool {
+        self.debt.is_some()
+    }
+
     pub(super) fn is_interactive(&self) -> bool {
         self.hold.is_interactive()
     }
@@ -71,6 +77,7 @@ pin_project_lite::pin_project! {
     pub(super) struct Running<B> {
         #[pin]
         body: B,
+        guard: Option<BodyGuard>,
         _admission: Rc<Admission>,
     }
 }
@@ -102,11 +109,14 @@ impl<S> TcpConnection<S> {
             + uri.authority().map_or(0, |it| it.as_str().len())
             + uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
-        let admitted =
-            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile(request));
+        let profile = profile(request);
+        let admitted = self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile);
         self.member.on_request(admitted.is_some().into());
         self.report_breach();
-        admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
+        let (hold, class) = admitted?;
+        let repeats_in_silence = self.software == Software::Other && !profile.is_read();
+        let debt = repeats_in_silence.then(|| Debt::new(self.member.clone()));
+        Some(Rc::new(Admission { hold, class, member: self.member.clone(), debt }))
     }
 
     pub(super) fn count_unreadable(&self, status: http::StatusCode) {
@@ -140,9 +150,21 @@ impl<S> TcpConnection<S> {
             request.extensions_mut().insert(allowance);
             heads::join_cookies(request.headers_mut())?;
             let mut service = self.front.service.clone();
-            poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
-            let response = service.call(request).await.map_err(Into::into)?;
-            response.map(|body| Either::Left(Running { body, _admission: admission }))
+            let call = pin!(async {
+                poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
+                service.call(request).await.map_err(Into::into)
+            });
+            let response = match &admission.debt {
+                Some(debt) => debt.call(call).await,
+                None => Some(call.await?),
+            };
+            match response {
+                Some(response) => response.map(|body| {
+                    let guard = admission.debt.as_ref().map(Debt::guard_body);
+                    Either::Left(Running { body, guard, _admission: admission })
+                }),
+                None => own_answers::cut_off().map(|text| Either::Right(Full::new(text))),
+            }
         } else {
             self.refusal(&request).map(|text| Either::Right(Full::new(text)))
         };
@@ -222,15 +244,20 @@ fn alt_svc(request: &Request<Body>) -> HeaderValue {
     }
 }
 
-impl<B: http_body::Body> http_body::Body for Running<B> {
+impl<B: http_body::Body<Error: Into<BoxError>>> http_body::Body for Running<B> {
     type Data = B::Data;
-    type Error = B::Error;
+    type Error = BoxError;
 
     fn poll_frame(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
-        self.project().body.poll_frame(cx)
+    ) -> Poll<Option<Result<Frame<B::Data>, BoxError>>> {
+        let this = self.project();
+        let poll_frame = |cx: &mut Context<'_>| this.body.poll_frame(cx).map_err(Into::into);
+        match this.guard {
+            Some(guard) => guard.poll(cx, poll_frame),
+            None => poll_frame(cx),
+        }
     }
 
     fn is_end_stream(&self) -> bool {

@@ -146,7 +146,8 @@ where
     // hyper closes the connection if the rest of a body is not read, whatever the response has said. It takes time
     // that is quadratic in the length of a head that does not come whole.
     let is_lost = position.is_lost.get() && number >= position.heads.get();
-    let is_last = client.is_draining() || !has_ended.load(Relaxed) || is_lost;
+    let is_last =
+        client.is_draining() || client.member.closing.is_cancelled() || !has_ended.load(Relaxed) || is_lost;
     let switches = response.status() == StatusCode::SWITCHING_PROTOCOLS;
     position.on_answer(number, switches);
     if is_last && !switches {

@@ -94,7 +94,7 @@ where
             let is_spent = abandoned >= ABANDONED_TO_CLOSE;
             if !is_final
                 && (is_spent
-                    || closing.as_mut().poll(cx).is_ready()
+                    || closing.as_mut().poll(cx).is_ready() && !client.member.has_debts()
                     || is_announced && unheeded.as_mut().poll(cx).is_ready())
             {
                 is_final = true;
@@ -177,6 +177,9 @@ fn start<S, B>(
                 answer(&client, &streams, request, admission.clone(), &mut respond, gone).await
             {
                 tracing::debug!(%error, "an HTTP/2 request failed");
+                if admission.is_owed_a_head() {
+                    streams.heads_written(id).await;
+                }
                 respond.send_reset(Reason::INTERNAL_ERROR);
                 streams.on_answer(id);
                 streams.on_reset(id);

@@ -6,20 +6,23 @@ mod forward;
 mod front;
 mod http1;
 mod http2;
+mod last_word;
 mod rewrite;
 mod socket;
 mod streams;
 mod trailers;
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http::{Request, Response};
-use larkwire_h3::Config;
+use larkwire_h3::{Config, LAST_WORD_TIME};
 use rustls::server::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -98,13 +101,18 @@ where
         self.resources.tally.count(|stats| stats.tcp_connections += 1);
         let member = self.resources.roster.join(account, self.common.closing.child_token());
         let _listed = Listed(&self.resources.roster, &member);
-        tokio::select! {
-            // A connection that must close has one more turn, to say so.
+        let mut serving = pin!(self.serve(stream, addr, member.clone()));
+        let served = tokio::select! {
             biased;
-            served = self.serve(stream, addr, member.clone()) => {
-                _ = served.inspect_err(|error| tracing::debug!(%error, %addr, "a TCP connection failed"));
-            }
-            () = member.closing.cancelled() => {}
+            () = member.closing.cancelled() => match member.has_debts() {
+                true => timeout(LAST_WORD_TIME, serving).await.ok(),
+                // It has one more turn, to say that it closes.
+                false => serving.now_or_never(),
+            },
+            served = &mut serving => Some(served),
+        };
+        if let Some(Err(error)) = served {
+            tracing::debug!(%error, %addr, "a TCP connection failed");
         }
         self.resources.tally.count(|stats| stats.tcp_connections -= 1);
     }

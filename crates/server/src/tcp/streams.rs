@@ -38,6 +38,10 @@ pub(super) struct Streams {
 
 struct Open {
     is_answered: bool,
+    /// How many heads h2 has been given, and has yet to write.
+    queued_heads: u8,
+    /// Dropped once that is none.
+    awaits_heads: Option<oneshot::Sender<()>>,
     _gone: oneshot::Sender<()>,
 }
 
@@ -64,7 +68,9 @@ impl Streams {
     pub(super) fn accept(&self, id: u32) -> oneshot::Receiver<()> {
         let (_gone, gone) = oneshot::channel();
         self.is_unclaimed.set(false);
-        self.open.borrow_mut().insert(id, Open { is_answered: false, _gone });
+        self.open
+            .borrow_mut()
+            .insert(id, Open { is_answered: false, queued_heads: 0, awaits_heads: None, _gone });
         self.most_open.set(self.most_open.get().max(self.open.borrow().len()));
         self.charge();
         gone
@@ -79,9 +85,22 @@ impl Streams {
         self.uploads.borrow_mut().remove(&id);
     }
 
-    /// A frame has been queued for the stream.
+    /// A head or a reset has been queued for the stream.
     pub(super) fn on_answer(&self, id: u32) {
-        self.open.borrow_mut().entry(id).and_modify(|open| open.is_answered = true);
+        if let Some(open) = self.open.borrow_mut().get_mut(&id) {
+            open.is_answered = true;
+            open.queued_heads += 1;
+        }
+    }
+
+    /// Returns once a reset would discard no head of the stream.
+    pub(super) async fn heads_written(&self, id: u32) {
+        let (sender, written) = oneshot::channel();
+        match self.open.borrow_mut().get_mut(&id) {
+            Some(open) if open.queued_heads > 0 => open.awaits_heads = Some(sender),
+            _ => return,
+        }
+        _ = written.await;
     }
 
     /// How many streams h2 may have kept after their end.
@@ -150,6 +169,15 @@ impl Observer for Streams {
 
     fn on_data_written(&self) {
         self.data_frames.set(self.data_frames.get() + 1);
+    }
+
+    fn on_section_written(&self, id: u32) {
+        if let Some(open) = self.open.borrow_mut().get_mut(&id) {
+            open.queued_heads = open.queued_heads.saturating_sub(1);
+            if open.queued_heads == 0 {
+                open.awaits_heads = None;
+            }
+        }
     }
 
     fn on_end_written(&self, id: u32) {
