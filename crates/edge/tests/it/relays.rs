@@ -133,3 +133,42 @@ fn the_setting_for_proxies_is_refused_with_its_upgrade_step() {
         assert!(error.to_string().contains("pass TLS through, for TCP too"), "{error}");
     }
 }
+
+/// A limit. A proxy that ends a broken body cleanly, as HAProxy 2.6 can, passes on what it would for a shorter whole one.
+#[tokio::test]
+async fn an_upload_with_no_length_that_a_proxy_has_cut_and_ended_is_whole_to_the_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let mut proxy = crate::tcp_clients::http2(&site).await;
+    let (_answer, mut upload) = proxy.send_request(request("PUT", "/", &[], ()).map(drop), false).unwrap();
+    // Its client meant to send `cents=1250`.
+    upload.send_data("cents=12".into(), true).unwrap();
+    assert_eq!(backend.next().await.body().await, b"cents=12");
+}
+
+/// The same limit, on the way back. The edge tells the proxy, and can tell the proxy's client nothing.
+#[tokio::test]
+async fn a_cut_response_with_no_length_differs_from_a_whole_one_only_in_the_end_that_a_proxy_must_pass_on() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let mut seen = Vec::new();
+    for end in ["0\r\n\r\n", ""] {
+        let (answer, _) =
+            crate::tcp_clients::http2(&site).await.send_request(get("/").map(drop), true).unwrap();
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\nconnection: close\r\n\r\n").await;
+        let (mut head, mut body) = answer.await.unwrap().into_parts();
+        head.headers.remove("date");
+        exchange.write("3\r\n1,2\r\n").await;
+        let data = body.data().await.unwrap().unwrap();
+        exchange.write(end).await;
+        drop(exchange);
+        let ending = loop {
+            match body.data().await {
+                Some(Ok(more)) => assert!(more.is_empty()),
+                ending => break ending,
+            }
+        };
+        assert_eq!(ending.is_some(), end.is_empty());
+        seen.push((head.status, head.headers, data));
+    }
+    assert_eq!(seen[0], seen[1]);
+}

@@ -157,14 +157,14 @@ async fn a_response_that_breaks_at_once_reaches_an_http1_client_up_to_there() {
     }
 }
 
-/// Most clients take a close for the end whether or not TLS announces it.
+/// Most clients take a close for the end whether or not TLS announces it, and nginx takes a reset for it too.
 #[tokio::test]
-async fn a_response_that_only_a_close_would_end_is_reset_if_it_breaks() {
+async fn a_response_that_only_a_close_would_end_ends_in_a_tls_error_if_it_breaks() {
     let edge = Edge::start(breaking(), |builder| builder);
-    for (path, end) in [("/", Err(std::io::ErrorKind::ConnectionReset)), ("/whole", Ok(()))] {
+    for (path, end) in [("/", Err(std::io::ErrorKind::InvalidData)), ("/whole", Ok(()))] {
         let mut client = edge.http1().await;
         send(&mut client, format!("GET {path} HTTP/1.0\r\nhost: a\r\n\r\n").as_bytes()).await;
-        let read = client.get_mut().0.read_to_end(&mut Vec::new()).await;
+        let read = client.read_to_end(&mut Vec::new()).await;
         assert_eq!(read.map(drop).map_err(|error| error.kind()), end);
     }
 }

@@ -37,6 +37,11 @@ use crate::handover::tenure::Retirement;
 /// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
 const NEXT_REQUEST: Duration = Duration::from_secs(1);
 
+/// A TLS record with the alert `internal_error`, which ends a broken response that has neither a length nor chunks. nginx
+/// takes even a reset for the end of such a response. rustls cannot send a chosen alert, so this one is not encrypted, and
+/// a client's TLS fails on it for either reason.
+const FATAL_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
+
 /// The two directions of a connection that has switched protocols.
 type Tunnel<B> = (ResponseBody<B>, mpsc::Sender<Bytes>);
 
@@ -83,10 +88,14 @@ where
         client.count_unreadable(status);
     }
     let is_idle = match is_idle {
-        Err(error) if error.is_user() && !client.limits.resets.get() => {
+        Err(error) if error.is_user() => {
             // A response has broken. With an upload unread, a close at once would be a reset, and lose its start.
-            let mut socket = connection.into_parts().io.into_inner().into_inner().into_inner().0;
-            socket.shutdown().await?;
+            let mut stream = connection.into_parts().io.into_inner().into_inner();
+            if client.limits.resets.get() {
+                stream.flush().await?;
+                stream.get_mut().0.write_all(&FATAL_ALERT).await?;
+            }
+            stream.into_inner().0.shutdown().await?;
             return Err(error.into());
         }
         is_idle => is_idle?,
