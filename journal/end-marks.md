@@ -1,3 +1,5 @@
+Replaced by [edge-or-plain-server](edge-or-plain-server.md).
+
 # End marks
 
 ## The problem

@@ -1,3 +1,5 @@
+Its answer to a value that runs late is replaced by [order-numbers](order-numbers.md).
+
 # Latest values
 
 ## The problem

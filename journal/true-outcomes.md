@@ -1,3 +1,5 @@
+Its rules for proxies are replaced by [edge-or-plain-server](edge-or-plain-server.md).
+
 # True outcomes
 
 Tests beside nginx and HAProxy showed wrong outcomes and double runs (F901 to F904), and others showed reads that ran twice with no fault (F905 to F907).

@@ -170,6 +170,12 @@ class Live(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([(await call.response()).body for call in (first, later[-1])], [b"paid 0", b"paid 299"])
         self.assertEqual(await self.first_count(), 2)
 
+    async def test_values_reach_the_backend_with_numbers_that_rise_across_clients(self):
+        value = Request(url=f"{URL}/open/header/larkwire-order", method="POST", latest="position")
+        clients = [self.client, self.client, new_client(), new_client()]
+        numbers = [int((await client.send(value)).body) for client in clients]
+        self.assertEqual(numbers, sorted(set(numbers)))
+
     async def test_a_payment_with_a_name_is_refused(self):
         with self.assertRaisesRegex(RequestError.NotProcessed, "give it no name"):
             await self.client.send(self.post("pay", latest="fare", add_key=True))

@@ -6,7 +6,7 @@
 
 use http::HeaderName;
 use http::request::Parts;
-use larkwire::payment::{DRAWN, QUERY, SECRET, STAMP};
+use larkwire::payment::{Drawn, QUERY, READING, SECRET, STAMP};
 use larkwire::server::Software;
 use larkwire::whole_writes::UPLOAD;
 
@@ -45,7 +45,13 @@ fn is_too_old(request: &Parts) -> bool {
     }
     match request.extensions.get().expect("the server adds it to every write") {
         Software::Larkwire(_) => false,
-        Software::Unversioned => !headers.contains_key(DRAWN),
+        Software::Unversioned => match Drawn::from_headers(headers) {
+            None => true,
+            // The key was drawn just now, and 0.5.0 sends the reading that came with its stamp.
+            Some(Drawn::Steerable | Drawn::Fixed) => !headers.contains_key(READING),
+            // A handle that an earlier release stored has none.
+            Some(Drawn::Earlier | Drawn::No) => false,
+        },
         Software::Other => true,
     }
 }

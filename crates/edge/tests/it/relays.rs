@@ -33,7 +33,7 @@ fn stamp_query() -> Request<Body> {
     request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())
 }
 
-/// A new payment, as 0.4.0 and 0.5.0 send one that they resume.
+/// A new payment, as a phone resumes one that 0.4.0 stored.
 async fn stamped(site: &Site) -> Request<Body> {
     let mut request = payment();
     Handle::new(Stamp::from_headers(&site.ask(stamp_query()).await.headers)).apply(request.headers_mut());
@@ -54,7 +54,9 @@ async fn a_phone_of_0_5_0_is_refused_through_a_proxy_and_served_directly() {
         assert_eq!(ask_as(&site, b"h2", request).await, refusal(Verdict::Invalid, "through_proxy"));
     }
     assert_eq!(backend.requests(), 0);
-    assert_eq!(ask_as(&site, DIRECT_H2, stamped(&site).await).await, PAID);
+    let reading = site.ask(stamp_query()).await.headers["larkwire-reading"].to_str().unwrap().to_owned();
+    let new = with(stamped(&site).await, &[("larkwire-drawn", "steerable"), ("larkwire-reading", &reading)]);
+    assert_eq!(ask_as(&site, DIRECT_H2, new).await, PAID);
 }
 
 #[tokio::test]
@@ -66,6 +68,8 @@ async fn an_older_phone_is_refused_wherever_it_differs_from_0_5_0() {
     for (alpn, request) in [
         (&b"h2"[..], stamped(&site).await),
         (DIRECT_H2, with_no_origin),
+        (DIRECT_H2, with(stamped(&site).await, &[("larkwire-drawn", "steerable")])),
+        (DIRECT_H2, with(stamped(&site).await, &[("larkwire-drawn", "fixed")])),
         (DIRECT_H2, request("OPTIONS", "/pay", &[("larkwire-query", "key")], ())),
         (DIRECT_H2, request("PUT", "/", &[("larkwire-upload", "tell")], ())),
     ] {
@@ -91,7 +95,7 @@ async fn an_older_phone_is_served_where_it_looks_like_a_supported_client() {
     backend.always("paid");
     // Any old phone's write with no key, behind a proxy, is a browser's.
     assert_eq!(ask_as(&site, b"h2", request("PUT", "/", &[("via", "1.1 proxy")], ())).await, PAID);
-    // A direct payment of 0.4.0 is that of a phone of 0.5.0 which resumes a handle that 0.4.0 stored.
+    // A phone of 0.4.0 resumes its handle directly just as one of 0.5.0 resumes a handle that 0.4.0 stored.
     assert_eq!(ask_as(&site, DIRECT_H2, stamped(&site).await).await, PAID);
 }
 
