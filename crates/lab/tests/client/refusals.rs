@@ -202,3 +202,21 @@ async fn a_payment_waits_unless_it_knows_that_the_ledger_is_not_the_reason() {
         assert_eq!(ended.is_ok(), waits, "{reason} {is_payment}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_own_key_that_met_no_stamp_is_unknown_with_no_handle_and_can_be_sent_again() {
+    let world = unavailable(503, "ledger_down");
+    (0..2).for_each(|edge| world.server(edge).set_extra_settings(Stamp::to_settings(None)));
+    let own = || {
+        let mut payment = unkeyed_post();
+        payment.headers_mut().insert(KEY, "order-0123456789abcdef".parse().unwrap());
+        payment.extensions_mut().insert(larkwire::Timeouts { head: OUTAGE / 3, ..Default::default() });
+        payment
+    };
+    let phone = world.phone();
+    assert_eq!(phone.client.prepare(&mut own()).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    let error = phone.fetch(own()).await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), error.handle()), (Outcome::OutcomeUnknown, None));
+    tokio::time::sleep(OUTAGE).await;
+    assert_eq!(phone.fetch(own()).await.unwrap().unwrap(), "ok");
+}

@@ -351,7 +351,9 @@ impl Call {
     }
 
     fn fail(&self, error: Error) -> Error {
-        conclude(error, self.may_have_run() || self.own_key_is_unchecked, self.handle.as_ref())
+        // A handle with no stamp cannot be resumed. If no attempt ran, the app can send its own key again instead.
+        let handle = self.handle.as_ref().filter(|handle| self.may_have_run() || handle.stamp().is_some());
+        conclude(error, self.may_have_run() || self.own_key_is_unchecked, handle)
     }
 
     fn has_own_key(&self) -> bool {
