@@ -171,6 +171,48 @@ mod tests {
         assert_eq!(meeting(OpenClaim { is_running: false, ..running }, Pursuit::voided).0.len(), 5);
     }
 
+    /// Two copies of a payment whose handler takes `delay` to insert its row. Returns whether it has run within a minute.
+    fn two_copies_end(delay: u64, lag: u64, after_void: fn(Instant, Duration) -> Pursuit) -> bool {
+        enum Copy {
+            Waiting(Pursuit, u64),
+            AtHandler { since: u64 },
+        }
+        let start = Instant::now();
+        let time = |millis| start + Duration::from_millis(millis);
+        let patience = Duration::from_secs(60);
+        let mut copies = [Copy::AtHandler { since: 0 }, Copy::Waiting(Pursuit::new(start, patience), lag)];
+        let (mut holder, mut claimed_at) = (0, 0);
+        for now in 0..60_000 {
+            for (number, copy) in copies.iter_mut().enumerate() {
+                match copy {
+                    Copy::AtHandler { since } if now < *since + delay => {}
+                    Copy::AtHandler { .. } if holder == number => return true,
+                    Copy::AtHandler { .. } => *copy = Copy::Waiting(after_void(time(now), patience), now),
+                    Copy::Waiting(_, next) if now < *next => {}
+                    Copy::Waiting(pursuit, next) => {
+                        let askable_age = Some(Duration::from_millis(now - claimed_at));
+                        match pursuit.on_claim(time(now), OpenClaim { is_running: true, askable_age }) {
+                            Next::Ask { .. } => {
+                                (holder, claimed_at) = (number, now);
+                                *copy = Copy::AtHandler { since: now };
+                            }
+                            Next::Wait(until) => *next = (until - start).as_millis() as u64,
+                            Next::Tell(_) => return false,
+                        }
+                    }
+                }
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn two_live_copies_do_not_void_each_other_for_ever_as_they_would_if_the_voided_one_asked() {
+        let cases = || (0..3000).step_by(170).flat_map(|delay| [0, 90, 600].map(|lag| (delay, lag)));
+        assert!(cases().all(|(delay, lag)| two_copies_end(delay, lag, Pursuit::voided)));
+        assert!(!cases().all(|(delay, lag)| two_copies_end(delay, lag, Pursuit::new)));
+    }
+
     #[test]
     fn a_claim_from_before_the_setting_is_never_asked_about() {
         for (is_running, status) in [(true, Status::Running), (false, Status::InDoubt)] {

@@ -1,0 +1,33 @@
+# Payments settle themselves
+
+## The problem
+
+The transport leaves a dead edge in half a second, but the payments that the edge held stayed unknown until a person acted. At 400 payments a second a killed edge left 56 doubts, and a killed backend 109. A backend's own 503 made a doubt with no fault at all. Nothing that an edge can observe tells "it ran and the answer was lost" from "it never arrived", so the backend has to say.
+
+## The design
+
+The backend keeps a row for each attempt, and a question either finds the result or voids that one attempt for good ([the manual](../docs/settling.md)). A void makes a late copy harmless, so anyone may ask at any time, and no rule needs a clock or a dead edge.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What names an attempt | 128 bits of a hash of the key's address and the claim's token | The token alone has 64 bits. At 10,000 payments a second, a day's rows would hold a collision with a chance of 2%. A field of its own would cost every record 16 bytes. |
+| How a retry gets at the claim | It reads the row again, after the usual lookup has said running or in doubt | A new kind of decision would have gone through every rule of the lookup. The second read costs only a caught payment one round trip. |
+| Who sweeps | The edge whose note is lowest in a turn of 2 s. Each looks at a random moment | The winner of the ledger's tick can be the same edge for ever, since heartbeats keep their phase, and it may be cut off from the backends. Sweeping at random with no note has 400 edges ask about a stuck claim 100 times a second. One row that all overwrite fails PostgreSQL's batches when two race. Adopting the claim would hide it from operators. |
+| Where the bar is kept | Addresses that are kept for good, one for the bar and one for its lifting, on every shard | A result's row expires. A claim's row would be listed as a doubt. One shard would stop every void while it is down. The price is that the ledger knows routes only by hashes, so the metric names them. |
+| Two live copies | The voided request waits at its edge for its successor, and does not ask | A rule in the client would not reach 0.5.0's phones or third parties. Without the rule, the test of `pursuit.rs` finds delays at which two copies void each other for a minute. |
+| A frozen backend | The call stays open, and another backend is asked once the pool's monitor has seen a probe hang | Waiting for `head_timeout` takes 60 s. Asking about every late call would void slow handlers. Ejection alone also covers backends that are only slow, or that drain. |
+| A 3xx with no `larkwire-result` | A success, which bars voids | As an error it would be voided, and a handler that charges, redirects and keeps no row would charge twice. |
+| A receipt while the ledger stalls | Given after 2 s | Withholding it kept every answer consistent, but left a rider who had paid waiting for a failover of up to 45 s. |
+
+A calm payment makes the same two commits and one call as before. The bar is read only when a void arrives.
+
+## What we had wrong
+
+- **gRPC.** The contract was written for HTTP. A grpcio server turns the empty POST away, so the edge's question never settled, and the call ended with 409 after 5 s. `settle_is_grpc` sends an empty message, and takes the void from a trailer. A question's answer has to be read to its end before any of it is given out, since only the trailer says whose it is. And an interceptor's `UNAUTHENTICATED` comes with HTTP's 200, so it needed its own place beside the 4xx that a voided request is given.
+- **A 503 after every void.** After a call at a paused backend was voided, the phone backed off, shook hands with another edge over a lossy link, and could meet the same backend there. The worst caught payment took 2,135 ms. That edge knows which backend is frozen, so it now makes one new attempt itself.
+- **The demo backend's table in SQLite.** A paused backend would hold the write lock, and so stop the others, in a few of each hundred pauses. The processes append to one file instead, and the first row wins.
+- **The demo backend hides a second forward,** now that its table turns one away. The fault campaign runs it with `--plain`.
+
+## Figures
+
+RESULTS
