@@ -64,6 +64,8 @@ def exact_requests(record: Record) -> Cases:
             continue
         sent = without(order.headers, {"x-real-ip", "idempotency-key", "host"})
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
+        if run["key"]:
+            got = without(got, {"larkwire-payment", "larkwire-attempt"})
         is_read = order.method in ("GET", "HEAD") and not any("method" in name for name, _ in sent)
         may_go_early = is_read and not order.size and not run["key"]
         if may_go_early and EARLY_MARK in got:

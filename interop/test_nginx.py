@@ -20,6 +20,7 @@ Seen = dict[str, object]
 # Each hop sets these for itself.
 HOP = {"connection", "keep-alive", "transfer-encoding", "content-length"}
 REQUEST_OWN = HOP | {"host", "via", "expect", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-run"}
+REQUEST_OWN |= {"larkwire-payment", "larkwire-attempt"}
 RESPONSE_OWN = HOP | {"date", "server", "alt-svc", "larkwire-upload"}
 # pytest changes the process's own while other threads start programs, which can make an exec fail.
 ENVIRONMENT = dict(os.environ)

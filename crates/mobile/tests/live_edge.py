@@ -138,7 +138,8 @@ class Backend(BaseHTTPRequestHandler):
             with suppress(ConnectionError):
                 self.answer(bytes(68_000_000))
         elif action == "fail":
-            self.answer(b"failed", 500)
+            # Unless it names the attempt, a payment's 500 could be a proxy's.
+            self.answer(b"failed", 500, **{"larkwire-result": self.headers["larkwire-attempt"] or "none"})
         elif action == "send-on":
             self.answer(b"", 303, location=body.decode())
         elif action == "login":
