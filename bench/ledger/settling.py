@@ -205,13 +205,17 @@ def is_caught(call: dict[str, Any], scene: Scene, asked: set[str]) -> bool:
 
 def summary(calls: list[dict[str, Any]], payment_ms: int) -> dict[str, int]:
     """Waits beyond the backend's own time. One with no receipt counts as a day."""
-    waits = sorted(call["seen"]["wait_ms"] - payment_ms if call["end"] == "paid" else 86_400_000 for call in calls) or [0]
+    waits = sorted(call["seen"]["wait_ms"] - payment_ms if call["end"] == "paid" else 86_400_000 for call in calls) or [
+        0
+    ]
     return {"count": len(calls), "p50": waits[len(waits) // 2], "p99": waits[len(waits) * 99 // 100], "max": waits[-1]}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--larkwire", type=Path, default=Path(__file__).resolve().parents[2] / "target/release/larkwire")
+    parser.add_argument(
+        "--larkwire", type=Path, default=Path(__file__).resolve().parents[2] / "target/release/larkwire"
+    )
     parser.add_argument("--phones-from", type=Path, help="another release's program, to run the phones")
     parser.add_argument("--store", choices=["sqlite", "postgres"], default="sqlite")
     parser.add_argument("--scheme", choices=["http", "h2c"], default="http", help="how edges speak to backends")

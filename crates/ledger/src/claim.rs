@@ -15,10 +15,7 @@ use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Settled};
 use crate::token::Token;
-use crate::{
-    Attempt, AttemptId, Ending, Error, Inquiry, Key, Ledger, Payment, PaymentId, Question, Response, Stamp,
-    clock,
-};
+use crate::{Attempt, AttemptId, Ending, Error, Key, Payment, PaymentId, Response, Stamp, clock};
 
 /// Nobody can end a claim until its holder has been [silent](clock::SILENCE), by a clock that may be a step behind.
 const UNCONTESTED: Duration = Duration::from_secs(4);
@@ -34,17 +31,17 @@ const READINGS: usize = 3;
 /// ledger is back.
 #[must_use = "dropping a claim leaves its key in doubt"]
 pub struct Claim {
-    driver: Arc<Driver>,
+    pub(crate) driver: Arc<Driver>,
     id: KeyId,
-    token: Token,
-    terms: Box<Terms>,
+    pub(crate) token: Token,
+    pub(crate) terms: Box<Terms>,
     key: RecordKey,
     /// The key as the first attempt wrote it, if this claim took over from that one.
     taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
     drafted: Moment,
     /// The key and the route, if it is made under a `settle_path`.
-    settling: Option<Box<(Key, Arc<str>)>>,
+    pub(crate) settling: Option<Box<(Key, Arc<str>)>>,
 }
 
 /// Tells whether a claim still stands, at the last moment before its request leaves.
@@ -64,7 +61,7 @@ struct Moment(Instant, SystemTime);
 pub enum Kept<'a> {
     /// In the ledger, if that [would keep](Claim::would_keep) it.
     Here(&'a Response),
-    /// In the backend's row for this attempt. That counts only for a claim that can be [asked about](Claim::inquiry).
+    /// In the backend's row for this attempt. That counts only for a claim that can be [asked about](crate::Ledger::own_inquiry).
     AtBackend,
     /// Nowhere.
     Nowhere,
@@ -135,21 +132,6 @@ impl Claim {
     /// The backend's name for this attempt.
     pub fn attempt(&self) -> AttemptId {
         AttemptId::new(self.id, self.token)
-    }
-
-    /// The means to ask its backend about it, if it was made [under a `settle_path`](Payment::settled_through).
-    pub fn inquiry(&self, ledger: &Ledger) -> Option<Inquiry> {
-        let (key, route) = self.settling.as_deref()?;
-        debug_assert!(!self.is_reclaimed(), "an earlier attempt may have run, and have no row");
-        Some(Inquiry {
-            driver: self.driver.clone(),
-            bars: ledger.bars.clone(),
-            question: Question::new(key.clone(), self.token),
-            route: route.clone(),
-            terms: (*self.terms).clone(),
-            claimed_at: self.drafted.1.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default(),
-            is_running: true,
-        })
     }
 
     /// For whoever sends the request.

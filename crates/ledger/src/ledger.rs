@@ -8,9 +8,9 @@ use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use crate::bars::Bars;
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::settling::bars::Bars;
 use crate::shards::{Past, Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};

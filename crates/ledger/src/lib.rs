@@ -34,6 +34,7 @@
 //! spread over several stores: see [`init`] and [`Growth`].
 
 mod attempt;
+mod bars;
 mod charter;
 mod claim;
 mod claimant;
@@ -57,6 +58,7 @@ mod options;
 mod pace;
 mod payment;
 mod pin;
+mod question;
 mod random;
 mod record;
 mod rules;
@@ -87,8 +89,9 @@ pub use key::{Key, KeyError};
 pub use ledger::Ledger;
 pub use options::Options;
 pub use payment::Payment;
+pub use question::{AttemptId, Author, Marks, PaymentId, Question, Word};
 pub use seal::Caller;
-pub use settling::{AttemptId, Author, Freed, Inquiry, Marks, PaymentId, Question, Standing, Void, Word};
+pub use settling::{Freed, Inquiry, Standing, Void};
 pub use shards::{Growth, Share, init};
 pub use start::Start;
 pub use store::{Gatherer, check_location, check_stores, default_path, join_locations, location_in};

@@ -200,7 +200,9 @@ impl Source<'_> {
                     format!("name one of the pools besides the route's own: {}", others.join(", ")),
                 ));
             }
-            canary.check(taken, route).map_err(|cause| self.error(place, cause))?;
+            canary
+                .check(taken, route.settle_path.is_some(), route.backend_deduplicates)
+                .map_err(|cause| self.error(place, cause))?;
             taken += canary.percent.unwrap_or(0.0);
         }
         Ok(())

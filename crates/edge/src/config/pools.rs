@@ -8,7 +8,6 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::backend_url::BackendUrl;
-use super::file::RouteSettings;
 use super::values::{Header, Host, Span, Target};
 
 #[derive(Clone, Deserialize)]
@@ -119,7 +118,12 @@ impl TryFrom<String> for ResolverAddress {
 
 impl CanarySettings {
     /// `taken` is the percentage that the route's earlier canaries take.
-    pub(super) fn check(&self, taken: f64, route: &RouteSettings) -> Result<(), &'static str> {
+    pub(super) fn check(
+        &self,
+        taken: f64,
+        settles: bool,
+        backend_deduplicates: bool,
+    ) -> Result<(), &'static str> {
         let percent = self.percent.unwrap_or(0.0);
         if self.percent.is_none() && self.header.is_none() {
             Err("give this canary a `percent`, a `header` or both")
@@ -127,13 +131,13 @@ impl CanarySettings {
             Err("name the `header` that is to have this canary's `value`")
         } else if !(0.0..=100.000_001 - taken).contains(&percent) {
             Err("a `percent` is from 0 to 100, and those of a route's canaries add up to 100 at most")
-        } else if route.settle_path.is_some() && self.shares_keys != Some(true) {
+        } else if settles && self.shares_keys != Some(true) {
             Err(
                 "with `settle_path` either pool may be asked about the other's payments, and a pool with a table of its own \
                  would void one that ran: write `shares_keys = true` if both use the same table of attempts, or else take \
                  this canary out",
             )
-        } else if route.backend_deduplicates && self.shares_keys.is_none() {
+        } else if backend_deduplicates && self.shares_keys.is_none() {
             Err(
                 "with `backend_deduplicates` a payment in doubt is sent again, perhaps to the other pool: write \
                  `shares_keys = true` if both pools check the same record of keys, or `shares_keys = false` to keep \

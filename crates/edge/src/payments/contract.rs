@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Response, Uri};
-use larkwire::{Body, semantics};
+use http::{HeaderValue, Method, Response, Uri};
+use larkwire::Body;
 use larkwire_ledger::{AttemptId, Author, Ending, PaymentId, Question, Word};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use tokio::sync::{Notify, oneshot};
@@ -13,11 +13,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::grpc;
 use super::keyed::Keyed;
+use super::marks::Marks;
 use super::streaming::Reply;
 use super::turns::Turns;
 use crate::backend::{Delivery, Relayed, Upload};
 use crate::head::Head;
-use crate::headers::{RESULT, VOID};
 use crate::routes::{NO_PEER, Route};
 use crate::whole::Whole;
 
@@ -25,13 +25,6 @@ use crate::whole::Whole;
 const ESCAPED_IN_USER: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
 /// A gRPC message with no fields.
 const EMPTY_MESSAGE: &[u8] = &[0; 5];
-
-/// What a backend has said of an attempt in a head or in trailers.
-#[derive(Default)]
-pub(super) struct Marks {
-    pub(super) result: Option<HeaderValue>,
-    pub(super) void: Option<HeaderValue>,
-}
 
 /// What a question has brought.
 pub(super) enum Heard {
@@ -56,34 +49,6 @@ pub(super) struct Asking<'a> {
     /// The request whose client is to have the response.
     pub(super) client: Option<&'a Keyed>,
     pub(super) turns: &'a Turns,
-}
-
-impl Marks {
-    /// Takes them out, since they are not for clients.
-    pub(super) fn take(fields: &mut HeaderMap) -> Self {
-        let marks = Self { result: fields.get(RESULT).cloned(), void: fields.get(VOID).cloned() };
-        if marks.result.is_some() || marks.void.is_some() {
-            semantics::remove_in_order(fields, |name| name == RESULT || name == VOID);
-        }
-        marks
-    }
-
-    pub(super) fn or(self, other: Self) -> Self {
-        Self { result: self.result.or(other.result), void: self.void.or(other.void) }
-    }
-
-    pub(super) fn author(&self, attempt: AttemptId) -> Option<Author> {
-        attempt.author(self.result.as_ref().map(HeaderValue::as_bytes))
-    }
-
-    /// A proxy or a failed handler could add a void to an error, so only a success has one.
-    fn judge(&self, attempt: AttemptId, ending: Ending) -> Word {
-        let void = if ending.is_error() { None } else { self.void.as_ref() };
-        attempt.judge(larkwire_ledger::Marks {
-            result: self.result.as_ref().map(HeaderValue::as_bytes),
-            void: void.map(HeaderValue::as_bytes),
-        })
-    }
 }
 
 /// Names a forward. Cleaning has taken any such fields of the client's out.

@@ -7,6 +7,7 @@ mod credentials;
 mod grpc;
 mod incidental;
 mod keyed;
+mod marks;
 mod name;
 mod pursuit;
 mod receipt;

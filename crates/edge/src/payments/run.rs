@@ -117,7 +117,7 @@ impl Run<'_> {
             head.replace(&KEY, key);
         }
         contract::name_forward(head, claim.payment(), claim.attempt());
-        let inquiry = claim.inquiry(&payments.ledger);
+        let inquiry = payments.ledger.own_inquiry(&claim);
         let step = payments.metrics.at_step(Step::Backend);
         let stall = inquiry.is_some().then(Arc::<Notify>::default);
         let sent = tokio::select! {

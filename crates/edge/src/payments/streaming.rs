@@ -17,7 +17,7 @@ use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::contract::Marks;
+use super::marks::Marks;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
 use super::{coding, grpc};

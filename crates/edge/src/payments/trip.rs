@@ -9,7 +9,7 @@ use larkwire::safeguard::Safeguard;
 use larkwire_ledger::{Author, Claim};
 use tokio::sync::Notify;
 
-use super::contract::Marks;
+use super::marks::Marks;
 use super::streaming::{Ended, Reply};
 use super::turns::Lane;
 use super::{Buffered, grpc};

@@ -115,7 +115,7 @@ impl Shop {
 
     async fn forward(self: &Rc<Self>, edge: &Edge, fare: &Rc<Fare>, claim: Claim) {
         let attempt = claim.attempt();
-        let inquiry = claim.inquiry(&edge.ledger);
+        let inquiry = edge.ledger.own_inquiry(&claim);
         self.check(fare.attempts.borrow_mut().insert(attempt, false).is_none(), "two claims have one name");
         self.check(!claim.is_reclaimed(), "a claim was taken over, so nobody will ask about its attempt");
         if inquiry.is_some() {

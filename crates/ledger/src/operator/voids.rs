@@ -2,7 +2,7 @@
 
 use super::Operator;
 use crate::Error;
-use crate::settling::bars::{self, Bars};
+use crate::bars::{self, Bars};
 use crate::store::Table;
 
 impl Operator {

@@ -3,8 +3,7 @@
 //! Any edge may ask about a claim that was made under a route's `settle_path`, at any time. The backend gives the
 //! result, or voids that one attempt for good. So nothing here rests on a clock, or on the claim's own edge being dead.
 
-pub(crate) mod bars;
-mod question;
+mod barring;
 mod sweep;
 
 use std::fmt;
@@ -13,8 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use self::bars::Bars;
-pub use self::question::{AttemptId, Author, Marks, PaymentId, Question, Word};
+use crate::bars::{self, Bars};
 use crate::clock::{self, View};
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
@@ -22,19 +20,19 @@ use crate::record::{ClaimRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::shards::{Halt, Layout};
 use crate::store::{ClaimRow, KeyOp, Op, Outcome, Row, Settled};
-use crate::{Ending, Error, Key, Ledger};
+use crate::{Author, Claim, Ending, Error, Key, Ledger, Question};
 
 /// An open claim that its backend can be asked about.
 pub struct Inquiry {
     /// That of the claim's shard.
-    pub(crate) driver: Arc<Driver>,
-    pub(crate) bars: Arc<Mutex<Bars>>,
-    pub(crate) question: Question,
-    pub(crate) route: Arc<str>,
-    pub(crate) terms: Terms,
+    driver: Arc<Driver>,
+    bars: Arc<Mutex<Bars>>,
+    question: Question,
+    route: Arc<str>,
+    terms: Terms,
     /// Since the Unix epoch, by its edge's clock.
-    pub(crate) claimed_at: Duration,
-    pub(crate) is_running: bool,
+    claimed_at: Duration,
+    is_running: bool,
 }
 
 /// The claim on a key.
@@ -68,6 +66,22 @@ impl Ledger {
     /// Whether its format has room for [settling](crate::Payment::settled_through).
     pub fn can_settle(&self) -> bool {
         self.format().is_some_and(|format| format >= 3)
+    }
+
+    /// The means to ask about a claim that this process has just made, if that was [under a
+    /// `settle_path`](crate::Payment::settled_through).
+    pub fn own_inquiry(&self, claim: &Claim) -> Option<Inquiry> {
+        let (key, route) = claim.settling.as_deref()?;
+        debug_assert!(!claim.is_reclaimed(), "an earlier attempt may have run, and have no row");
+        Some(Inquiry {
+            driver: claim.driver.clone(),
+            bars: self.bars.clone(),
+            question: Question::new(key.clone(), claim.token),
+            route: route.clone(),
+            terms: (*claim.terms).clone(),
+            claimed_at: clock::unix_time(),
+            is_running: true,
+        })
     }
 
     /// The claim that stands on `key`. This gives out nothing of a payment, so it needs no caller's proof.

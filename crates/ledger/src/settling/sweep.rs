@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Inquiry, bars};
+use super::Inquiry;
 use crate::driver::{Driver, IfLate};
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
-use crate::{Error, Ledger, random, record};
+use crate::{Error, Ledger, bars, random, record};
 
 const TURN_MILLIS: i64 = 2_000;
 /// An edge looks again after this, and a random part of it.

@@ -125,11 +125,11 @@ impl Question {
         AttemptId::new(self.address(), self.token)
     }
 
-    pub(super) fn address(&self) -> KeyId {
+    pub(crate) fn address(&self) -> KeyId {
         self.key.bare().id()
     }
 
-    pub(super) fn token(&self) -> Token {
+    pub(crate) fn token(&self) -> Token {
         self.token
     }
 }

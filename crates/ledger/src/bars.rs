@@ -7,14 +7,13 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 
+use crate::Error;
 use crate::driver::{Driver, IfLate};
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::store::{Day, KeyOp, Op, Page, Table};
-use crate::{Error, Ledger};
 
 /// The first half of each address. The second holds a hash of the route, a serial number, and a bit for a lifting.
 const TAG: u128 = 0xffff_fffe << 64;
@@ -45,7 +44,7 @@ impl Bars {
     }
 
     /// A new bar is numbered by the minute, so that it differs from any that only an unseen shard knows to be lifted.
-    fn raise(&mut self, route: &str, now: i64) -> KeyId {
+    pub(crate) fn raise(&mut self, route: &str, now: i64) -> KeyId {
         let range = range_of(route);
         let of_this_minute = range.start() + 2 * u128::from((now / 60_000).cast_unsigned());
         let after_the_last = self.0.range(range.clone()).next_back().map_or(0, |last| (last | LIFTED) + 1);
@@ -75,7 +74,7 @@ pub(crate) fn write(address: KeyId) -> Op {
 }
 
 /// Adds what one shard has to `bars`.
-pub(super) async fn read(driver: &Driver, bars: &Mutex<Bars>) -> Result<(), Error> {
+pub(crate) async fn read(driver: &Driver, bars: &Mutex<Bars>) -> Result<(), Error> {
     driver.check()?;
     let mut next = Some(Page::new(Table::Kept, ADDRESSES));
     while let Some(page) = next {
@@ -84,43 +83,6 @@ pub(super) async fn read(driver: &Driver, bars: &Mutex<Bars>) -> Result<(), Erro
         bars.lock().learn(rows.into_iter().map(|(address, _)| address));
     }
     Ok(())
-}
-
-impl Ledger {
-    /// Has no edge believe a void on `route` until an operator [allows](crate::operator::Operator::allow_voids) that.
-    ///
-    /// A new bar is queued at once, so it commits before any work that is submitted later. If one is known to stand,
-    /// the future looks whether an operator has lifted it since, and then raises another.
-    pub fn bar_voids(&self, route: &str) -> impl Future<Output = ()> + use<> {
-        let is_new = self.raise_bar(route);
-        let ledger = self.clone();
-        let route = route.to_owned();
-        async move {
-            if !is_new {
-                let in_reach = ledger.shards.drivers.iter().filter(|driver| driver.reach().is_some());
-                join_all(in_reach.map(|driver| read(driver, &ledger.bars))).await;
-                ledger.raise_bar(&route);
-            }
-        }
-    }
-
-    /// Whether the route's voids were barred when this process last looked. It looks with each
-    /// [sweep](Self::sweep).
-    pub fn are_voids_barred(&self, route: &str) -> bool {
-        self.bars.lock().is_barred(route)
-    }
-
-    /// Unless a bar is known to stand, has one written to every shard, however long that takes. Returns whether it did.
-    fn raise_bar(&self, route: &str) -> bool {
-        let now = self.shards.layout().map_or(0, |layout| layout.now());
-        let mut bars = self.bars.lock();
-        if bars.is_barred(route) {
-            return false;
-        }
-        let bar = bars.raise(route, now);
-        self.shards.drivers.iter().for_each(|driver| driver.send(write(bar)));
-        true
-    }
 }
 
 #[cfg(test)]

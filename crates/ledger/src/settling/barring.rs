@@ -1,0 +1,42 @@
+//! How an edge raises the [bar](crate::bars) on a route's voids.
+
+use futures_util::future::join_all;
+
+use crate::{Ledger, bars};
+
+impl Ledger {
+    /// Has no edge believe a void on `route` until an operator [allows](crate::operator::Operator::allow_voids) that.
+    ///
+    /// A new bar is queued at once, so it commits before any work that is submitted later. If one is known to stand,
+    /// the future looks whether an operator has lifted it since, and then raises another.
+    pub fn bar_voids(&self, route: &str) -> impl Future<Output = ()> + use<> {
+        let is_new = self.raise_bar(route);
+        let ledger = self.clone();
+        let route = route.to_owned();
+        async move {
+            if !is_new {
+                let in_reach = ledger.shards.drivers.iter().filter(|driver| driver.reach().is_some());
+                join_all(in_reach.map(|driver| bars::read(driver, &ledger.bars))).await;
+                ledger.raise_bar(&route);
+            }
+        }
+    }
+
+    /// Whether the route's voids were barred when this process last looked. It looks with each
+    /// [sweep](Self::sweep).
+    pub fn are_voids_barred(&self, route: &str) -> bool {
+        self.bars.lock().is_barred(route)
+    }
+
+    /// Unless a bar is known to stand, has one written to every shard, however long that takes. Returns whether it did.
+    fn raise_bar(&self, route: &str) -> bool {
+        let now = self.shards.layout().map_or(0, |layout| layout.now());
+        let mut known = self.bars.lock();
+        if known.is_barred(route) {
+            return false;
+        }
+        let bar = known.raise(route, now);
+        self.shards.drivers.iter().for_each(|driver| driver.send(bars::write(bar)));
+        true
+    }
+}
