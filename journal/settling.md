@@ -27,7 +27,3 @@ A calm payment makes the same two commits and one call as before. The bar is rea
 - **A 503 after every void.** After a call at a paused backend was voided, the phone backed off, shook hands with another edge over a lossy link, and could meet the same backend there. The worst caught payment took 2,135 ms. That edge knows which backend is frozen, so it now makes one new attempt itself.
 - **The demo backend's table in SQLite.** A paused backend would hold the write lock, and so stop the others, in a few of each hundred pauses. The processes append to one file instead, and the first row wins.
 - **The demo backend hides a second forward,** now that its table turns one away. The fault campaign runs it with `--plain`.
-
-## Figures
-
-RESULTS

@@ -270,7 +270,8 @@ async fn a_response_waits_for_the_ledger_and_reaches_its_rider_even_if_that_stal
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(PAID).await;
-    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
+    let first = after_a_wait_for_the_ledger(first).await;
+    assert_eq!((first.gist(), &*first.body), ((201, None), "paid"));
 
     drop(lock);
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
