@@ -8,6 +8,7 @@ use http::header::{
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_cache_semantics::{CacheOptions, CachePolicy};
+use larkwire::safeguard::Safeguard;
 use larkwire::semantics;
 
 use super::directives::{Directive, directives, seconds};
@@ -46,7 +47,8 @@ impl Policy {
     /// `None` for a response to a GET that is for its own caller alone, or that could never be used again.
     pub(super) fn of(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Self> {
         let has = |name| directive(fields, name).is_some();
-        if !is_marked_shareable(fields) || is_personal(fields) || semantics::is_stream(fields) {
+        let is_shareable = is_marked_shareable(fields) && !is_personal(fields);
+        if !is_shareable && Safeguard::Shareable.holds() || semantics::is_stream(fields) {
             return None;
         }
         // `s-maxage` forbids only the stale use that the backend does not allow by name.
@@ -88,7 +90,7 @@ impl Policy {
             Ground::Revalidating => self.stale_while_revalidate,
             Ground::Error => self.stale_if_error,
         };
-        age < self.lifetime + grace
+        age < self.lifetime + grace || !Safeguard::Lifetime.holds()
     }
 
     /// Whether those who wait for such a response can have it when it comes.

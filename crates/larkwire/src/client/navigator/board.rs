@@ -329,9 +329,9 @@ impl Board {
         }
     }
 
-    /// Whether new requests could go to an open link.
+    /// Whether new requests could go to a link. One whose dial is under way or has failed takes none.
     pub(super) fn is_usable(&self, link: LinkId) -> bool {
-        self.vitals(link).takes_requests
+        matches!(self.stage(link), Stage::Open(vitals) if vitals.takes_requests)
             && self.is_on_this_network(link)
             && self.edges.lists(self.target(link))
     }

@@ -208,3 +208,22 @@ fn a_late_answer_on_a_link_that_the_detour_has_left_does_not_cost_the_only_live_
         assert_eq!(bench.navigator.link(Way::Main), Some(main), "seed {seed}");
     }
 }
+
+#[test]
+fn a_failed_dial_to_an_edge_that_has_taken_over_keeps_the_old_link() {
+    let mut bench = Bench::new(edges(["192.0.2.1".into()], 1), true, 1);
+    let vitals = healthy(bench.now);
+    let dials_end_with = |result| {
+        move |action: &Action| match action {
+            Action::Dial { link, .. } => Some(Event::Dialled(*link, result)),
+            _ => None,
+        }
+    };
+    bench.run(SECOND, dials_end_with(Ok(vitals)));
+    let old = bench.navigator.link(Way::Main).unwrap();
+    bench.navigator.set_wanted(Way::Main, false);
+    bench.navigator.observe(old, Vitals { is_asked_to_redial: true, requests: 1, ..vitals });
+    let actions = bench.run(SECOND, dials_end_with(Err(DialFailure::Refused)));
+    assert_eq!(actions.iter().filter_map(|(_, action)| dialled(action)).count(), 1);
+    assert_eq!(bench.navigator.link(Way::Main), Some(old));
+}
