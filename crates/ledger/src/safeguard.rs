@@ -96,6 +96,6 @@ impl Safeguard {
         if TAKEN_OUT.get() == Some(self) {
             return false;
         }
-        larkwire_runtime::safeguard::holds(self)
+        true
     }
 }

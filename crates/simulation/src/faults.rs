@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::draw::{self, below, one_in, pick, spell, up_to};
 use crate::kernel::{self, Machine};
@@ -12,7 +12,7 @@ use crate::story::{self, WORLD};
 use crate::world::edge::Signal;
 use crate::world::net::Node;
 use crate::world::net::datagrams::{CELLULAR, WIFI};
-use crate::world::{CALM_AT, backend, is_stormy, ledger, world};
+use crate::world::{CALM_AT, Scene, backend, is_stormy, ledger, world};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -101,24 +101,32 @@ pub(crate) async fn play() {
     loop {
         // One fault often brings another.
         sleep(if one_in(4) { spell(300) } else { up_to(longest_gap) }).await;
+        // Most harm is done where a write is under way.
+        let mut scene = None;
+        if one_in(2) {
+            scene = timeout(Duration::from_secs(2), world().next_write()).await.ok();
+            sleep(spell(200)).await;
+        }
         if !is_stormy() {
             break;
         }
         if !kinds.is_empty() {
-            faults.spawn_local(pick(&kinds).play());
+            faults.spawn_local(pick(&kinds).play(scene));
         }
     }
     faults.join_all().await;
 }
 
 impl Fault {
-    async fn play(self) {
+    async fn play(self, scene: Option<Scene>) {
         let world = world();
         let length =
             pick(&[spell(2000), up_to(8000), up_to(25_000)]).min(CALM_AT.saturating_sub(kernel::elapsed()));
         let [e, b, s, p] =
             [world.edges.len(), world.backends.len(), world.ledger.shards.get(), world.phones.len()]
                 .map(below);
+        let Scene { phone: p, edge: e, backend: b } =
+            scene.unwrap_or(Scene { phone: p, edge: e, backend: b });
         let edge = &world.edges[e];
         let backend = &world.backends[b];
         let phone = &world.phones[p];

@@ -3,6 +3,7 @@
 //! Each line has a *subject*, such as `purchase 7`. A failure prints the lines of its own subject, among those of the
 //! [`WORLD`].
 
+use std::backtrace::Backtrace;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::hash::Hasher;
@@ -54,7 +55,18 @@ pub(crate) fn open(is_told_whole: bool, log: Option<Targets>) {
     let timer: fn(&mut Writer<'_>) -> fmt::Result = |writer| write!(writer, "{}", heading());
     let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_timer(timer);
     tracing_subscriber::registry().with(layer.with_filter(log.unwrap_or_default())).init();
-    std::panic::set_hook(Box::new(|panic| fail(WORLD, panic.to_string().replace('\n', " "))));
+    std::panic::set_hook(Box::new(|panic| {
+        let frames = Backtrace::force_capture().to_string();
+        for frame in frames
+            .lines()
+            .filter(|frame| frame.contains("larkwire") && !frame.contains("tokio::"))
+            .skip(1)
+            .take(12)
+        {
+            note!(WORLD, "in {}", frame.trim());
+        }
+        fail(WORLD, panic.to_string().replace('\n', " "))
+    }));
 }
 
 fn heading() -> String {

@@ -27,7 +27,7 @@ use crate::story::WORLD;
 use crate::world::call::{Call, Visit, trickle};
 use crate::world::net::Node;
 use crate::world::net::streams::{Stream, Watch};
-use crate::world::{Open, world};
+use crate::world::{Open, Scene, world};
 
 const GRACE: Duration = Duration::from_secs(5);
 
@@ -35,6 +35,7 @@ const GRACE: Duration = Duration::from_secs(5);
 pub(crate) type Others = fn(Parts) -> LocalBoxFuture<'static, Response<Body>>;
 
 pub(crate) struct Backend {
+    index: usize,
     pub(crate) machine: Rc<Machine>,
     listener: RefCell<Option<mpsc::UnboundedSender<Stream>>>,
     connections: RefCell<Vec<Watch>>,
@@ -70,6 +71,7 @@ impl<F: Future + 'static> hyper::rt::Executor<F> for Local {
 impl Backend {
     pub(crate) fn new(index: usize) -> Self {
         Self {
+            index,
             machine: Machine::named(Node::Backend(index).to_string()),
             listener: None.into(),
             connections: RefCell::default(),
@@ -130,7 +132,7 @@ impl Backend {
         mut stopping: watch::Receiver<()>,
         others: Others,
     ) {
-        let edge = stream.peer;
+        let Node::Edge(edge) = stream.peer else { unreachable!("only edges call backends") };
         // A handler goes on when its connection has gone.
         let service = service_fn(move |request| {
             let handling = spawn_local(self.handle(edge, request, others));
@@ -153,7 +155,7 @@ impl Backend {
 
     async fn handle(
         &self,
-        edge: Node,
+        edge: usize,
         request: Request<Incoming>,
         others: Others,
     ) -> io::Result<Response<Body>> {
@@ -177,6 +179,9 @@ impl Backend {
                 _ => Ok(others(head).await),
             };
         };
+        if !head.method.is_safe() {
+            _ = world().writes.send(Scene { phone: call.phone, edge, backend: self.index });
+        }
         let at_work = Rc::new(world().open(&call.subject));
         self.at_work.borrow_mut().push(Rc::downgrade(&at_work));
         let body = body.collect().await.map_err(io::Error::other)?.to_bytes();

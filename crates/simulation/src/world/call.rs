@@ -17,10 +17,10 @@ use http_body_util::StreamBody;
 use larkwire::client::{NoIndexing, SafeToRunLate};
 use larkwire::payment::Verdict;
 use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
+use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::draw::{self, below, one_in, spell};
-use crate::world::net::Node;
 use crate::world::phone::App;
 use crate::world::users::Login;
 use crate::world::{is_stormy, world};
@@ -33,6 +33,7 @@ pub(crate) struct Call {
     pub(crate) id: usize,
     /// Calls of one subject, such as a tile or a purchase, may get each other's answers.
     pub(crate) subject: Rc<str>,
+    pub(crate) phone: usize,
     pub(crate) login: Login,
     pub(crate) began: Duration,
     pub(crate) request: Request<Bytes>,
@@ -46,7 +47,7 @@ pub(crate) struct Call {
 #[derive(Clone)]
 pub(crate) struct Visit {
     pub(crate) call: Rc<Call>,
-    pub(crate) edge: Node,
+    pub(crate) edge: usize,
     /// With those that the client and the edge have added.
     pub(crate) headers: HeaderMap,
     /// Whether its response is to break off.
@@ -58,7 +59,7 @@ pub(crate) struct Answer {
     pub(crate) id: usize,
     pub(crate) call: Rc<Call>,
     /// The one that asked.
-    pub(crate) edge: Node,
+    pub(crate) edge: usize,
     pub(crate) made: Duration,
     pub(crate) response: Response<Bytes>,
 }
@@ -104,6 +105,7 @@ impl Call {
         let call = Rc::new(Self {
             id,
             subject: subject.clone(),
+            phone: app.phone.index,
             login,
             began: kernel::elapsed(),
             request,
@@ -275,6 +277,28 @@ impl Visit {
         self.send(&Answer::new(self, response, body))
     }
 
+    /// Acts and answers with a success. Some handlers send the head first, and end the body once they have acted.
+    pub(crate) async fn act(
+        &self,
+        delay: Duration,
+        effect: impl FnOnce(&Answer) + 'static,
+    ) -> Response<Body> {
+        let answer = Answer::new(self, Response::builder(), Bytes::from_static(b"saved"));
+        let (head, body) = answer.response.clone().into_parts();
+        let call = self.call.clone();
+        let acting = spawn_local(async move {
+            sleep(delay).await;
+            call.run();
+            effect(&answer);
+        });
+        if one_in(3) {
+            let end = acting.map(|acted| acted.map(|()| Frame::data(body)));
+            return Response::from_parts(head, Body::new(StreamBody::new(end.into_stream())));
+        }
+        _ = acting.await;
+        Response::from_parts(head, body.into())
+    }
+
     /// Its body goes at once or in pieces, with a length or without.
     pub(crate) fn send(&self, answer: &Answer) -> Response<Body> {
         let (mut head, mut body) = answer.response.clone().into_parts();
@@ -307,7 +331,7 @@ impl Answer {
             response.header("x-cost", draw::text(draw::size(40))).body(body).expect("the response is valid");
         note!(
             visit.call.subject,
-            "answer {id} to call {} from {}: {}, {} bytes",
+            "answer {id} to call {} from edge-{}: {}, {} bytes",
             visit.call.id,
             visit.edge,
             response.status(),

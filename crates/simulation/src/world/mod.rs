@@ -19,6 +19,8 @@ use std::fs;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::sync::broadcast;
+
 use self::backend::Backend;
 use self::call::{Answer, Call};
 use self::edge::Edge;
@@ -52,6 +54,16 @@ pub(crate) struct World {
     /// The subject of each thing that has to end, and has not.
     open: RefCell<Vec<Rc<str>>>,
     subjects: Cell<usize>,
+    /// Tells of each write that reaches a backend.
+    pub(crate) writes: broadcast::Sender<Scene>,
+}
+
+/// The machines that a request has passed.
+#[derive(Clone, Copy)]
+pub(crate) struct Scene {
+    pub(crate) phone: usize,
+    pub(crate) edge: usize,
+    pub(crate) backend: usize,
 }
 
 /// While one of these lives, the run has not ended.
@@ -99,6 +111,7 @@ impl World {
             records: requests::Records::default(),
             open: RefCell::default(),
             subjects: 0.into(),
+            writes: broadcast::Sender::new(64),
             settings,
         };
         WORLD.with(|slot| _ = slot.set(Box::leak(Box::new(world))));
@@ -112,6 +125,15 @@ impl World {
     pub(crate) fn open(&self, subject: &Rc<str>) -> Open {
         self.open.borrow_mut().push(subject.clone());
         Open(subject.clone())
+    }
+
+    pub(crate) async fn next_write(&self) -> Scene {
+        let mut writes = self.writes.subscribe();
+        loop {
+            if let Ok(scene) = writes.recv().await {
+                return scene;
+            }
+        }
     }
 
     pub(crate) fn oldest_open(&self) -> Option<Rc<str>> {

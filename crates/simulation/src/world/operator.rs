@@ -9,7 +9,7 @@ use larkwire_ledger::{Error, Growth};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 
-use crate::draw::{below, spell, up_to};
+use crate::draw::{below, one_in, spell, up_to};
 use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
 use crate::world::edge::{MOST_SKEW, Signal};
@@ -129,6 +129,24 @@ impl Operator {
         self.insist("identity --change", shards, announce).await;
         self.is_restoring.set(false);
         world.edges.iter().for_each(|edge| edge.is_held.set(false));
+        if one_in(2) {
+            sleep(up_to(10_000)).await;
+            self.accept_loss().await;
+        }
+    }
+
+    /// Imports the keys that may have been paid, and lets other undated keys run again.
+    async fn accept_loss(&self) {
+        let shards = world().ledger.shards.get();
+        let import = async |location: String| {
+            let mut operator = operator::Operator::open(&location).await?;
+            let mut paid = operator.paid_keys()?;
+            payment::export().iter().for_each(|key| paid.add(key).expect("each key has its user"));
+            operator.import(paid).await
+        };
+        self.insist("import", shards, import).await;
+        let accept = async |location: String| operator::Operator::open(&location).await?.accept_loss().await;
+        self.insist("identity --accept-loss", shards, accept).await;
     }
 
     /// Runs a command in a process of its own, on so many stores. It gives nothing if that is killed.

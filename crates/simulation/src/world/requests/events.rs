@@ -10,7 +10,6 @@ use tokio::time::sleep;
 
 use super::url;
 use crate::world::call::{Answer, Call, Visit, trickle};
-use crate::world::net::Node;
 use crate::world::phone::App;
 use crate::world::world;
 use crate::{draw, story};
@@ -59,9 +58,8 @@ async fn read(call: &Call, answer: &Answer, mut body: Body, expected: &[Bytes]) 
         check!(call.subject, is_next, "call {} has got {unread:?} after {count} events", call.id);
     }
     note!(call.subject, "call {} ends cleanly, after {count} events of {}", call.id, expected.len());
-    let Node::Edge(edge) = answer.edge else { unreachable!("only edges call backends") };
     // An edge that leaves ends its streams between two events.
-    let may_be_moved = world().edges[edge].has_been_left.get() && unread.is_empty();
+    let may_be_moved = world().edges[answer.edge].has_been_left.get() && unread.is_empty();
     check!(
         call.subject,
         count == expected.len() || may_be_moved,

@@ -10,13 +10,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{perhaps_cancelled, url};
-use crate::world::call::{Call, Ending, Visit, number};
+use crate::world::call::{Answer, Call, Ending, Visit, number};
 use crate::world::edge::MOST_SKEW;
 use crate::world::phone::App;
 use crate::world::world;
 use crate::{draw, story};
-
-const NEWEST: &str = "x-newest";
 
 /// Each that has run.
 #[derive(Default)]
@@ -27,6 +25,7 @@ struct Report {
     /// The phone's, as its app began to run.
     downtime: Duration,
     call: usize,
+    answer: usize,
     order: usize,
 }
 
@@ -51,39 +50,35 @@ async fn report_one(app: App) {
     }
     let call =
         Call::new(&app, &subject, request, draw::bytes(160), move |visit| serve(visit, phone, downtime));
-    if let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, call.make(&app)).await
-        && let Some(newest) = number(answer.response.headers(), NEWEST)
-    {
-        check!(
-            subject,
-            newest == call.id,
-            "call {} was answered, and ran after the newer call {newest}",
-            call.id
-        );
+    if let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, call.make(&app)).await {
+        let all = world().records.positions.0.borrow();
+        let Some(place) = all.iter().position(|report| report.answer == answer.id) else { return };
+        let newer = all[..place].iter().find(|report| report.phone == phone && report.call > call.id);
+        check!(subject, newer.is_none(), "call {} was answered, and ran after a newer one", call.id);
     }
 }
 
 async fn serve(visit: Visit, phone: usize, downtime: Duration) -> Response<Body> {
-    let Call { id, subject, .. } = &*visit.call;
-    visit.call.run();
     let Some(order) = number(&visit.headers, "larkwire-order") else {
-        story::fail(subject, format_args!("call {id} has no `larkwire-order`"))
+        story::fail(&visit.call.subject, format_args!("call {} has no `larkwire-order`", visit.call.id))
     };
-    let mut all = world().records.positions.0.borrow_mut();
-    all.push(Report { phone, downtime, call: *id, order });
-    let own = || all.iter().filter(|report| report.phone == phone);
-    for other in own() {
-        // Numbers may fall back if the edges' clocks differ by more than the app took to restart.
-        let is_comparable = other.downtime == downtime || other.downtime.abs_diff(downtime) > 2 * MOST_SKEW;
-        let is_in_order = order.cmp(&other.order) == id.cmp(&other.call);
-        check!(
-            subject,
-            is_in_order || !is_comparable,
-            "call {id} has the order {order}, and call {} had {}",
-            other.call,
-            other.order
-        );
-    }
-    let newest = own().map(|report| report.call).max().expect("this one is there");
-    visit.answer(Response::builder().header(NEWEST, newest), Default::default())
+    let save = move |answer: &Answer| {
+        let Call { id, subject, .. } = &*answer.call;
+        let mut all = world().records.positions.0.borrow_mut();
+        for other in all.iter().filter(|report| report.phone == phone) {
+            // Numbers may fall back if the edges' clocks differ by more than the app took to restart.
+            let is_comparable =
+                other.downtime == downtime || other.downtime.abs_diff(downtime) > 2 * MOST_SKEW;
+            let is_in_order = order.cmp(&other.order) == id.cmp(&other.call);
+            check!(
+                subject,
+                is_in_order || !is_comparable,
+                "call {id} has the order {order}, and call {} had {}",
+                other.call,
+                other.order
+            );
+        }
+        all.push(Report { phone, downtime, call: *id, answer: answer.id, order });
+    };
+    visit.act(draw::spell(1000), save).await
 }

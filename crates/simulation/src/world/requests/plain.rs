@@ -32,7 +32,8 @@ pub(super) async fn upload(app: App) {
     let call = new_call(&app, "upload", Method::POST, body.clone());
     let _open = world().open(&call.subject);
     let mut request = call.to_send();
-    if one_in(2) {
+    let has_length = one_in(2);
+    if has_length {
         request.headers_mut().insert(http::header::CONTENT_LENGTH, body.len().into());
     }
     if one_in(4) {
@@ -42,9 +43,12 @@ pub(super) async fn upload(app: App) {
     while !body.is_empty() {
         pieces.push(Ok(body.split_to(1 + below(body.len()))));
     }
-    if one_in(10) {
-        *pieces.last_mut().expect("the body is not empty") =
-            Err(std::io::Error::other("the file is damaged"));
+    if one_in(6) {
+        pieces.pop();
+        // With a length, a source that ends early has failed too.
+        if !has_length || one_in(2) {
+            pieces.push(Err(std::io::Error::other("the file is damaged")));
+        }
     }
     *request.body_mut() = trickle(pieces, 500);
     perhaps_cancelled(&call.subject, async { call.end(app.client.send(request).await).await }).await;

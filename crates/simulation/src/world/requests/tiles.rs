@@ -1,6 +1,6 @@
 //! Map tiles through the edges' caches, and writes to them.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,7 +15,6 @@ use super::{perhaps_cancelled, url};
 use crate::draw::{self, pick};
 use crate::world::call::{Answer, Call, Ending, Visit, number};
 use crate::world::edge::MOST_SKEW;
-use crate::world::net::Node;
 use crate::world::phone::App;
 use crate::world::world;
 use crate::{kernel, story};
@@ -31,7 +30,7 @@ struct Tile {
     image: Bytes,
     sharing: Sharing,
     /// The writes that apps have seen succeed: by which edge, the version that each made, and when it ended.
-    edits: Vec<(Node, usize, Duration)>,
+    edits: Vec<(usize, usize, Duration)>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,11 +41,12 @@ enum Sharing {
 
 /// A screenful.
 pub(super) async fn load(app: App) {
-    join_all((0..draw::size(30)).map(|_| load_one(&app))).await;
+    join_all((0..draw::size(30)).map(|_| load_one(app.clone(), any_tile()))).await;
 }
 
-async fn load_one(app: &App) {
-    let (subject, url) = any_tile();
+async fn load_one(app: App, tile: usize) {
+    let app = &app;
+    let (subject, url) = names(tile);
     let _open = world().open(&subject);
     let call = Call::new(app, &subject, Request::get(url), Bytes::new(), serve);
     let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, call.make(app)).await else { return };
@@ -66,31 +66,44 @@ async fn load_one(app: &App) {
         let Sharing::Public { fresh_seconds, stale_seconds } = tile.sharing else {
             story::fail(&subject, format_args!("call {} has got a private response of another", call.id))
         };
-        // A call that joins a fetch under way takes its response, however long ago the backend made that.
         let age = call.began.saturating_sub(answer.made);
-        let is_joined = answer.call.began + Duration::from_secs(75) > call.began;
         let is_in_date = age <= Duration::from_secs(fresh_seconds + stale_seconds + 1) + MOST_SKEW;
-        check!(subject, is_in_date || is_joined, "call {} has got a response that was {age:?} old", call.id);
+        check!(subject, is_in_date, "call {} has got a response that was {age:?} old", call.id);
         for &(edge, edited, at) in &tile.edits {
             let is_outdated = edge == answer.edge && version < edited && at <= call.began;
             check!(
                 subject,
                 !is_outdated,
-                "call {} has got version {version} from {edge}, which had written {edited}",
+                "call {} has got version {version} from edge-{edge}, which had written {edited}",
                 call.id
             );
         }
     });
 }
 
-/// Writes a tile, and reads it again.
+/// Writes a tile, and reads it meanwhile and afterwards.
 pub(super) async fn edit(app: App) {
-    let (subject, url) = any_tile();
+    let tile = any_tile();
+    let (subject, url) = names(tile);
     let _open = world().open(&subject);
-    let call = Call::new(&app, &subject, Request::put(url), draw::bytes(draw::size(4000)), serve_edit);
-    if let Ending::Answered(answer) = call.make(&app).await
-        && let Some(version) = number(answer.response.headers(), VERSION)
+    let version = Rc::new(OnceCell::new());
+    let made = version.clone();
+    let serve = move |visit| serve_edit(visit, made.clone());
+    let call = Call::new(&app, &subject, Request::put(url), draw::bytes(draw::size(4000)), serve);
+    let meanwhile = async {
+        loop {
+            tokio::time::sleep(draw::up_to(2000)).await;
+            tokio::task::spawn_local(load_one(app.clone(), tile));
+        }
+    };
+    let ending = tokio::select! {
+        ending = perhaps_cancelled(&subject, call.make(&app)) => ending,
+        never = meanwhile => never,
+    };
+    if let Some(Ending::Answered(answer)) = ending
+        && answer.is_success()
     {
+        let version = *version.get().expect("a success ends only once it has been saved");
         check!(
             subject,
             answer.call.id == call.id,
@@ -99,7 +112,7 @@ pub(super) async fn edit(app: App) {
         );
         with_tile(&subject, |tile| tile.edits.push((answer.edge, version, kernel::elapsed())));
     }
-    load_one(&app).await;
+    load_one(app, tile).await;
 }
 
 async fn serve(visit: Visit) -> Response<Body> {
@@ -125,20 +138,24 @@ async fn serve(visit: Visit) -> Response<Body> {
     visit.send(&answer)
 }
 
-async fn serve_edit(visit: Visit) -> Response<Body> {
-    tokio::time::sleep(draw::spell(2000)).await;
-    visit.call.run();
-    let version = with_tile(&visit.call.subject, |tile| {
-        tile.version += 1;
-        tile.image = visit.call.request.body().clone();
-        tile.version
-    });
-    visit.answer(Response::builder().header(VERSION, version), Bytes::new())
+async fn serve_edit(visit: Visit, version: Rc<OnceCell<usize>>) -> Response<Body> {
+    let save = move |answer: &Answer| {
+        with_tile(&answer.call.subject, |tile| {
+            tile.version += 1;
+            tile.image = answer.call.request.body().clone();
+            _ = version.set(tile.version);
+        });
+    };
+    visit.act(draw::spell(10_000), save).await
 }
 
 /// A few are far busier than the rest.
-fn any_tile() -> (Rc<str>, String) {
-    let tile = draw::size(TILES);
+fn any_tile() -> usize {
+    draw::size(TILES)
+}
+
+/// Its subject and its URL.
+fn names(tile: usize) -> (Rc<str>, String) {
     (format!("tile {tile}").into(), url(format_args!("/tiles/{tile}.png")))
 }
 

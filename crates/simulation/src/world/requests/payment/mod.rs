@@ -14,7 +14,7 @@ use larkwire_ledger::Key;
 
 pub(crate) use self::app::resume_all;
 pub(super) use self::app::{buy, meddle, must_pay};
-pub(crate) use self::till::{Finding, look_up, settle};
+pub(crate) use self::till::{Finding, export, look_up, settle};
 use crate::world::call::Answer;
 use crate::world::settings::PER_USER_HOST;
 use crate::world::users::Login;

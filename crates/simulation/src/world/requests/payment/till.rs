@@ -15,7 +15,8 @@ use tokio::time::sleep;
 use super::{Purchase, purchase_with};
 use crate::draw::{self, one_in, pick, spell, up_to};
 use crate::story::WORLD;
-use crate::world::call::{Answer, Visit};
+use crate::world::call::{Answer, Call, Visit};
+use crate::world::settings::PER_USER_HOST;
 use crate::world::{is_stormy, world};
 use crate::{kernel, story};
 
@@ -126,6 +127,10 @@ pub(crate) async fn settle(headers: &HeaderMap) -> Response<Body> {
             ("503", Response::builder().status(503).body(Body::empty()))
         }
         Some((ran, row)) => {
+            let Call { subject, request, login, .. } = &*row.answer.call;
+            let payer = (request.uri().host() == Some(PER_USER_HOST)).then_some(login.user.as_bytes());
+            let named = headers.get("larkwire-user");
+            check!(subject, named.map(HeaderValue::as_bytes) == payer, "the edge asks about it as {named:?}");
             let mut response = row.answer.response.clone().map(Body::from);
             response.headers_mut().insert(RESULT, ran);
             ("a result", Ok(response))
@@ -164,6 +169,37 @@ pub(crate) fn look_up(key: &Key) -> Finding {
         return Finding::MayYetRun;
     }
     Finding::DidNotRun
+}
+
+/// The keys that have run, or may yet.
+pub(crate) fn export() -> Vec<Key> {
+    let world = world();
+    let mut keys = Vec::new();
+    for purchase in world.records.payments.purchases.borrow().iter() {
+        let payers = match &*purchase.charge.borrow() {
+            Some(charge) => vec![charge.call.login.user.clone()],
+            None if world
+                .backends
+                .iter()
+                .any(|backend| backend.may_be_at_work_on(Some(&purchase.subject))) =>
+            {
+                let calls = world.calls.borrow();
+                calls
+                    .iter()
+                    .filter(|call| call.subject == purchase.subject)
+                    .map(|call| call.login.user.clone())
+                    .collect()
+            }
+            None => continue,
+        };
+        for user in payers {
+            let key = |text: &Bytes| {
+                Key::new(purchase.host, Some(user.as_bytes()), text).expect("the key is valid")
+            };
+            keys.extend(purchase.keys.borrow().iter().map(key));
+        }
+    }
+    keys
 }
 
 /// With its attempt.
