@@ -46,7 +46,9 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         page = (PAGE % ORDERS).encode() if self.path == "/" else b""
-        self.wfile.write(b"HTTP/1.0 200 OK\r\ncontent-type: text/html\r\ncontent-length: %d\r\n\r\n%b" % (len(page), page))
+        self.wfile.write(
+            b"HTTP/1.0 200 OK\r\ncontent-type: text/html\r\ncontent-length: %d\r\n\r\n%b" % (len(page), page)
+        )
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["content-length"]))

@@ -3,6 +3,7 @@
 mod allocator;
 mod backend;
 mod check;
+mod check_backend;
 mod container;
 mod demo;
 mod drill;
@@ -48,6 +49,8 @@ enum Command {
     Request(request::Args),
     /// Find and settle payments in doubt
     Ledger(ledger::Args),
+    /// Test your backends against the contract for settling payments. It makes real payments
+    CheckBackend(check_backend::Args),
     /// Run the demo backend, which records every execution of a key
     Backend(backend::Args),
     /// Relay UDP, giving each client its own emulated link
@@ -79,6 +82,7 @@ fn main() -> ExitCode {
         Command::Edge(args) => edge::run(args),
         Command::Request(args) => request::run(args),
         Command::Ledger(args) => ledger::run(args),
+        Command::CheckBackend(args) => check_backend::run(args),
         Command::Backend(args) => backend::run(args),
         Command::Link(args) => link::run(args),
         Command::Wire(args) => wire::run(args),

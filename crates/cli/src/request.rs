@@ -305,7 +305,7 @@ fn store_handle(path: &Path, handle: Handle, persist: Persist) -> Result<()> {
     store().with_context(|| format!("cannot store {}", path.display()))
 }
 
-fn read_body(data: OsString) -> Result<Vec<u8>> {
+pub(crate) fn read_body(data: OsString) -> Result<Vec<u8>> {
     let data = data.into_vec();
     match data.strip_prefix(b"@") {
         None => Ok(data),
@@ -329,7 +329,7 @@ fn parse_url(text: &str) -> Result<Uri> {
     Ok(url)
 }
 
-fn parse_seconds(text: &str) -> Result<Duration> {
+pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
     let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     time.filter(|time| !time.is_zero()).context("write a number of seconds above zero, such as 2.5")
 }
