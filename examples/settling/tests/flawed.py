@@ -24,7 +24,8 @@ def pay(database, attempt, payment):
             return 409, {}, b""
         database.execute(INSERT, [attempt, payment])
     elif "skips the insert" not in FLAWS:
-        if not database.execute(INSERT, [attempt, payment]).rowcount and "ignores a conflict" not in FLAWS:
+        is_inserted = database.execute(INSERT, [attempt, payment]).rowcount
+        if not is_inserted and "ignores a conflict" not in FLAWS:
             return 409, {}, b""
     [(charge,)] = database.execute("INSERT INTO charges (payment) VALUES (%s) RETURNING id", [payment])
     response = b"charge %d" % charge
