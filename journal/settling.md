@@ -27,3 +27,19 @@ A calm payment makes the same two commits and one call as before. The bar is rea
 - **A 503 after every void.** After a call at a paused backend was voided, the phone backed off, shook hands with another edge over a lossy link, and could meet the same backend there. The worst caught payment took 2,135 ms. That edge knows which backend is frozen, so it now makes one new attempt itself.
 - **The demo backend's table in SQLite.** A paused backend would hold the write lock, and so stop the others, in a few of each hundred pauses. The processes append to one file instead, and the first row wins.
 - **The demo backend hides a second forward,** now that its table turns one away. The fault campaign runs it with `--plain`.
+
+## Figures
+
+`bench/ledger/settling.py`, on six cores in a debug build, while the machine's other cores were busy. Each run has about 48,000 payments. In every run with `settle_path`, each payment got the receipt of its one charge, and no claim was left. The figures are the p99 of the caught payments beyond the backend's 200 ms. A calm payment's median is 155 ms, which is the link's.
+
+| Run | Edge killed, paused, cut off | Backend killed, paused, cut off | Last claim of an edge that died with its phones |
+| --- | --- | --- | --- |
+| With a 503 after every void: SQLite, seed 1 | 834, 831, 711 | 1,073, 1,528, 1,116 | 6.3 s |
+| PostgreSQL, seed 2 | 721, 744, 718 | 820, **2,135**, 841 | not seen |
+| SQLite, HTTP/2, 0.5.0's phones, seed 3 | 784, 824, 908 | 766, 1,381, 1,635 | not seen |
+| With one new attempt at the edge: PostgreSQL, seed 2 | 794, 761, 844 | 833, 1,442, 1,168 | 6.5 s |
+| SQLite, seed 4 | 1,106, 946, 774 | 924, 1,075, 1,228 | 5.8 s |
+| PostgreSQL, HTTP/2, 0.5.0's phones, seed 5 | 792, 942, 722 | 937, 1,473, 975 | 6.9 s |
+| No `settle_path`, SQLite, seed 4 | 16 doubts | 29 doubts | not run |
+
+The new attempt took the median at a paused backend from 905 to 995 ms down to 630 to 702. The first three runs listed only claims in doubt, twice a second, so two of them missed the short time between an edge's 6 s of silence and the sweep. The script now lists every claim, and fails a scene that catches nothing.

@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
 use super::{LENGTH, seeds};
 use crate::safeguard::{Safeguard, TAKEN_OUT};
+use crate::shards::Stores;
 use crate::{
     Attempt, AttemptId, Author, Caller, Claim, Decision, Inquiry, Kept, Key, Marks, Payment, Reclaim,
-    Standing, Status, Word, random,
+    Standing, Status, Word, format2, random,
 };
 
 const ROUTE: &str = "/";
@@ -292,6 +293,11 @@ async fn simulate() -> Result<usize, String> {
     if world.violation.borrow().is_none() && !world.is_closed.get() {
         sleep_until(world.end + Duration::from_secs(20)).await;
         let listed = world.listed.borrow().clone();
+        // The world puts a ledger back in format 2 to migrate it, and may end before it has.
+        let command = world.process(&listed, u64::MAX);
+        if let Ok(mut stores) = Stores::open_whole(&command.location).await {
+            _ = format2::upgrade(&mut stores).await;
+        }
         if let Some(edge) = world.start_edge(&listed, u64::MAX, None).await {
             shop.clone().sweep(edge.clone(), Instant::now() + Duration::from_secs(90)).await;
             let fares = shop.fares.borrow().clone();
