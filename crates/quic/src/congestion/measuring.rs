@@ -109,6 +109,10 @@ impl Controller {
         if newest.at > self.round.from {
             self.end_round(now);
         }
+        // Small requests may keep the connection from ever being idle, and must not decide how the next load starts.
+        if newest.at > self.loaded_at && self.run_bytes == 0 {
+            self.is_busy = false;
+        }
         self.steer(now);
     }
 
@@ -245,7 +249,9 @@ impl Controller {
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
         if let Some(rate) = round.best_rate {
             self.measured_rounds = self.measured_rounds.saturating_add(1);
-            let is_slow = self.rate() * self.delay.base_rtt() < FIRST_FLIGHTS * self.initial_window as f64;
+            // Not the pace, which dips whenever the sender works off a queue of its own.
+            let is_slow = self.rate.unwrap_or(rate) * self.delay.base_rtt()
+                < FIRST_FLIGHTS * self.initial_window as f64;
             if self.measured_rounds == 2 && is_slow && now - self.started_at < JOINING {
                 self.competitors.make_way(now, &self.delay);
             }

@@ -112,8 +112,10 @@ pub(crate) struct Controller {
     started_at: Time,
     acked_at: Time,
     hurried_at: Time,
-    /// Whether a load has been sent since the sender was last idle.
+    /// Whether a load has been sent, and its end is not yet acknowledged.
     is_busy: bool,
+    /// When the last packet of a load was sent.
+    loaded_at: Time,
     /// When the link last carried a load at a fair rate.
     flowed_at: Time,
     /// Bytes sent since it last ran dry.
@@ -155,6 +157,7 @@ impl Controller {
             acked_at: now,
             hurried_at: now,
             is_busy: false,
+            loaded_at: now,
             flowed_at: now,
             run_bytes: 0,
             train: 0,
@@ -233,7 +236,10 @@ impl Controller {
         self.overdraft = if in_flight + self.mtu <= self.window { 0 } else { self.overdraft + bytes };
         let is_full = 4 * bytes > 3 * self.mtu;
         let busy = is_full && self.run_bytes.max(in_flight) > 2 * self.mtu || self.run_bytes > 4 * self.mtu;
-        self.is_busy |= busy;
+        if busy {
+            self.is_busy = true;
+            self.loaded_at = now;
+        }
         if in_flight == 0 {
             self.acked_at = now;
         }
