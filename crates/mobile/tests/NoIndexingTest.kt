@@ -11,29 +11,32 @@ import larkwire.RequestException
 
 private const val MARK = "larkwire-no-indexing"
 
-/** Sends [name] until the table has it. It and its reverse are equally long as literals. */
-private suspend fun assertHidesAGuess(name: String, size: suspend (text: String, isMarked: Boolean) -> Long) {
-    val indexed = List(8) { size(name, false) }.last()
+/** It and its reverse are equally long as literals. */
+private const val SECRET = "margaretoftheoldharbourroad"
+
+/** Sends the secret until the table has it. */
+private suspend fun assertHidesAGuess(size: suspend (text: String, isMarked: Boolean) -> Long) {
+    val indexed = List(8) { size(SECRET, false) }.last()
     // Compact blocks first learn which names such a request has.
     repeat(8) { size("anyone", true) }
-    val right = size(name, true)
-    assertEquals(size(name.reversed(), true), right)
+    val right = size(SECRET, true)
+    assertEquals(size(SECRET.reversed(), true), right)
     assertTrue(right > indexed + 20)
 }
 
 suspend fun noIndexing() {
-    test("a right guess costs as much as a wrong one") { name ->
+    test("a right guess costs as much as a wrong one") {
         Client(client.config()).use { phone ->
-            assertHidesAGuess(name) { text, isMarked ->
+            assertHidesAGuess { text, isMarked ->
                 val read = larkwire.Request("$URL/count/$text", headers = listOf(Header("x-shop", text)), noIndexing = isMarked)
                 phone.send(read).metrics.requestHeaderBytes
             }
         }
     }
-    test("also through OkHttp, whose mark is not sent") { name ->
+    test("also through OkHttp, whose mark is not sent") {
         val interceptor = LarkwireInterceptor(Client(client.config()))
         val http = ours(interceptor)
-        assertHidesAGuess(name) { text, isMarked ->
+        assertHidesAGuess { text, isMarked ->
             val call = http.newCall(get("/count/$text").header("x-shop", text).apply { if (isMarked) header(MARK, "?1") }.build())
             call.execute().body()!!.string()
             interceptor.metrics(call).requestHeaderBytes

@@ -50,9 +50,10 @@ class Binding(unittest.IsolatedAsyncioTestCase):
             request = Request(url=f"{URL}/count/{text}", headers=[Header(name="x-shop", value=text)], **fields)
             return (await client.send(request)).metrics.request_header_bytes
 
-        indexed = [await size(self.name) for _ in range(8)][-1]
+        secret = "margaretoftheoldharbourroad"
+        indexed = [await size(secret) for _ in range(8)][-1]
         # Compact blocks first learn which names such a request has.
-        guesses = ["anyone"] * 8 + [self.name, self.name[::-1]]
+        guesses = ["anyone"] * 8 + [secret, secret[::-1]]
         *_, right, wrong = [await size(guess, no_indexing=True) for guess in guesses]
         self.assertEqual(right, wrong)
         self.assertGreater(right, indexed + 20)
