@@ -22,10 +22,12 @@ const ROTATION: Duration = Duration::from_millis(4000);
 const SETTLING: Duration = Duration::from_millis(1000);
 /// QUIC's longest timer that does not wait for a loss: the delay of an acknowledgement.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(25);
+/// The packet with the inserts that all of the first tiles need.
+const FIRST_INSERTS: (Direction, usize) = (Direction::Up, 1);
 
 /// Three bursts of 60 concurrent requests (at a cold start, in the steady state, and with a new token), and
-/// ride updates all along.
-fn workload() -> Workload {
+/// ride updates all along. The first burst starts at `first_ms`.
+fn workload(first_ms: u64) -> Workload {
     let day: Vec<_> =
         Workload::generated(Generator::new(Kind::RushHour, 1, 3000 * SECOND, 1)).requests(0).collect();
     let mut tokens: Vec<_> = day.iter().map(|request| request.header("authorization").unwrap()).collect();
@@ -45,7 +47,9 @@ fn workload() -> Workload {
         format!("{line}\n")
     };
     let of = |class| day.iter().filter(move |request| request.class == class);
-    let tiles = of(Class::Tile).zip(0..180).map(|(request, n)| line(n / 60 * 2000 + n % 60 / 4, request));
+    let tiles = of(Class::Tile)
+        .zip(0..180)
+        .map(|(request, n)| line((n / 60 * 2000).max(first_ms) + n % 60 / 4, request));
     let rides = of(Class::Ride).zip(0..60).map(|(request, n)| line(5 + n * 100, request));
     Workload::parse("isolation", tiles.chain(rides).collect::<String>().as_bytes()).unwrap()
 }
@@ -89,8 +93,35 @@ fn wait(ended: &Ended) -> Duration {
     wait
 }
 
-/// What went wrong when one packet was lost.
-fn faults(simulation: &Simulation, clean: &Run, direction: Direction, packet: usize) -> Vec<String> {
+fn cold_start(configure: fn(Simulation) -> Simulation, rtt: Duration, first_ms: u64) -> Simulation {
+    let link = LinkSpec { rtt, jitter: Duration::ZERO, ..LinkSpec::clean() };
+    let mut simulation = configure(Simulation::new(workload(first_ms), link));
+    simulation.cold = true;
+    simulation
+}
+
+/// The waits of the ride updates, by when they were due.
+type RideWaits = BTreeMap<Duration, Duration>;
+
+fn ride_waits(run: &Run) -> RideWaits {
+    let rides = run.requests.values().filter(|ended| ended.request.class == Class::Ride);
+    rides.map(|ended| (ended.request.at, wait(ended))).collect()
+}
+
+/// With no loss, but with the first tiles asked for as late as the loss of [`FIRST_INSERTS`] makes them: after the
+/// handshake, and the four thirds of a round trip that it takes to find a loss.
+fn ride_waits_beside_late_tiles(rtt: Duration) -> RideWaits {
+    ride_waits(&run(&cold_start(Simulation::standard, rtt, (rtt * 7 / 3).as_millis() as u64), None))
+}
+
+/// What went wrong when one packet was lost. If that is [`FIRST_INSERTS`], a ride update may wait as it does in `late`.
+fn faults(
+    simulation: &Simulation,
+    clean: &Run,
+    late: &RideWaits,
+    direction: Direction,
+    packet: usize,
+) -> Vec<String> {
     let lossy = run(simulation, Some((direction, packet)));
     let rates = simulation.link.rates;
     let link_time = |bytes: u64, clean: u64, kbit: u32| {
@@ -103,7 +134,12 @@ fn faults(simulation: &Simulation, clean: &Run, direction: Direction, packet: us
 
     let mut faults = Vec::new();
     for (id, ended) in &lossy.requests {
-        let (at, slip) = (ended.request.at, wait(ended).saturating_sub(wait(&clean.requests[id])));
+        let at = ended.request.at;
+        let mut due = wait(&clean.requests[id]);
+        if (direction, packet) == FIRST_INSERTS && ended.request.class == Class::Ride {
+            due = due.max(late.get(&at).copied().unwrap_or_default());
+        }
+        let slip = wait(ended).saturating_sub(due);
         let its_own = lossy.packets.lost.contains(id)
             || (ended.request_blocked && had_inserts(Side::Client))
             || (ended.response_blocked && had_inserts(Side::Server));
@@ -126,14 +162,16 @@ fn faults(simulation: &Simulation, clean: &Run, direction: Direction, packet: us
 }
 
 fn lose_each_packet(configure: fn(Simulation) -> Simulation) {
-    let faults = losses_that_spread(configure, LinkSpec::clean().rtt);
+    let faults = losses_that_spread(configure, LinkSpec::clean().rtt, &RideWaits::new());
     assert!(faults.is_empty(), "{} losses spread:\n{}", faults.len(), faults.join("\n"));
 }
 
-fn losses_that_spread(configure: fn(Simulation) -> Simulation, rtt: Duration) -> Vec<String> {
-    let mut simulation =
-        configure(Simulation::new(workload(), LinkSpec { rtt, jitter: Duration::ZERO, ..LinkSpec::clean() }));
-    simulation.cold = true;
+fn losses_that_spread(
+    configure: fn(Simulation) -> Simulation,
+    rtt: Duration,
+    late: &RideWaits,
+) -> Vec<String> {
+    let simulation = cold_start(configure, rtt, 0);
     let clean = run(&simulation, None);
     assert_eq!(clean.requests.len(), 240);
 
@@ -144,7 +182,7 @@ fn losses_that_spread(configure: fn(Simulation) -> Simulation, rtt: Duration) ->
     let check = |cases: &[(Direction, usize)]| {
         cases
             .iter()
-            .filter_map(|&(direction, packet)| faults(&simulation, &clean, direction, packet).pop())
+            .filter_map(|&(direction, packet)| faults(&simulation, &clean, late, direction, packet).pop())
             .collect::<Vec<_>>()
     };
     let faults: Vec<_> = std::thread::scope(|scope| {
@@ -156,12 +194,27 @@ fn losses_that_spread(configure: fn(Simulation) -> Simulation, rtt: Duration) ->
 }
 
 #[test]
-#[should_panic(expected = "known bug F1084")]
 fn standard_mode_isolates_each_loss_at_other_round_trips_too() {
-    for rtt_ms in 121..=130 {
-        let faults = losses_that_spread(Simulation::standard, Duration::from_millis(rtt_ms));
-        assert!(faults.is_empty(), "known bug F1084, at {rtt_ms} ms:\n{}", faults.join("\n"));
+    for rtt in (121..=130).map(Duration::from_millis) {
+        let faults = losses_that_spread(Simulation::standard, rtt, &ride_waits_beside_late_tiles(rtt));
+        assert!(faults.is_empty(), "at {rtt:?}:\n{}", faults.join("\n"));
     }
+}
+
+/// A limit. A sender learns a new link's rate only by making a queue there, and a loss that holds up a burst moves that
+/// queue to where other requests meet it.
+#[test]
+fn a_burst_that_a_loss_has_made_late_delays_a_ride_as_one_that_is_asked_for_late_does() {
+    let rtt = Duration::from_millis(116);
+    let simulation = cold_start(Simulation::standard, rtt, 0);
+    let clean = ride_waits(&run(&simulation, None));
+    let lossy = ride_waits(&run(&simulation, Some(FIRST_INSERTS)));
+    let late = ride_waits_beside_late_tiles(rtt);
+    // Earlier ones need the lost inserts themselves.
+    let slips = lossy.range(4 * rtt..).map(|(at, wait)| (wait.saturating_sub(clean[at]), at));
+    let (slip, at) = slips.max().unwrap();
+    assert!(slip > TIMER_GRANULARITY && slip < rtt / 2, "{slip:?}");
+    assert!(lossy[at].abs_diff(late[at]) < TIMER_GRANULARITY, "{:?} beside {:?}", lossy[at], late[at]);
 }
 
 #[test]

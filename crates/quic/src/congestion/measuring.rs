@@ -110,7 +110,7 @@ impl Controller {
             self.end_round(now);
         }
         // Small requests may keep the connection from ever being idle, and must not decide how the next load starts.
-        if newest.at > self.loaded_at && self.run_bytes == 0 {
+        if seconds(self.loaded_at, newest.at) > self.round_time() && self.run_bytes == 0 {
             self.is_busy = false;
         }
         self.steer(now);

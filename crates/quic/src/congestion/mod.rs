@@ -112,7 +112,7 @@ pub(crate) struct Controller {
     started_at: Time,
     acked_at: Time,
     hurried_at: Time,
-    /// Whether a load has been sent, and its end is not yet acknowledged.
+    /// Whether a load has been sent since the sender was last idle, or last sent only small things for a round trip.
     is_busy: bool,
     /// When the last packet of a load was sent.
     loaded_at: Time,
