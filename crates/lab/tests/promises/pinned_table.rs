@@ -107,14 +107,35 @@ fn flood_of_rides() -> Simulation {
         format!("{line}\n")
     };
     let workload = Workload::parse("rides", (0..8000).map(line).collect::<String>().as_bytes()).unwrap();
-    Simulation::new(workload, distant_link()).with_table(4096, 100)
+    Simulation::new(workload, distant_link())
+}
+
+#[test]
+fn standard_blocks_meet_the_tenth_on_a_flood_of_long_values_where_the_table_may_grow() {
+    let bytes = run_without_failure(&flood_of_rides().standard()).header_bytes;
+    assert!(bytes.median * 10 < bytes.raw_median, "{bytes:?}");
+}
+
+/// With all three values spelled out a request takes a third of its raw size, and more than the uplink has.
+#[test]
+fn a_flood_of_long_values_never_stops_a_fixed_table() {
+    for seed in 1..=3 {
+        let mut simulation = flood_of_rides().with_table(4096, 100).standard();
+        std::sync::Arc::make_mut(&mut simulation.link).seed = seed;
+        let bytes = run_without_failure(&simulation).header_bytes;
+        assert!(
+            bytes.median * 5 < bytes.raw_median && bytes.mean * 4.0 < bytes.raw_median as f64,
+            "{bytes:?}"
+        );
+    }
 }
 
 #[test]
 #[should_panic(expected = "known bug F1085")]
 fn standard_blocks_meet_the_tenth_on_a_flood_wherever_compact_ones_do() {
-    let compact = run_without_failure(&flood_of_rides()).header_bytes;
+    let pinned = || flood_of_rides().with_table(4096, 100);
+    let compact = run_without_failure(&pinned()).header_bytes;
     assert!(compact.median * 10 < compact.raw_median, "{compact:?}");
-    let standard = run_without_failure(&flood_of_rides().standard()).header_bytes;
+    let standard = run_without_failure(&pinned().standard()).header_bytes;
     assert!(standard.median * 10 < standard.raw_median, "known bug F1085: {standard:?}");
 }

@@ -4,6 +4,7 @@
 //! agreement, and each reference that it proposes is checked against the field. A bad policy
 //! costs bytes, never correctness.
 
+mod circulation;
 mod ring;
 mod thrifty;
 mod upkeep;

@@ -28,6 +28,8 @@ pub(super) struct Resident {
     pub(super) state: State,
     /// The entry that this one is a duplicate of.
     pub(super) source: Option<Absolute>,
+    /// How many lists the value is expected to last from its first sighting, if its name's values are replaced in turn.
+    pub(super) lifetime: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,12 +48,22 @@ pub(super) enum State {
 
 impl Resident {
     pub(super) fn new(print: Fingerprint, size: usize, saving: usize, usage: Usage) -> Self {
-        Self { print, size, saving, usage, state: State::Kept, source: None }
+        Self { print, size, saving, usage, state: State::Kept, source: None, lifetime: None }
     }
 
     /// Bytes saved per list and per byte of table.
     pub(super) fn worth(&self, moment: Moment) -> f32 {
         self.saving as f32 * self.usage.rate(moment) / self.size as f32
+    }
+
+    /// Its `lifetime`, until it has well outlived that.
+    pub(super) fn forecast_lifetime(&self, moment: Moment) -> Option<u32> {
+        self.lifetime.filter(|&lists| self.usage.age(moment) <= lists.saturating_add(lists / 8))
+    }
+
+    /// Whether it is expected to be replaced within so many `lists`.
+    pub(super) fn ends_within(&self, lists: u32, moment: Moment) -> bool {
+        self.forecast_lifetime(moment).is_some_and(|all| all.saturating_sub(self.usage.age(moment)) < lists)
     }
 
     pub(super) fn is_kept(&self) -> bool {

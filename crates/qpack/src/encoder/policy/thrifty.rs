@@ -1,5 +1,6 @@
 //! The default policy: insert what is forecast to pay, and keep it clear of the old end.
 
+use super::circulation::{Flood, Lifetime};
 use super::ring::{Resident, Ring};
 use super::upkeep::{Newcomer, Upkeep};
 use super::{Absolute, Draft, Policy, Source, StaticIndex};
@@ -28,8 +29,8 @@ const SHORT_INDICES: (u64, u64) = (15, 63);
 #[derive(Debug, Default)]
 pub(crate) struct Thrifty {
     moment: Moment,
-    /// With each name, the entry that its last value was found in.
-    names: Names<Option<Absolute>>,
+    flood: Flood,
+    names: Names<Latest>,
     history: History,
     ring: Ring,
     regret: usize,
@@ -39,6 +40,14 @@ pub(crate) struct Thrifty {
     wishes: Vec<Wish>,
     newcomers: Vec<Newcomer>,
     offers: Vec<Offer>,
+}
+
+/// What is known of a name's last value.
+#[derive(Debug, Default)]
+struct Latest {
+    /// The entry that it was found in.
+    found: Option<Absolute>,
+    lifetime: Lifetime,
 }
 
 /// The entries that one field would like to use.
@@ -64,6 +73,7 @@ impl Policy for Thrifty {
         }
         let risk = draft.risk();
         self.moment = self.moment.next(risk.open_sections, risk.interactive);
+        self.flood.see(self.moment);
         self.names.start_list(fields.len(), |_| false);
         self.history.start_list(fields.len());
         self.wishes.clear();
@@ -121,6 +131,7 @@ impl Thrifty {
             // Comparing with the last value is quicker than hashing a token and looking it up.
             let unchanged = name
                 .state
+                .found
                 .filter(|&index| draft.entry(index).is_some_and(|entry| same(&entry.value, &field.value)));
             let print;
             (print, wish.found) = match unchanged.and_then(|index| self.ring.newest_copy(index)) {
@@ -130,13 +141,17 @@ impl Thrifty {
                     (print, self.ring.find(print))
                 }
             };
-            name.state = wish.found;
+            name.state.found = wish.found;
             if let Some(index) = wish.found {
-                self.ring.resident(index).usage.repeat(moment, &mut name.habits);
+                let usage = &mut self.ring.resident(index).usage;
+                usage.repeat(moment, &mut name.habits);
+                name.state.lifetime.see(usage, moment);
                 wish.whole = Some(print);
             } else {
                 let usage = self.history.see(print, moment, &mut name.habits);
+                name.state.lifetime.see(&usage, moment);
                 if let Some(resident) = weigh(field, print, usage, name, risk, draft) {
+                    let resident = Resident { lifetime: name.state.lifetime.last(), ..resident };
                     wish.whole = Some(print);
                     self.welcome(Newcomer { position, whole: true, resident });
                 }
@@ -175,8 +190,11 @@ impl Thrifty {
         let new_token = risk.room > 0 && self.newcomers.iter().any(|new| new.resident.saving >= TOKEN_BYTES);
         let Self { ring, history, regret, moment, .. } = self;
         let (first_pinned, may_wait) = (draft.first_pinned(), risk.is_free() || new_token);
-        Upkeep { ring, draft, history, regret, moment: *moment, risk, first_pinned, may_wait }
-            .run(fields, &mut self.newcomers);
+        let upkeep = Upkeep { ring, draft, history, regret, moment: *moment, risk, first_pinned, may_wait };
+        match self.flood.delay() {
+            Some(delay) => upkeep.circulate(delay, fields, &mut self.newcomers),
+            None => upkeep.run(fields, &mut self.newcomers),
+        }
         self.unsettled = self.ring.end() > end;
         for wish in self.wishes.iter_mut().filter(|_| self.unsettled) {
             wish.found = wish.whole.and_then(|whole| self.ring.find(whole));

@@ -7,6 +7,8 @@
 //! oldest one's runway is short, since that is all that can move at a time. So entries move early,
 //! and an insert that would use up a runway waits until they have.
 //!
+//! Bursts end, and then everything is free to move. [`circulation`](super::circulation) has the rules for a flood that does not.
+//!
 //! The constants come from a search over the workloads in `journal/qpack-policy.md`.
 
 use std::cmp::Reverse;
@@ -15,7 +17,7 @@ use std::collections::BinaryHeap;
 use super::ring::{Resident, Ring, State};
 use super::{Absolute, Draft};
 use crate::Field;
-use crate::planning::forecast::{History, Moment};
+use crate::planning::forecast::{History, Moment, Usage};
 use crate::planning::risk::{Risk, TOKEN_BYTES};
 
 /// An entry worth less than this, in bytes saved per list and per byte, is not worth a Duplicate.
@@ -98,7 +100,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// Marks the entries and newcomers that are worth most, as far as they fit.
-    fn choose_keepers(&mut self, newcomers: &mut [Newcomer]) {
+    pub(super) fn choose_keepers(&mut self, newcomers: &mut [Newcomer]) {
         let (moment, capacity) = (self.moment, self.draft.capacity());
         let least = LEAST_WORTH + LEAST_WORTH_PER_LAG * moment.lag as f32;
         let reserve =
@@ -157,12 +159,17 @@ impl Upkeep<'_, '_> {
                 runway >= size + circulating.max(if runway < resident.size { 0 } else { resident.size })
             });
         // Waiting is no use to a lasting value once moving entries can win no more room.
-        let proven = usage.age(moment) > PROVEN_DELAYS * (moment.lag + 1) && usage.rate(moment) > STEADY_RATE;
+        let proven = self.is_proven(&usage, moment.lag);
         enough
             || proven && self.runways().next().is_none_or(|(.., runway)| runway > self.longest_worth_moving())
     }
 
-    fn insert(&mut self, newcomer: &Newcomer, field: &Field) {
+    /// Whether a value is here to stay, if an acknowledgement takes `delay` lists.
+    pub(super) fn is_proven(&self, usage: &Usage, delay: u32) -> bool {
+        usage.age(self.moment) > PROVEN_DELAYS * (delay + 1) && usage.rate(self.moment) > STEADY_RATE
+    }
+
+    pub(super) fn insert(&mut self, newcomer: &Newcomer, field: &Field) {
         let inserted =
             if newcomer.whole { self.draft.insert(field) } else { self.draft.insert_name(&field.name) };
         if inserted.is_ok() {
@@ -239,7 +246,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// Stops references to expendable entries that are next in line for eviction.
-    fn drain(&mut self) {
+    pub(super) fn drain(&mut self) {
         let (mut runway, zone) = (self.draft.free_bytes(), self.draft.capacity() / 8);
         for resident in self.ring.residents.iter_mut().filter(|resident| !resident.is_kept()) {
             if self.moment.lag == 0 || runway >= zone {
@@ -252,7 +259,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// Duplicates a kept entry, if that evicts nothing that is kept or in use.
-    fn relocate(&mut self, index: Absolute) -> bool {
+    pub(super) fn relocate(&mut self, index: Absolute) -> bool {
         let resident = *self.ring.resident(index);
         let (room, obstacle) = self.room_now();
         let overwrites_itself = obstacle == Some(index) && self.is_evictable(index, &resident);
@@ -264,13 +271,15 @@ impl Upkeep<'_, '_> {
         }
         let Ok(copy) = self.draft.duplicate(index) else { return false };
         self.ring.resident(index).state = State::Copied(copy);
-        let moved = Resident { state: State::Kept, source: Some(index), ..resident };
+        // A retired entry must not stand in for its copy, or it would be pinned again.
+        let source = (resident.state != State::Retired).then_some(index);
+        let moved = Resident { state: State::Kept, source, ..resident };
         self.ring.push(moved, self.draft, self.history, self.moment);
         true
     }
 
     /// The bytes that an insert could take at once, and the entry that it would run into.
-    fn room_now(&self) -> (usize, Option<Absolute>) {
+    pub(super) fn room_now(&self) -> (usize, Option<Absolute>) {
         let mut room = self.draft.free_bytes();
         for (index, resident) in self.ring.iter() {
             if resident.is_kept() || !self.is_evictable(index, resident) {
@@ -282,7 +291,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// Each kept entry with its runway, oldest first.
-    fn runways(&self) -> impl Iterator<Item = Runway<'_>> {
+    pub(super) fn runways(&self) -> impl Iterator<Item = Runway<'_>> {
         let mut runway = self.draft.free_bytes();
         self.ring.iter().filter_map(move |(index, resident)| {
             runway += if resident.is_kept() { 0 } else { resident.size };
@@ -291,7 +300,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// The longest runway that moving its entry would add enough to.
-    fn longest_worth_moving(&self) -> usize {
+    pub(super) fn longest_worth_moving(&self) -> usize {
         let kept: usize = self.kept().map(|resident| resident.size).sum();
         (self.draft.capacity() - kept).saturating_sub(self.share(LEAST_GAIN))
     }
@@ -300,7 +309,7 @@ impl Upkeep<'_, '_> {
         let in_use = match resident.state {
             State::Copied(copy) => {
                 !self.risk.known_received.includes(copy)
-                    && self.ring.get(copy).is_some_and(|copy| self.is_busy(copy))
+                    && self.ring.get(copy).is_some_and(|copy| copy.source.is_some() && self.is_busy(copy))
             }
             State::Kept => resident.usage.idle(self.moment) == 0,
             State::Retired | State::Expendable | State::Draining => false,
@@ -309,7 +318,7 @@ impl Upkeep<'_, '_> {
     }
 
     /// Whether an entry is likely to be pinned whenever room is needed.
-    fn is_busy(&self, resident: &Resident) -> bool {
+    pub(super) fn is_busy(&self, resident: &Resident) -> bool {
         !self.risk.is_free() && resident.usage.idle(self.moment) <= self.moment.lag.min(LONGEST_BUSY_PAUSE)
     }
 
@@ -317,7 +326,7 @@ impl Upkeep<'_, '_> {
         self.kept().filter(|resident| self.is_busy(resident)).map(|resident| resident.size).max().unwrap_or(0)
     }
 
-    fn kept(&self) -> impl Iterator<Item = &Resident> {
+    pub(super) fn kept(&self) -> impl Iterator<Item = &Resident> {
         self.ring.residents.iter().filter(|resident| resident.is_kept())
     }
 
