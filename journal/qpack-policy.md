@@ -1,4 +1,4 @@
-# What the standard encoder inserts, and how it keeps room
+# What the standard encoder inserts, and how it keeps room (for floods, superseded by [qpack-floods.md](qpack-floods.md))
 
 Figures are from `bench/qpack` (`sizes`), which joins an encoder and a decoder by lossy ordered streams in virtual
 time, unless they say `larkwire sim`. The table is 4,096 bytes. The flood runs at 300 ms and 5% loss with no limit on

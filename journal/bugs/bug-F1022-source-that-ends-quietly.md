@@ -23,6 +23,6 @@ Files, `InputStream`s and other libraries' generators, flows and `RequestBody`s 
 That wrapper sees a source that swallowed a failure after n bytes just as it sees a whole one of n bytes, and states the end of both. `write` and `finish` are already such an interface.
 Closing OkHttp's sink is no statement either, since `use` closes it on a failure too. Only a fact from outside the source, such as a length, tells the two apart.
 
-**Test.** test_sources.py, `test_a_download_that_is_cut_is_not_uploaded_as_whole`. `test_known_bug_f1022_a_swallowed_failure_shows_with_no_length` is expected to fail.
+**Test.** test_sources.py, `test_a_download_that_is_cut_is_not_uploaded_as_whole`. What is left is a limit, and `test_limit_a_swallowed_failure_with_no_length_ends_as_a_whole_source_does` makes both runs.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# F1154: A Swift redirect sends a cookie that the storage has replaced (open)
+# F1154: A Swift redirect sends a cookie that the storage has replaced (superseded by [task-cookies.md](../task-cookies.md))
 
 An outside test of the bindings found it, with a task that was made before a login and resumed after it.
 

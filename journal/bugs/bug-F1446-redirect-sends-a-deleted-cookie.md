@@ -1,4 +1,4 @@
-# F1446: A Swift redirect sends a cookie that the storage has deleted (open)
+# F1446: A Swift redirect sends a cookie that the storage has deleted (superseded by [task-cookies.md](../task-cookies.md))
 
 An outside test of the bindings' fixes found it, with a task that was made before a logout and resumed after it. Linux's stock session does the same.
 

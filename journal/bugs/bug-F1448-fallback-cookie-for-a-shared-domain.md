@@ -1,4 +1,4 @@
-# F1448: A fallback cookie is not moved if its domain also covers the app's host (open)
+# F1448: A fallback cookie is not moved if its domain also covers the app's host (superseded by [task-cookies.md](../task-cookies.md))
 
 An outside test of the bindings' fixes found it, with api.eu.example.com, the fallback origin.example.com, and a server that sets its cookie for the parent of the host that was asked.
 After Alice's login through an edge and Bob's at the fallback, requests carried both sessions.

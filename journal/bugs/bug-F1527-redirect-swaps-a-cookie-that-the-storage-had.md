@@ -1,4 +1,4 @@
-# F1527: A Swift redirect swaps an app's own cookie that the storage had too (open)
+# F1527: A Swift redirect swaps an app's own cookie that the storage had too (superseded by [task-cookies.md](../task-cookies.md))
 
 The outside test of the clients and bindings found it. Bob's POST has his cookie, Alice logs in while it is open, and its 307 is followed with hers.
 

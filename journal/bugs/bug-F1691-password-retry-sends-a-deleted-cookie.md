@@ -1,4 +1,4 @@
-# F1691: Swift's retry with a password sends a deleted cookie (open)
+# F1691: Swift's retry with a password sends a deleted cookie (superseded by [task-cookies.md](../task-cookies.md))
 
 The outside test of the last fixes found it.
 

@@ -1,4 +1,4 @@
-# F999: An interceptor before Larkwire's denied a payment that had run
+# F999: An interceptor before Larkwire's denied a payment that had run (superseded by [named-outcomes.md](../named-outcomes.md))
 
 The outside test of the JVM bindings showed it. It passed on the `NotProcessed` of another payment, or of a token call from another dispatcher.
 

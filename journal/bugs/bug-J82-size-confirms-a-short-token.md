@@ -1,4 +1,4 @@
-# J82: A block's size confirms a guess at a whole short token (open)
+# J82: A block's size confirms a guess at a whole short token (superseded by [no-indexing.md](../no-indexing.md))
 
 A reading of the manual found it. docs/security.md has always stated it: the promise covers partly right guesses, and short values in sensitive fields.
 

@@ -82,8 +82,8 @@ impl Encoder {
         encoder
     }
 
-    /// Lets compact blocks use more than 61 names and 128 entries, as every [`Decoder`](crate::Decoder) after
-    /// 0.2.0 allows. Call it before [`set_peer_limits`](Self::set_peer_limits).
+    /// Lets compact blocks use more than 61 names and 128 entries, for a peer that has said that it takes them.
+    /// Call it before [`set_peer_limits`](Self::set_peer_limits).
     pub fn allow_wide_table(&mut self) {
         self.is_peer_wide = true;
     }
