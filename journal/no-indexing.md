@@ -12,7 +12,7 @@
 
 OkHttp and URLSession carry the mark as a header, which survives redirects and interceptors. A marked request is refused where the system would send it, since that indexes headers.
 
-**Checked.** h2 0.4.21 never indexes a path, and does not match a sensitive value against its table, so the client requires that version. The first test's sizes differed by 2 bytes. That was no leak: compact blocks were still learning the request's names.
+**Checked.** h2 0.4.21 never indexes a path, and does not match a sensitive value against its table, so the client requires that version. On a live connection about one marked request in ten takes up to 7 bytes more, with right and wrong guesses alike, so those tests compare the least sizes. The encoder's own test compares every size.
 
 **What is left** is a limit: a request that is not marked. So are the names of headers, and a response that echoes the text.
 

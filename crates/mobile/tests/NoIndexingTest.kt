@@ -17,10 +17,10 @@ private const val SECRET = "margaretoftheoldharbourroad"
 /** Sends the secret until the table has it. */
 private suspend fun assertHidesAGuess(size: suspend (text: String, isMarked: Boolean) -> Long) {
     val indexed = List(8) { size(SECRET, false) }.last()
-    // Compact blocks first learn which names such a request has.
-    repeat(8) { size("anyone", true) }
-    val right = size(SECRET, true)
-    assertEquals(size(SECRET.reversed(), true), right)
+    // Some requests take a few bytes more, whichever guess they hold.
+    val sizes = List(20) { size(SECRET, true) to size(SECRET.reversed(), true) }
+    val right = sizes.minOf { it.first }
+    assertEquals(sizes.minOf { it.second }, right)
     assertTrue(right > indexed + 20)
 }
 

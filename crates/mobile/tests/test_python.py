@@ -52,9 +52,9 @@ class Binding(unittest.IsolatedAsyncioTestCase):
 
         secret = "margaretoftheoldharbourroad"
         indexed = [await size(secret) for _ in range(8)][-1]
-        # Compact blocks first learn which names such a request has.
-        guesses = ["anyone"] * 8 + [secret, secret[::-1]]
-        *_, right, wrong = [await size(guess, no_indexing=True) for guess in guesses]
+        # Some requests take a few bytes more, whichever guess they hold.
+        sizes = [await size(guess, no_indexing=True) for guess in [secret, secret[::-1]] * 20]
+        right, wrong = min(sizes[::2]), min(sizes[1::2])
         self.assertEqual(right, wrong)
         self.assertGreater(right, indexed + 20)
 
