@@ -88,8 +88,16 @@ def exact_responses(record: Record) -> Cases:
         if send.verdict is None:
             runs = [run for run in runs if run["send"] == send.order.send]
         if send.outcome == "Response":
-            runs = [run for run in runs if run["answer"]["body"] == send.ending["body"] and not run["broken"]]
+            whole = [run for run in runs if run["answer"]["body"] == send.ending["body"] and not run["broken"]]
+            runs = whole or [run for run in runs if was_told_to_move(record, send, run)]
         yield unless(runs, send)
+
+
+def was_told_to_move(record: Record, send: Send, run: Json) -> bool:
+    """It is an event stream that ended after a whole event, during a take-over. One that is spoilt ends in a crash."""
+    faults = record.faults("take-over", "crash") if record.faults("take-over") else []
+    is_near = any(fault["start"] - 3 < send.ended < fault["start"] + 20 for fault in faults)
+    return is_near and send.ending["body"] in run.get("whole_events", [])
 
 
 def cache_is_true(record: Record) -> Cases:

@@ -22,6 +22,7 @@ edge kill a new one and serve again. That protected read-after-write at one edge
 | A purge during the copy | Freeze the old cache first, which sends all tiles to the origin for up to 10 s. List the purges as it yields | The list. Past 256 of them, the whole snapshot is dropped |
 | A write of unknown outcome | Bar its URL for 60 s, and hand the bars over. Remove its URL | Remove it. The bar was no guarantee (F933), and let anyone keep a URL out of the cache (F1164) |
 | gRPC streams | End them with `UNAVAILABLE`. Send GOAWAY and wait | Wait. The edge cannot tell a subscription from a long call that will end |
+| How an event stream ends | Cleanly. In an error | Cleanly only if the request accepted `text/event-stream`, whose clients take an end as the word to connect again. At first all ended cleanly, and the audit showed that a finite stream then passes for whole |
 | When a stream moves | A moment of its own. Its connection's | Its connection's, drawn once, plus 3 s. With independent draws, half of the streams would come back on the old connection. A first guess of 1 s failed its test: a phone is asked to dial 2 s before its GOAWAY |
 | A container | Refuse the reload. Keep the first edge's process. Make the first process a small init | The init. It holds no cache, and can restart an edge while an old one finishes |
 | 0.5.0 | Speak its version too. Refuse | Refuse. It would go on serving from its cache and kill a new edge that does not confirm its removals. The refusal is its own note, so it needs no code |

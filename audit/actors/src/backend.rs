@@ -31,6 +31,8 @@ const PIECE: usize = 4000;
 /// How long after an early answer the body is read.
 const LATE: Duration = Duration::from_millis(1500);
 
+const EVENT_BYTES: usize = 2000;
+
 static IS_SLOW: AtomicBool = AtomicBool::new(false);
 
 /// Serves until SIGTERM, and then finishes what it has begun. After SIGUSR1 it takes five times as long, and 100 ms more.
@@ -85,6 +87,15 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     let (same, fresh) = body.split_at_mut(plan["same"].min(plan["size"]) as usize);
     StdRng::seed_from_u64(call).fill_bytes(same);
     StdRng::seed_from_u64(run).fill_bytes(fresh);
+    // A take-over may end a read's event stream after any whole event.
+    let mut whole_events = Vec::new();
+    if plan["events"] == 1 && head.method == http::Method::GET {
+        for event in body.chunks_exact_mut(EVENT_BYTES) {
+            event.iter_mut().for_each(|byte| *byte = b'a' + *byte % 26);
+            event[EVENT_BYTES - 2..].fill(b'\n');
+        }
+        whole_events.extend((0..body.len()).step_by(EVENT_BYTES).map(|end| sha256(&body[..end])));
+    }
 
     let refused = head.headers.get("authorization").is_some_and(|token| token == "Bearer expired");
     let mut response = Response::builder()
@@ -124,6 +135,7 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
         "call": text("x-call"), "send": text("x-attempt"), "key": text("idempotency-key"), "refused": refused,
         "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
         "headers": fields(&head.headers), "body": received, "broken": plan["broken"] == 1,
+        "whole_events": whole_events,
         "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },
     });
     write(&record, &line)?;

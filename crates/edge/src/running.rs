@@ -67,7 +67,7 @@ impl Running {
     pub(crate) fn note_yield(&self, new_process: Option<u32>) -> bool {
         let is_first = self.new_process.set(new_process).is_ok();
         self.yielded.cancel();
-        self.parts.streams.tell_to_move(A_YEAR);
+        self.parts.streams.tell_to_move();
         is_first
     }
 
@@ -87,7 +87,7 @@ impl Running {
     fn set_deadline(&self, grace: Duration) {
         self.deadline.get_or_init(|| Instant::now() + grace);
         self.ending.cancel();
-        self.parts.streams.tell_to_move(grace);
+        self.parts.streams.move_within(grace);
     }
 
     /// The last steps of an old edge that has no client left. It waits for the ledger without limit.

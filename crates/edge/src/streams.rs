@@ -46,8 +46,8 @@ enum Framing {
         line: Line,
         is_in_event: bool,
     },
-    /// Its events cannot be told apart, so it ends in an error.
-    CodedEvents,
+    /// It ends in an error. Its events are coded, or its client asked for none, and would take a clean end for all of it.
+    Opaque,
     WebSocket {
         header: Vec<u8>,
         unread: u64,
@@ -63,10 +63,19 @@ enum Line {
 }
 
 impl Streams {
-    /// Has all move, over 10 s and within `limit`. A later call can only hasten them.
-    pub(crate) fn tell_to_move(&self, limit: Duration) {
-        let schedule =
-            Schedule { first: Instant::now() + NOTICE.min(limit / 4), spread: LONGEST_SPREAD.min(limit / 2) };
+    /// Has all move now, spread over 10 s.
+    pub(crate) fn tell_to_move(&self) {
+        self.hasten(Schedule { first: Instant::now() + NOTICE, spread: LONGEST_SPREAD });
+    }
+
+    /// Has those that are left move just before the end of `grace`, since they may yet end by themselves.
+    pub(crate) fn move_within(&self, grace: Duration) {
+        let spread = LONGEST_SPREAD.min(grace / 4);
+        let margin = NOTICE.min(grace / 4);
+        self.hasten(Schedule { first: Instant::now() + (grace - spread - margin), spread });
+    }
+
+    fn hasten(&self, schedule: Schedule) {
         self.0.send_modify(|current| {
             if current.is_none_or(|current| schedule.moment(1.0) < current.moment(1.0)) {
                 *current = Some(schedule);
@@ -83,8 +92,8 @@ impl Streams {
             Framing::WebSocket { header: Vec::new(), unread: 0 }
         } else if !semantics::is_event_stream(fields) || fields.contains_key(CONTENT_LENGTH) {
             return response;
-        } else if fields.contains_key(CONTENT_ENCODING) {
-            Framing::CodedEvents
+        } else if fields.contains_key(CONTENT_ENCODING) || !request.is_open_ended() {
+            Framing::Opaque
         } else {
             Framing::Events { line: Line::Empty, is_in_event: false }
         };
@@ -115,7 +124,7 @@ impl Framing {
     fn is_between_messages(&self) -> bool {
         match self {
             Self::Events { line, is_in_event } => *line != Line::Begun && !is_in_event,
-            Self::CodedEvents => true,
+            Self::Opaque => true,
             Self::WebSocket { header, unread } => header.is_empty() && *unread == 0,
         }
     }
@@ -123,7 +132,7 @@ impl Framing {
     /// Reads some of `data`, but not past a message's end. Returns how much.
     fn read(&mut self, data: &[u8]) -> usize {
         match self {
-            Self::CodedEvents => data.len(),
+            Self::Opaque => data.len(),
             Self::Events { line, is_in_event } => {
                 if !matches!(data[0], b'\r' | b'\n') {
                     // A comment begins no event.
@@ -180,7 +189,7 @@ impl HttpBody for Movable {
             *body = Body::empty();
             return Poll::Ready(match framing {
                 Framing::Events { .. } => None,
-                Framing::CodedEvents => Some(Err("the edge is leaving".into())),
+                Framing::Opaque => Some(Err("the edge is leaving".into())),
                 Framing::WebSocket { .. } => Some(Ok(Frame::data(Bytes::from_static(GOING_AWAY)))),
             });
         }

@@ -61,7 +61,9 @@ async fn under_load_no_write_download_or_stream_fails_and_nothing_runs_twice() {
     };
     let streams = join_all((0..100).map(async |_| {
         let connection = site.connect().await;
-        let events = connection.send(request(Method::GET, "/events")).await.unwrap().into_body();
+        let mut subscription = request(Method::GET, "/events");
+        subscription.headers_mut().insert("accept", "text/event-stream".parse().unwrap());
+        let events = connection.send(subscription).await.unwrap().into_body();
         let events = events.collect().await.unwrap().to_bytes();
         assert!(text(&events).split_inclusive("\n\n").all(|event| event == "data: offer\n\n"));
         timeout(Duration::ZERO, connection.going_away()).await.expect("its connection was told first");
@@ -100,6 +102,14 @@ async fn under_load_no_write_download_or_stream_fails_and_nothing_runs_twice() {
     let (.., mut moves, _second) = tokio::join!(slow_posts, downloads, quick_writes, streams, release);
     moves.sort();
     assert!(moves[89] - moves[10] > Duration::from_secs(5), "{moves:?}");
+}
+
+#[tokio::test]
+async fn an_event_stream_that_nobody_asked_for_does_not_pass_for_whole() {
+    let (site, _first) = Site::new("").await;
+    let events = site.connect().await.send(request(Method::GET, "/events")).await.unwrap().into_body();
+    let _second = site.take_over("second", "").await.unwrap();
+    timeout(SOON, events.collect()).await.unwrap().unwrap_err();
 }
 
 #[tokio::test]
