@@ -1,4 +1,4 @@
-//! Fetches a handle's [pin](crate::pin), or inserts it.
+//! Fetches a handle's [pin], or inserts it.
 
 use futures_util::future::try_join_all;
 

@@ -1,4 +1,4 @@
-//! Finds the [signs](crate::signs) of a copy or an old backup in a PostgreSQL ledger. The tables are no part of the format.
+//! Finds the [signs] of a copy or an old backup in a PostgreSQL ledger. The tables are no part of the format.
 //!
 //! **A dump.** A row's `xmin` names the transaction that wrote it. Standbys, `VACUUM FULL` and `pg_upgrade` keep that, and a
 //! restore does not. Two new servers can use the same numbers, so a home is two rows: one that the transaction which it

@@ -1,4 +1,4 @@
-//! Finds the [signs](crate::signs) of a copy or an old backup in a SQLite ledger. The tables are no part of the format.
+//! Finds the [signs] of a copy or an old backup in a SQLite ledger. The tables are no part of the format.
 
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
