@@ -28,19 +28,22 @@ private func soon(_ holds: () throws -> Bool) async throws -> Bool {
 }
 
 /// An edge takes a short body whole, so only the backend itself answers before its end.
+private let backend = "https://\(environment["NO_LEDGER"]!)"
+
 private func backendsClient() async throws -> Client {
-    let client = try Client(config: Config(edges: [environment["NO_LEDGER"]!], rootPem: environment["ROOT_PEM"]))
-    try await client.connect()
+    let client = try Client(config: Config(rootPem: environment["ROOT_PEM"]))
+    _ = try await client.send(request: Request(url: "\(backend)/count/nothing"))
     return client
 }
 
 func testSources() async throws {
     try await test("a stalled source with a length times out, also after a redirect") { client, name in
         try await client.connect()
-        for (client, action) in [(client, "upload"), (try await backendsClient(), "moved-early")] {
+        for (client, origin, action) in [(client, url, "upload"), (try await backendsClient(), backend, "moved-early")] {
             let (path, writer) = pipe(name + action)
             writer.write(Data(count: 400))
             var request = post("/open/\(action)/\(name)", ["Content-Length": "1000"], stream: InputStream(fileAtPath: path))
+            request.url = URL(string: origin + request.url!.path)
             request.timeoutInterval = 1
             let code = Locked<URLError.Code?>(nil)
             session(client).dataTask(with: request) { _, _, error in code.with { $0 = (error as? URLError)?.code ?? .unknown } }.resume()
@@ -64,9 +67,10 @@ func testSources() async throws {
     try await test("a body follows a redirect that came before its end") { client, name in
         let (path, writer) = pipe(name)
         writer.write(Data("12".utf8))
-        let request = post("/open/moved-early/\(name)", ["Content-Length": "5"], stream: InputStream(fileAtPath: path))
+        var request = post("/open/moved-early/\(name)", ["Content-Length": "5"], stream: InputStream(fileAtPath: path))
+        request.url = URL(string: backend + request.url!.path)
         let session = session(try await backendsClient())
-        let sending = Task { await session.ending(request) }
+        let sending = Task { [request] in await session.ending(request) }
         guard try await soon({ try descriptors(of: path) == 2 }) else { return false }
         try await untilCounted(client, name)
         try await Task.sleep(nanoseconds: 100_000_000)
