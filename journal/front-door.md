@@ -1,3 +1,5 @@
+*What a limit counts by default, and how it treats a request with no token, are replaced by [guards](guards.md).*
+
 # Rate limits, and clients behind balancers
 
 One phone made 3,000 POSTs in 3 s, and all passed. Behind a TCP balancer, backends saw only the balancer's address.

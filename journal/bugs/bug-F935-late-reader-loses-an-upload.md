@@ -14,7 +14,7 @@ The journal suspected it, and an outside test showed it. It got 124,750 of 140,0
 
 There the cancellation is a reset, at which a server discards what its handler has not read.
 
-This form is still open: `late_readers::an_unread_upload_whose_success_was_passed_on_is_not_cancelled_over_http2` is expected to fail.
+This form stayed open through 0.5.0. The last section says what ended it.
 
 **A failed attempt.** The edge kept the stream open for as long as its backend was silent, up to a quarter of `max_open`. Abandoned event streams then used up nginx's connections, and every payment got 503 ([F1213](bug-F1213-held-answers-use-up-a-backend.md)). It was undone.
 
@@ -32,3 +32,12 @@ Until then the server sent the same 38 bytes in both. The first needs its stream
 
 **Why refusing both is worse.** That means passing on no success until its response has ended. Every event stream or progress report that answers an undeclared POST would then show nothing until its end, and one with no end would fail,
 although its backend had read the body first. Now a client that reads the response on sees it fail, so only one that takes the head for the result is misled.
+
+## The end of it
+
+All attempts had tried to keep the upload. The wrong answer was only the edge's claim, `larkwire-upload: over`. The edge now leaves that out while an HTTP/2 backend's response is open, and Larkwire's client then waits for the response's end.
+The reset stays, so no stream piles up. Event streams, gRPC and other clients still get the head at once, which answers most of the objection above. HTTP/1.1 keeps the claim, since the backend's kernel has acknowledged the body.
+
+**Test.** `late_readers::an_app_is_told_of_no_success_while_an_http2_backend_can_lose_its_upload`.
+
+**Cost.** An app that reads a slow answer to a write from an HTTP/2 backend must declare a stream.
