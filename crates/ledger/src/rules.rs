@@ -192,7 +192,12 @@ impl<'a> Purpose<'a> {
 
     /// Whether the backend's own table decides if the key has run, so that a commit which the ledger has lost bars nothing.
     fn passes_a_loss(self) -> bool {
-        matches!(self, Self::Payment(payment, Reclaim::InDoubt) if payment.settle_route.is_some())
+        match self {
+            Self::Payment(payment, Reclaim::InDoubt) => {
+                payment.settle_route.is_some() || !Safeguard::PassedLoss.holds()
+            }
+            Self::Payment(_, Reclaim::Never) | Self::Question => false,
+        }
     }
 }
 

@@ -51,6 +51,8 @@ pub(crate) enum Safeguard {
     MovedHorizon,
     /// No slot leaves a shard that has lost commits.
     MovedLoss,
+    /// A claim passes a loss only if its backend keeps a row for each payment.
+    PassedLoss,
     /// A handle runs only for the user that its pin names.
     Pin,
     /// A handle is not pinned after a loss, even where the backend deduplicates.

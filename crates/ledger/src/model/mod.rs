@@ -173,6 +173,7 @@ is_needed!(
     it_fails_if_a_slot_leaves_its_claims: HeldSlot,
     it_fails_if_a_slot_leaves_its_horizon: MovedHorizon,
     it_fails_if_a_slot_leaves_its_loss: MovedLoss,
+    it_fails_if_a_claim_passes_a_loss_without_the_backends_table: PassedLoss,
     it_fails_without_pins: Pin,
     it_fails_if_a_pin_passes_a_loss: LostPin,
     it_fails_if_a_store_takes_a_pin_under_another_identity: PinIdentity,
