@@ -98,6 +98,6 @@ impl Safeguard {
         if TAKEN_OUT.get() == Some(self) {
             return false;
         }
-        true
+        larkwire_runtime::safeguard::holds(self)
     }
 }

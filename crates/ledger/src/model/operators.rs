@@ -144,7 +144,11 @@ impl World {
             }
         });
         // Trouble is likeliest to matter while the shards differ in their charters.
-        sleep(up_to(pick(&[120, 1000]).unwrap())).await;
+        if one_in(3) {
+            self.until_the_charters_differ().await;
+        } else {
+            sleep(up_to(pick(&[120, 1000]).unwrap())).await;
+        }
         let until = self.end.min(Instant::now() + up_to(15_000));
         match below(3) {
             0 => *self.listed.borrow().last().unwrap().down_until.lock() = until,
@@ -155,6 +159,18 @@ impl World {
             tokio::task::spawn_local(buy(self.clone(), any_host(), up_to(1500)));
         }
         sleep(up_to(8000)).await;
+    }
+
+    /// Waits for a second at most.
+    async fn until_the_charters_differ(&self) {
+        let listed = self.listed.borrow().clone();
+        let version_at = |machine: &Machine| machine.disk.db.lock().as_ref().map(version);
+        for _ in 0..1000 {
+            if listed.iter().any(|machine| version_at(machine) != version_at(&listed[0])) {
+                return;
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     fn any_shard(&self) -> (usize, Machine) {
