@@ -22,8 +22,8 @@ pub(super) struct Writes(Mutex<State>);
 #[derive(Default)]
 struct State {
     areas: Arc<Areas>,
-    /// Those before a reload. Each lives while a write that began under it is open.
-    earlier: Vec<Weak<Areas>>,
+    /// That, and those before it.
+    lists: Vec<Weak<Areas>>,
     /// The latest snapshot's, unless too much has changed since it began.
     snapshot: Option<Snapshot>,
     frozen: Option<Handover>,
@@ -37,6 +37,9 @@ pub(super) struct Area {
     covers: Box<dyn Fn(&Name) -> bool + Send + Sync>,
     is_cached: bool,
     usage: watch::Sender<Usage>,
+    /// The lists, from before reloads, in which some of its names had another area. Each lives while a write that began
+    /// under it is open.
+    earlier: Mutex<Vec<Weak<Areas>>>,
 }
 
 #[derive(Default)]
@@ -81,15 +84,24 @@ impl Writes {
         if is_same || state.frozen.is_some() {
             return;
         }
+        let before = state.areas.clone();
+        let removed =
+            Vec::from_iter(before.0.iter().filter(|old| scopes.iter().all(|(scope, _)| *scope != old.scope)));
         let areas = scopes.into_iter().map(|(scope, is_cached)| {
-            let is_written = state.areas.0.iter().any(|old| old.scope == scope && old.is_written());
-            Area::new(scope, is_cached, is_written)
+            let kept = before.0.iter().find(|old| old.scope == scope && old.is_cached == is_cached);
+            let has_gained = kept.is_none() || removed.iter().any(|old| old.scope.may_overlap(&scope));
+            let area = kept.cloned().unwrap_or_else(|| Area::new(scope, is_cached, false));
+            if has_gained {
+                area.earlier.lock().retain(|list| list.strong_count() > 0);
+                area.earlier.lock().extend(state.lists.iter().cloned());
+            }
+            area
         });
-        let areas = Arc::new(Areas(areas.collect()));
-        let before = Arc::downgrade(&std::mem::replace(&mut state.areas, areas));
+        state.areas = Arc::new(Areas(areas.collect()));
+        let list = Arc::downgrade(&state.areas);
+        state.lists.retain(|list| list.strong_count() > 0);
+        state.lists.push(list);
         state.snapshot = None;
-        state.earlier.push(before);
-        state.earlier.retain(|areas| areas.strong_count() > 0);
     }
 
     /// `None` if a new edge may already store there.
@@ -123,12 +135,9 @@ impl Writes {
         if state.frozen.is_some() {
             return None;
         }
-        let included =
-            state.areas.0.iter().filter(|area| area.is_cached && !area.is_written()).cloned().collect();
-        // A write from before a reload marks none of today's areas.
-        let is_known = state.earlier.iter().all(|areas| areas.strong_count() == 0);
-        state.snapshot =
-            is_known.then(|| Snapshot { included, areas: state.areas.clone(), purged: Vec::new() });
+        let included = state.areas.0.iter().filter(|area| area.knows_its_writes() && !area.is_written());
+        let included = included.cloned().collect();
+        state.snapshot = Some(Snapshot { included, areas: state.areas.clone(), purged: Vec::new() });
         state.snapshot.clone()
     }
 
@@ -138,19 +147,19 @@ impl Writes {
             return handover.clone();
         }
         let mut handover = Handover::default();
+        for area in &state.areas.0 {
+            area.usage.send_modify(|usage| {
+                usage.is_written |= usage.open > 0;
+                usage.is_closed = !usage.is_written;
+            });
+            let scope = area.scope.clone().into();
+            handover.areas.push(AreaRecord {
+                scope,
+                is_cached: area.knows_its_writes(),
+                is_written: area.is_written(),
+            });
+        }
         if let Some(snapshot) = state.snapshot.take() {
-            for area in &snapshot.areas.0 {
-                area.usage.send_modify(|usage| {
-                    usage.is_written |= usage.open > 0;
-                    usage.is_closed = !usage.is_written;
-                });
-                let scope = area.scope.clone().into();
-                handover.areas.push(AreaRecord {
-                    scope,
-                    is_cached: area.is_cached,
-                    is_written: area.is_written(),
-                });
-            }
             let written =
                 snapshot.included.iter().filter(|area| area.is_written()).map(|area| area.scope.clone());
             handover.outdated = written.chain(snapshot.purged).map(Into::into).collect();
@@ -182,7 +191,18 @@ impl Areas {
 impl Area {
     fn new(scope: Scope, is_cached: bool, is_written: bool) -> Arc<Self> {
         let usage = watch::Sender::new(Usage { is_written, ..Usage::default() });
-        Arc::new(Self { covers: Box::new(scope.matcher()), scope, is_cached, usage })
+        Arc::new(Self {
+            covers: Box::new(scope.matcher()),
+            scope,
+            is_cached,
+            usage,
+            earlier: Mutex::default(),
+        })
+    }
+
+    /// Whether every open write to one of its names is counted in its usage.
+    fn knows_its_writes(&self) -> bool {
+        self.is_cached && self.earlier.lock().iter().all(|list| list.strong_count() == 0)
     }
 
     pub(super) fn is_written(&self) -> bool {
@@ -206,5 +226,54 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         self.area.iter().for_each(|area| area.usage.send_modify(|usage| usage.open -= 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http::Method;
+
+    use super::*;
+    use crate::head::Head;
+
+    fn route(writes: &Writes, routes: &[(&str, bool)]) {
+        let read = |(path, cache): &(&str, bool)| {
+            toml::from_str(&format!("path = '{path}'\ncache = {cache}")).unwrap()
+        };
+        writes.set_routes(routes.iter().map(read).collect::<Vec<RouteSettings>>().iter());
+    }
+
+    fn key(path: &str) -> Key {
+        Key::new(&Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap()), "main")
+    }
+
+    #[test]
+    fn a_write_from_before_a_reload_holds_back_only_the_routes_that_it_could_be_on() {
+        let writes = Writes::default();
+        route(&writes, &[("/", false), ("/tiles", true), ("/maps", true), ("/maps/edit", false)]);
+        let _open = writes.begin(&key("/maps/edit/1")).unwrap();
+        route(&writes, &[("/", false), ("/tiles", true), ("/maps", true), ("/other", false)]);
+        route(
+            &writes,
+            &[("/", false), ("/tiles", true), ("/maps", true), ("/other", false), ("/fonts", true)],
+        );
+        let snapshot = writes.begin_snapshot().unwrap();
+        let told = Areas::from_records(writes.freeze().areas);
+        for (path, is_free) in [("/tiles/1", true), ("/maps/edit/1", false), ("/fonts/1", false)] {
+            let name = key(path).name();
+            assert_eq!([snapshot.includes(&name), told.cached(&name).is_some()], [is_free; 2], "{path}");
+        }
+    }
+
+    #[test]
+    fn too_many_purges_cost_the_snapshot_and_no_more() {
+        let writes = Writes::default();
+        route(&writes, &[("/tiles", true)]);
+        writes.begin_snapshot().unwrap();
+        for _ in 0..=MOST_PURGES {
+            assert!(writes.note_purge(Scope { host: None, prefix: b"/tiles/1".into() }));
+        }
+        let handover = writes.freeze();
+        assert!(!handover.lists_all_outdated && handover.areas[0].is_cached);
     }
 }

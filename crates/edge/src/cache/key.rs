@@ -103,6 +103,13 @@ impl Key {
 }
 
 impl Scope {
+    /// Whether a name could be in both, on any host.
+    pub(super) fn may_overlap(&self, other: &Self) -> bool {
+        let own = fold(&self.prefix);
+        let others = fold(&other.prefix);
+        own.starts_with(&others) || others.starts_with(&own)
+    }
+
     /// Gives the test of whether a name is in it.
     pub(super) fn matcher(&self) -> impl Fn(&Name) -> bool + Send + Sync + use<> {
         let host = self.host.clone();

@@ -129,6 +129,7 @@ impl Arrival {
     pub(crate) async fn take_ports(&mut self, parts: &Parts) -> io::Result<()> {
         let mut event = Event::Proved;
         let mut cache = Vec::new();
+        let mut waits = 0_u64;
         loop {
             for action in self.machine.on(event) {
                 match action {
@@ -148,7 +149,15 @@ impl Arrival {
                             break Event::FromOld(signal);
                         }
                     }
-                    Ok(Ok(Note::Pulse(_))) | Err(_) => self.old.link.pulse(pulse(parts)),
+                    Ok(Ok(Note::Pulse(_))) | Err(_) => {
+                        self.old.link.pulse(pulse(parts));
+                        waits += 1;
+                        if waits % 20 == 0 {
+                            tracing::info!(
+                                "this edge is ready. The old one hangs, or waits for the edge before it to end"
+                            );
+                        }
+                    }
                     Ok(Ok(other)) => return Err(unexpected(other)),
                     Ok(Err(_)) => break Event::OldIsGone,
                 }
