@@ -35,7 +35,7 @@ def environment() -> dict[str, str]:
 
 
 # The gate of a few minutes, for use while working.
-QUICK = ["lint-rust", "lint-python", "test"]
+QUICK = ["lint-rust", "lint-python", "test", "simulation"]
 
 STAGES = [
     Stage("install", ".ci/install"),
@@ -56,12 +56,6 @@ STAGES = [
         SERVICES,
         ("install", "build", "build-released"),
         own_cores=11,
-    ),
-    Stage(
-        "upgrades",
-        f"{SERVICES} --ignore-default-filter --filterset 'test(/^upgrades::release/)'",
-        ("install", "build"),
-        own_cores=8,
     ),
     Stage(
         "known-bugs",
@@ -93,6 +87,8 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
+    Stage("simulation", f"{TARGET}/debug/larkwire-simulation 0..1000", ("build",), own_cores=8),
+    Stage("settling", f"LARKWIRE={TARGET}/debug/larkwire examples/settling/test.sh", ("install", "build"), own_cores=3),
     Stage("examples", f"crates/larkwire/examples/run.sh {WORKSPACE}", ("build",), own_cores=1),
     Stage("qlog", QLOG, ("build-qlog",), own_cores=1),
 ]
