@@ -17,6 +17,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
+| [no-indexing](no-indexing.md) | How is a stranger's text kept out of the table? |
+| [qpack-floods](qpack-floods.md) | How small can standard blocks be in a flood of long values? |
 
 ## The transport
 
@@ -55,6 +57,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [upload-progress](upload-progress.md) | What is counted on each wire? |
 | [end-marks](end-marks.md) | What shows that a body is whole behind a proxy? |
 | [true-outcomes](true-outcomes.md) | What does an answer prove, and when is a refusal waited out? |
+| [edge-or-plain-server](edge-or-plain-server.md) | How does a client know what it is talking to? |
+| [order-numbers](order-numbers.md) | What does a latest value's number rest on? |
 
 ## The bindings
 
@@ -70,6 +74,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
 | [okhttp-sends-or-refuses](okhttp-sends-or-refuses.md) | Why does the interceptor answer nothing from memory? |
+| [named-outcomes](named-outcomes.md) | Whose outcome does a failure report? |
+| [task-cookies](task-cookies.md) | Which cookies do a redirect and the fallback send? |
 
 ## The edge's CPU and memory
 
@@ -113,6 +119,9 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [framing](framing.md) | What shows a whole body or a clean connection? |
 | [cache-changes](cache-changes.md) | Which fetch may store after a write or a purge? |
 | [resolving-names](resolving-names.md) | Why are backends' names not left to `getaddrinfo`? |
+| [one-way-take-over](one-way-take-over.md) | How does a take-over let open work finish? |
+| [last-word](last-word.md) | How does a browser hear of a write that breaks off? |
+| [guards](guards.md) | Which requests do `user`, a rate limit and the cache's `vary` cover? |
 
 ## Payments
 
@@ -130,6 +139,10 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [one-reading-of-a-key](one-reading-of-a-key.md) | How do edges and operators come to read a key alike? |
 | [one-ending-of-a-claim](one-ending-of-a-claim.md) | What ends a claim? |
 | [only-a-record-frees](only-a-record-frees.md) | Why does absence from an export free nothing? |
+| [settling](settling.md) | How does a doubt settle with no operator? |
+| [checking-a-backend](checking-a-backend.md) | How is a backend tested against the settling contract? |
+| [freeing-by-attempt](freeing-by-attempt.md) | What in an export frees a key? |
+| [operators-responses](operators-responses.md) | How is an operator's response encrypted? |
 
 ## The ledger
 
@@ -154,6 +167,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
 | [kept-witness](kept-witness.md) | How does an edge notice a ledger that has lost commits? |
 | [facts-that-refuse](facts-that-refuse.md) | Which facts keep a node from leading, or a server from paying? |
+| [copies-fail-closed](copies-fail-closed.md) | What does a copy of a ledger do? |
+| [one-shards-loss](one-shards-loss.md) | Whose handles does one shard's loss end? |
 
 ## Tests
 
@@ -178,6 +193,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
 | [assumptions](assumptions.md) | Why can no system do without the promises' assumptions? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |
+| [frozen-releases](frozen-releases.md) | How is every release's stored data tested without its programs? |
+| [repeatable-tests](repeatable-tests.md) | How do the simulated tests repeat? |
 
 ## Measurements and releases
 

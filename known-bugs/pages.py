@@ -14,6 +14,7 @@ PAGE = """\
 
 These bugs are open, worst first. A row's [test](../known-bugs/README.md) shows its bug, or one form of it, and is expected to fail.
 Where another page promises otherwise, this one is right. The advice follows from each bug's trigger, and is not itself tested.
+What no system can fix is under [limits](limits.md).
 """
 
 

@@ -9,7 +9,9 @@ from pathlib import Path
 from repository import ROOT, tracked
 
 # The journal is history, so it may name tests that are gone.
-TEST_LISTS = ["docs/guarantees.md", "crates/qpack/known-faults.md"]
+TEST_LISTS = ["docs/guarantees.md", "docs/limits.md", "crates/qpack/known-faults.md"]
+# A table's last column, or a line that is labelled so.
+NAMES_TESTS = r"(?:\||\*\*Tests?:\*\*)([^|\n]*)\|?$"
 
 
 def prose(page: Path) -> str:
@@ -30,10 +32,10 @@ def broken_links(page: Path) -> Iterator[str]:
 
 
 def missing_tests() -> Iterator[str]:
-    code = "".join(path.read_text() for path in tracked("crates/*.rs"))
-    defined = set(re.findall(r"\b(?:fn|mod) (\w+)", code))
+    code = "".join(path.read_text() for kind in ("rs", "py") for path in tracked(f"crates/*.{kind}"))
+    defined = set(re.findall(r"\b(?:fn|mod|def) (\w+)", code))
     for page in TEST_LISTS:
-        for cell in re.findall(r"\|([^|\n]*)\|$", (ROOT / page).read_text(), flags=re.MULTILINE):
+        for cell in re.findall(NAMES_TESTS, (ROOT / page).read_text(), flags=re.MULTILINE):
             for name in re.findall(r"`(\w+)(?:::\*)?`", cell):
                 if name not in defined:
                     yield f"{page}: there is no test {name}"

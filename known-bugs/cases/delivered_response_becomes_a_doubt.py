@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A response of 100 kB reaches its client while the ledger stalls. The edge is killed, and the payment is in doubt.
+"""A response reaches its client while the ledger stalls. The edge is killed, and the payment is in doubt.
 
---control has a response that can be stored, which is held back.
+--control has no stall.
 """
 
 import sqlite3
@@ -11,8 +11,9 @@ from rig import CONTROL, Backend, Edge, key, main, reply
 
 def shows():
     def answer(_):
-        stall.execute("BEGIN IMMEDIATE")
-        return reply(201, bytes(100 if CONTROL else 100_000))
+        if not CONTROL:
+            stall.execute("BEGIN IMMEDIATE")
+        return reply(201)
 
     edge = Edge(backend := Backend(answer))
     stall = sqlite3.connect(edge.ledger, check_same_thread=False, timeout=30)
