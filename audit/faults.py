@@ -280,12 +280,14 @@ class Faults:
             await asyncio.sleep(pause)
 
     async def upgrade(self, at_once: bool) -> None:
-        """By the manual's steps. Or else the migration shuts out two earlier edges, which are replaced `at_once`."""
+        """By the manual's steps. With `at_once`, all edges but the first restart in one wave."""
         with self.system.fault("migration"):
-            await self.roll([0] if at_once else range(EDGES), pause=0)
-            await self.system.operate("migrate")
+            await self.roll([0], pause=0)
             if at_once:
                 await asyncio.gather(*(self.roll([index], pause=0) for index in range(1, EDGES)))
+            else:
+                await self.roll(range(1, EDGES), pause=0)
+            await self.system.operate("migrate")
 
     async def grow(self) -> None:
         system = self.system
