@@ -66,9 +66,9 @@ async function finish(payment, call) {
     signal: AbortSignal.timeout(PROCESSOR_TIMEOUT_MS),
   });
   const response = Buffer.from(await answer.arrayBuffer());
-  // Only a charge or a declined card is final. After anything else, such as a 409 while the first call runs, the edge asks
-  // again. Check which statuses are final at your processor.
-  if (![200, 201, 402].includes(answer.status)) return { status: 503 };
+  // A charge, a declined card and a call that can never be valid are final. After anything else, such as a 409 while the
+  // first call runs, the edge asks again. Check which statuses are final at your processor.
+  if (![200, 201, 400, 402, 422].includes(answer.status)) return { status: 503 };
   const saved = await database.query(
     `UPDATE attempts SET status = coalesce(status, $2), response = coalesce(response, $3) WHERE payment = $1
      RETURNING attempt, status, response`,

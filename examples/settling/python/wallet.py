@@ -18,10 +18,10 @@ from psycopg_pool import AsyncConnectionPool
 from pydantic import BaseModel, Field
 
 # Each statement commits by itself, unless it is in a `transaction()`. Settling waits for an open handler, so one whose
-# machine has frozen is ended after 5 s.
+# machine has frozen is ended after 1 s. Allow more if your handler does slow work between its statements.
 pool = AsyncConnectionPool(
     os.environ["DATABASE_URL"],
-    kwargs={"autocommit": True, "options": "-c idle_in_transaction_session_timeout=5s"},
+    kwargs={"autocommit": True, "options": "-c idle_in_transaction_session_timeout=1s"},
     max_size=20,
     open=False,
 )

@@ -68,8 +68,15 @@ class Handler(BaseHTTPRequestHandler):
                     status, headers, body = settle(database, self.headers["larkwire-settle"], payment)
                 case _:
                     status, headers, body = 404, {}, b""
+        if "names its result in a trailer" in FLAWS and self.path == "/pay" and status == 201:
+            trailer = headers["larkwire-result"].encode()
+            head = b"HTTP/1.1 201 Created\r\ntransfer-encoding: chunked\r\n\r\n"
+            self.wfile.write(b"%b%x\r\n%b\r\n0\r\nlarkwire-result: %b\r\n\r\n" % (head, len(body), body, trailer))
+            return
+        if "gives no length" not in FLAWS:
+            headers["content-length"] = len(body)
         self.send_response(status)
-        for name, value in (headers | {"content-length": len(body)}).items():
+        for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)

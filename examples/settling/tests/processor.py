@@ -29,6 +29,8 @@ class Processor(ThreadingHTTPServer):
             self.keys[key] = call, None
             if fare["card"] == "declined":
                 response = 402, {"error": "declined"}
+            elif not fare["card"].isdigit():
+                response = 400, {"error": "no such card"}
             else:
                 self.charges.append(fare["reference"])
                 response = 201, {"charge": len(self.charges), "ride": fare["reference"]}

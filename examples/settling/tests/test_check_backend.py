@@ -12,6 +12,7 @@ CREATE TABLE charges (id serial, payment text)"""
 
 # Words of each rule.
 NAMES_RESULT = "names its attempt"
+FRAMES = "content-length or chunks"
 KEEPS_ROW = "has run is never voided"
 REPLAYS = "gives its response"
 UNKNOWN = "has not run gives 204"
@@ -45,7 +46,7 @@ def test_correct_backends_pass_and_make_no_more_payments_than_it_says(rig, datab
     url = database(SCHEMA)
     done = check_backend([start(rig, url, *flaws) for _ in range(2)])
     assert_breaks(done)
-    assert len(re.findall(r"(?m)^kept ", done.stdout)) == 10
+    assert len(re.findall(r"(?m)^kept ", done.stdout)) == 11
     [(charges, payments)] = query(url, "SELECT count(*), count(DISTINCT payment) FROM charges")
     assert 100 < charges == payments <= int(re.search(r"up to (\d+) real payments", done.stderr)[1])
 
@@ -61,6 +62,8 @@ def test_correct_backends_pass_and_make_no_more_payments_than_it_says(rig, datab
         (["selects before it inserts"], [RACE], [TWINS]),
         (["voids the unfinished"], [RACE], []),
         (["names no result"], [NAMES_RESULT], []),
+        (["names its result in a trailer"], [NAMES_RESULT], []),
+        (["gives no length"], [FRAMES], []),
         (["voids without a row"], [BARS], []),
         (["ignores a conflict"], [BARS, ONE_ROW], []),
         (["voids the payment"], [SPARES], [RACE]),

@@ -147,3 +147,12 @@ def test_a_refusal_is_a_result_and_is_replayed(rig, example):
     first = edge.pay("ride-7", example.refused_fare)
     assert first[0] == 402 and edge.pay("ride-7", example.refused_fare) == first
     assert not example.charges() and not edge.doubts()
+
+
+def test_a_card_that_the_processor_does_not_know_leaves_no_doubt(rig, database):
+    cards = Cards(rig, database)
+    port = free_port()
+    cards.start(port)
+    edge = Edge(rig, [port])
+    assert edge.pay("ride-7", cards.fare | {"card": "nonsense"})[0] == 400
+    assert not cards.charges() and not edge.doubts()

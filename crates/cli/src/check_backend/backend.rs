@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use bstr::ByteSlice;
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, TE};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, TE, TRANSFER_ENCODING};
 use http::uri::{Authority, PathAndQuery};
-use http::{HeaderMap, HeaderValue, Method, Request, Uri};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, Version};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
-use super::exchange::{Attempt, Exchange, Reply, Role};
+use super::exchange::{Attempt, Exchange, GRPC_STATUS, Reply, Role};
 
 const KEY_MARK: &str = "{key}";
 const EMPTY_GRPC_MESSAGE: [u8; 5] = [0; 5];
@@ -150,6 +150,7 @@ impl<'a> Backend<'a> {
             .header(role.header(), &attempt.name)
             .header("larkwire-payment", &attempt.payment)
             .header("idempotency-key", &attempt.key)
+            .header("x-forwarded-proto", "https")
             .header(CONTENT_LENGTH, body.len())
             .body(body.into())?)
     }
@@ -204,8 +205,17 @@ impl Sender {
         let (head, body) = response.into_parts();
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(|error| anyhow!(error))?;
         let mut fields = head.headers;
-        fields.extend(body.trailers().cloned().unwrap_or_default());
-        Ok(Reply { status: head.status, fields, body: body.to_bytes() })
+        let ends_by_close = head.version < Version::HTTP_2
+            && head.status != StatusCode::NO_CONTENT
+            && !fields.contains_key(CONTENT_LENGTH)
+            && !fields.contains_key(TRANSFER_ENCODING);
+        // An edge reads no other trailers.
+        if let Some(trailers) = body.trailers()
+            && trailers.contains_key(GRPC_STATUS)
+        {
+            fields.extend(trailers.clone());
+        }
+        Ok(Reply { status: head.status, fields, body: body.to_bytes(), ends_by_close })
     }
 }
 

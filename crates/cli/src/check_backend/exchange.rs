@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 
 const RESULT: &str = "larkwire-result";
 const VOID: &str = "larkwire-void";
-const GRPC_STATUS: &str = "grpc-status";
+pub(super) const GRPC_STATUS: &str = "grpc-status";
 const GRPC_NOT_FOUND: &[u8] = b"5";
 const GRPC_UNAVAILABLE: &[u8] = b"14";
 const SHOWN_BODY_BYTES: usize = 160;
@@ -44,9 +44,10 @@ pub(super) struct Exchange {
 #[derive(Clone)]
 pub(super) struct Reply {
     pub(super) status: StatusCode,
-    /// Headers and trailers.
+    /// Headers, and gRPC's trailers.
     pub(super) fields: HeaderMap,
     pub(super) body: Bytes,
+    pub(super) ends_by_close: bool,
 }
 
 /// What a reply says of the attempt that its request named.
@@ -125,6 +126,13 @@ impl Exchange {
         matches!(self.finding(), Finding::Result | Finding::BareSuccess)
     }
 
+    /// Whether an edge could not tell its reply from one that was cut short. JSON shows its own end.
+    pub(super) fn is_unframed(&self) -> bool {
+        let Ok(reply) = &self.reply else { return false };
+        let is_json = reply.fields.get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().contains_str("json"));
+        reply.ends_by_close && !(is_json && reply.json().is_some())
+    }
+
     /// Whether its reply is the response of `paid`, under that attempt's name.
     pub(super) fn replays(&self, paid: &Self) -> bool {
         let (Ok(own), Ok(first)) = (&self.reply, &paid.reply) else { return false };
@@ -145,8 +153,11 @@ impl Reply {
 
     /// JSON that has been through a database may be spelled in another way.
     fn has_content_of(&self, other: &Self) -> bool {
-        let json = |reply: &Self| serde_json::from_slice::<serde_json::Value>(&reply.body).ok();
-        self.body == other.body || json(self).is_some_and(|own| Some(own) == json(other))
+        self.body == other.body || self.json().is_some_and(|own| Some(own) == other.json())
+    }
+
+    fn json(&self) -> Option<serde_json::Value> {
+        serde_json::from_slice(&self.body).ok()
     }
 }
 
@@ -211,7 +222,8 @@ mod tests {
             if let Some(name) = field {
                 fields.insert(name, attempt.name.parse().unwrap());
             }
-            let reply = Ok(Reply { status: StatusCode::OK, fields, body: Bytes::new() });
+            let reply =
+                Ok(Reply { status: StatusCode::OK, fields, body: Bytes::new(), ends_by_close: false });
             let now = Instant::now();
             let attempt = attempt.clone();
             let exchange =

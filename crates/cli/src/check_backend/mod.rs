@@ -105,7 +105,10 @@ impl Args {
     fn sample(&self) -> Result<Sample> {
         let mut headers = HeaderMap::new();
         for (name, value) in &self.headers {
-            if name == "idempotency-key" || name == "content-length" || name.as_str().starts_with("larkwire-")
+            if name == "idempotency-key"
+                || name == "x-forwarded-proto"
+                || name == "content-length"
+                || name.as_str().starts_with("larkwire-")
             {
                 bail!("leave out the header {name}, which is set for each payment");
             }

@@ -8,6 +8,7 @@ use super::exchange::{Exchange, Transcript};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rule {
     NamesResult,
+    FramesResponse,
     KeepsRow,
     ReplaysResponse,
     AnswersForUnknown,
@@ -40,7 +41,11 @@ impl Rule {
             Self::NamesResult => (
                 "A handler names its attempt in larkwire-result.",
                 "Without that, an edge cannot tell the handler's response from a proxy's. Copy the request's \
-                 larkwire-attempt to it, on errors that are final too. In gRPC it is a trailer.",
+                 larkwire-attempt to it, on errors that are final too. Only in gRPC may it be a trailer.",
+            ),
+            Self::FramesResponse => (
+                "A response has a content-length or chunks, or is JSON.",
+                "If only the connection's close ends it, an edge cannot tell that it is whole, and gives it to no rider.",
             ),
             Self::KeepsRow => (
                 "An attempt that has run is never voided.",

@@ -56,6 +56,7 @@ pub(super) async fn settle_patiently(backend: &Backend<'_>, attempt: &Attempt) -
 async fn check_alone<'a>(backend: &'a Backend<'a>, report: &mut Report) -> Result<Subject<'a>> {
     let paid = pay_sample(backend).await?;
     report.judge(Rule::NamesResult, paid.finding() == Finding::Result, &[&paid]);
+    report.judge(Rule::FramesResponse, !paid.is_unframed(), &[&paid]);
     if let Ok(reply) = &paid.reply
         && !larkwire::semantics::is_success(reply.status)
     {
@@ -70,7 +71,9 @@ async fn check_alone<'a>(backend: &'a Backend<'a>, report: &mut Report) -> Resul
         if asked.name == paid.attempt.name && !report.judge(Rule::KeepsRow, !is_void, &[&paid, &settled]) {
             break;
         }
-        report.judge(Rule::ReplaysResponse, settled.replays(&paid), &[&paid, &settled]);
+        if report.judge(Rule::ReplaysResponse, settled.replays(&paid), &[&paid, &settled]) {
+            report.judge(Rule::FramesResponse, !settled.is_unframed(), &[&settled]);
+        }
     }
 
     let unknown = settle_patiently(backend, &Attempt::first()).await?;
