@@ -35,6 +35,14 @@ class Rig:
         wait_until(listens)
         return process
 
+    def write_certificate(self):
+        """Writes cert.pem and key.pem, for 127.0.0.1."""
+        command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
+        command += (
+            " -keyout key.pem -out cert.pem -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        )
+        subprocess.run(command.split(), cwd=self.folder, check=True, capture_output=True)
+
 
 def free_port():
     with socket.socket() as probe:

@@ -124,3 +124,14 @@ def test_the_demo_backend_passes(rig, scheme):
         rig.serve(port, LARKWIRE, "backend", f"--listen=127.0.0.1:{port}", "--attempts=attempts", "--payment-ms=10")
     urls = [f"{scheme}://127.0.0.1:{port}/pay/{{key}}" for port in ports]
     assert_breaks(larkwire("check-backend", *urls, "--settle-path=/settle", "--make-real-payments"))
+
+
+@pytest.mark.parametrize(("flaws", "rules"), [([], []), (["merged"], [RACE])])
+def test_a_grpc_backend_is_checked_over_tls(rig, database, flaws, rules):
+    port = free_port()
+    rig.write_certificate()
+    rig.serve(port, sys.executable, Path(__file__).with_name("grpc_backend.py"), port, database(SCHEMA), *flaws)
+    (rig.folder / "message").write_bytes(b"\0\0\0\0\x02\x08\x07")
+    sample = [f"h2://127.0.0.1:{port}/pay.Payments/Pay", "-Hcontent-type: application/grpc", f"-d@{rig.folder}/message"]
+    flags = ["--settle-path=/pay.Payments/Settle", "--settle-is-grpc", f"--ca={rig.folder}/cert.pem"]
+    assert_breaks(larkwire("check-backend", *sample, *flags, "--make-real-payments"), *rules)

@@ -1,7 +1,6 @@
 """Each example passes `larkwire check-backend`, and charges once behind a real edge although it is killed."""
 
 import json
-import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -83,11 +82,7 @@ class Edge:
     def __init__(self, rig, backends):
         self.folder = rig.folder
         self.port = free_port()
-        certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
-        certify += (
-            " -keyout key.pem -out cert.pem -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
-        )
-        subprocess.run(certify.split(), cwd=rig.folder, check=True, capture_output=True)
+        rig.write_certificate()
         flags = [f"--listen=127.0.0.1:{self.port}", "--cert=cert.pem", "--key=key.pem", "--ledger=ledger.db"]
         flags += ["--workers=1", "--settle-path=/settle", *(f"--backend=http://127.0.0.1:{it}" for it in backends)]
         rig.serve(self.port, LARKWIRE, "edge", *flags, LARKWIRE_WITNESS=str(rig.folder / "witnesses"))
