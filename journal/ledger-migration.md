@@ -1,4 +1,4 @@
-# A migration whose pause does not depend on the ledger's size
+# A migration whose pause does not depend on the ledger's size (its live drain is replaced by [format 3](ledger-format-3.md))
 
 ## The problem
 
