@@ -30,7 +30,7 @@
 //! ```
 //!
 //! A key has one address, and a claim is one insert there. The stores, SQLite and PostgreSQL, only compare and swap
-//! opaque records. What a row or its absence means is decided once, by the pure functions in `rules.rs`. A ledger can be
+//! opaque records. What a row or its absence means is decided once, by a pure function in `rules.rs`. A ledger can be
 //! spread over several stores: see [`init`] and [`Growth`].
 
 mod attempt;

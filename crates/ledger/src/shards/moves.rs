@@ -40,6 +40,12 @@ struct Piece {
 pub(super) async fn spread(stores: &mut Stores) -> Result<(), Error> {
     let mut charter = stores.charter()?.clone();
     charter.check_all_listed(stores.shards().len())?;
+    // The migration reads from each shard when 0.4.0 last used it, which a slot would not take along.
+    if charter.format_3.is_none() {
+        return Err(Error::Unusable(
+            "it is in format 2, so no key can move; run `larkwire ledger migrate` first".into(),
+        ));
+    }
     stores.publish().await?;
     check_no_loss(stores).await?;
     // A shard's clock stands still from when it joins until an edge lists it.

@@ -58,6 +58,7 @@ async fn migrate_under_load(stores: Stores) {
     }
     assert_eq!(rig.try_briefly(New, EARLY, WAITING).await, Ended::Failed);
     assert_eq!(rig.held.runs("waiting"), 0);
+    assert!(text(&rig.command(New, "spread").output().await.unwrap().stderr).contains("ledger migrate"));
 
     // The backend has this one while its edge is shut out.
     rig.held.hold("caught");
