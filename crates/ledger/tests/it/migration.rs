@@ -281,6 +281,37 @@ async fn beside_migrated_shards_only_a_backup_of_that_very_shard_is_fenced() {
     assert!(migrate(&list([&backup, &second]), &Migration::default()).await.unwrap().has_lost_commits);
 }
 
+#[tokio::test]
+async fn sqlite_shards_are_merged_into_the_first_by_a_run_that_follows_one_that_was_cut_short() {
+    let stores = [dumped(Store::sqlite).await, dumped(Store::sqlite).await];
+    for (index, store) in stores.iter().enumerate() {
+        let membership = String::from_iter(old_membership(index).iter().map(|byte| format!("{byte:02x}")));
+        let sql = format!(
+            "CREATE TABLE shard AS SELECT 2 AS version, x'{membership}' AS membership;
+            UPDATE ledger SET identity = 1 + {index}"
+        );
+        store.execute(&sql).await.unwrap();
+    }
+    // The second has every key, and more than one transaction copies. The first takes only some of them at first.
+    let more = "WITH RECURSIVE numbers (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM numbers WHERE n < 5000)
+        INSERT INTO settled SELECT NULL, randomblob(16), settled_at, record FROM numbers, settled WHERE position = 1";
+    stores[1].execute(more).await.unwrap();
+    let fills_up = "DELETE FROM claims; DELETE FROM settled;
+        CREATE TABLE old (id BLOB NOT NULL UNIQUE, settled_at INTEGER NOT NULL, is_kept INTEGER NOT NULL, record BLOB NOT NULL);
+        CREATE TRIGGER is_full BEFORE INSERT ON old WHEN (SELECT max(rowid) FROM old) > 3000 BEGIN SELECT RAISE(ABORT, 'full'); END";
+    stores[0].execute(fills_up).await.unwrap();
+    let [first, second] = [0, 1].map(|shard| stores[shard].location());
+
+    migrate(&listed(&stores), &Migration::default()).await.unwrap_err();
+    assert_eq!(Operator::open(&first).await.err(), Some(Error::NeedsMigration));
+    stores[0].execute("DROP TRIGGER is_full").await.unwrap();
+    let migrated = migrate(&listed(&stores), &Migration::default()).await.unwrap();
+    assert_eq!((migrated.merged_into.as_ref(), migrated.doubts), (Some(&first), 1));
+    assert_eq!(stores[0].number("SELECT count(*) FROM old").await, 5003);
+    assert_holds_the_dumped_keys(&first).await;
+    assert!(Operator::open(&second).await.is_err_and(|error| error.to_string().contains("merged")));
+}
+
 /// What shard `index` of two says of itself in format 1.
 fn old_membership(index: usize) -> Vec<u8> {
     let slots = Vec::from_iter((0..larkwire_ledger::SLOTS).map(|slot| (slot % 2, None::<usize>)));

@@ -227,9 +227,10 @@ async fn postgresql_takes_a_batch_that_follows_another_only_after_that_one() {
     let server = Postgres::start(&[]);
     init(&server.url()).await;
     let admin = server.admin().await;
+    // The run has the mark of format 3.
     let send = async |sequence: i64, follows: bool| {
         let sql =
-            "SELECT FROM larkwire.apply_batches(false, ARRAY[7, $1::bigint, 0, 9, 0], ARRAY[$2::boolean],
+            "SELECT FROM larkwire.apply_batches(false, ARRAY[19510, $1::bigint, 0, 9, 0], ARRAY[$2::boolean],
             '{}', '{}', '{}', '{}', '{}', '{}')";
         admin.query(sql, &[&sequence, &follows]).await.is_ok()
     };
