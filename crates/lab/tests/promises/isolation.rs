@@ -114,7 +114,7 @@ fn ride_waits_beside_late_tiles(rtt: Duration) -> RideWaits {
     ride_waits(&run(&cold_start(Simulation::standard, rtt, (rtt * 7 / 3).as_millis() as u64), None))
 }
 
-/// What went wrong when one packet was lost. If that is [`FIRST_INSERTS`], a ride update may wait as it does in `late`.
+/// What went wrong when one packet was lost. If that is [`FIRST_INSERTS`], an early ride update may wait as it does in `late`.
 fn faults(
     simulation: &Simulation,
     clean: &Run,
@@ -136,7 +136,8 @@ fn faults(
     for (id, ended) in &lossy.requests {
         let at = ended.request.at;
         let mut due = wait(&clean.requests[id]);
-        if (direction, packet) == FIRST_INSERTS && ended.request.class == Class::Ride {
+        let made_tiles_late = (direction, packet) == FIRST_INSERTS && had_inserts(Side::Client);
+        if made_tiles_late && at < SETTLING && ended.request.class == Class::Ride {
             due = due.max(late.get(&at).copied().unwrap_or_default());
         }
         let slip = wait(ended).saturating_sub(due);
