@@ -69,7 +69,8 @@ class Faults:
         edge = self.random.choice(self.system.edges)
         assert edge.child
         old = edge.child
-        victim, survivor = self.random.sample([old, await edge.spawn("--take-over")], 2)
+        with self.system.fault(f"spoilt-take-over {edge.name}"):
+            victim, survivor = self.random.sample([old, await edge.spawn("--take-over")], 2)
         await asyncio.sleep(self.random.choice([0.02, 0.1, 0.5, 3]) * self.random.random())
         with self.system.fault(f"crash {edge.name}", victim.pid):
             with contextlib.suppress(ProcessLookupError):  # An old edge with no phones leaves at once.

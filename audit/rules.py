@@ -94,9 +94,9 @@ def exact_responses(record: Record) -> Cases:
 
 
 def was_told_to_move(record: Record, send: Send, run: Json) -> bool:
-    """It is an event stream that ended after a whole event, during a take-over. One that is spoilt ends in a crash."""
-    faults = record.faults("take-over", "crash") if record.faults("take-over") else []
-    is_near = any(fault["start"] - 3 < send.ended < fault["start"] + 20 for fault in faults)
+    """It is an event stream that ended after a whole event, during a take-over."""
+    faults = record.faults("take-over", "spoilt-take-over")
+    is_near = any(fault["start"] < send.ended < fault["start"] + 20 for fault in faults)
     return is_near and send.ending["body"] in run.get("whole_events", [])
 
 

@@ -135,7 +135,10 @@ async fn no_fault_at_any_moment_runs_a_payment_twice_or_keeps_a_purged_body() {
             // It may meet an edge that is starting over.
             let _last = match site.take_over("last", &admin).await {
                 Ok(last) => last,
-                Err(_) => site.take_over("last", &admin).await.unwrap(),
+                Err(error) => {
+                    assert!(error.to_string().contains("Address already in use"), "{error}");
+                    site.take_over("last", &admin).await.unwrap()
+                }
             };
             if purge.unwrap().status.success() {
                 assert_eq!(read(&site, "/maps/1").await, "2", "{signal} {strikes_old} {delay:?}");
@@ -144,7 +147,9 @@ async fn no_fault_at_any_moment_runs_a_payment_twice_or_keeps_a_purged_body() {
                 assert_eq!(call.await.unwrap(), Some(200), "{signal} {strikes_old} {delay:?}");
                 assert_eq!(fetch(&site.connect().await, payment("/held")).await, "1");
             } else {
-                site.connect().await.send(payment("/held")).await.unwrap();
+                let retry = site.connect().await.send(payment("/held")).await.unwrap();
+                let verdict = retry.headers()["larkwire-verdict"].to_str().unwrap();
+                assert!(["replayed", "unknown", "running"].contains(&verdict), "{retry:?}");
             }
             assert_eq!(site.backend.count("/held"), 1);
         }
