@@ -169,6 +169,7 @@ impl Writes {
     }
 
     pub(super) async fn end_cached(&self) {
+        debug_assert!(self.0.lock().frozen.is_some(), "only an edge that has yielded refuses writes");
         let areas = self.0.lock().areas.clone();
         areas.0.iter().for_each(|area| area.usage.send_modify(|usage| usage.is_closed = true));
         for area in &areas.0 {
@@ -219,7 +220,11 @@ impl Snapshot {
 impl Permit {
     /// The write may have taken effect.
     pub(super) fn mark_written(&self) {
-        self.area.iter().for_each(|area| area.usage.send_modify(|usage| usage.is_written = true));
+        let Some(area) = &self.area else { return };
+        area.usage.send_modify(|usage| {
+            debug_assert!(usage.is_written || !usage.is_closed, "a new edge was told that it may store here");
+            usage.is_written = true;
+        });
     }
 }
 

@@ -152,7 +152,7 @@ impl Arrival {
                     Ok(Ok(Note::Pulse(_))) | Err(_) => {
                         self.old.link.pulse(pulse(parts));
                         waits += 1;
-                        if waits % 20 == 0 {
+                        if waits.is_multiple_of(20) {
                             tracing::info!(
                                 "this edge is ready. The old one hangs, or waits for the edge before it to end"
                             );

@@ -252,6 +252,7 @@ impl Succession {
                 edge.end_requests(Duration::ZERO).await;
             }),
             Action::ClosePorts => {
+                debug_assert!(edge.yielded.is_cancelled());
                 self.door = None;
                 let calls = self.calls.clone();
                 self.after(None, async move {
@@ -300,6 +301,7 @@ impl Succession {
     }
 
     fn retire(&mut self) {
+        debug_assert!(self.old.is_none(), "two generations overlap at most");
         let new = self.new.as_mut().expect("it is ready");
         let edge = self.edge.clone();
         edge.server.retire(new.feeds.take().expect("it has had an offer"), edge.drain_timeout);
