@@ -25,6 +25,7 @@ A calm payment makes the same two commits and one call as before. The bar is rea
 
 - **gRPC.** The contract was written for HTTP. A grpcio server turns the empty POST away, so the edge's question never settled, and the call ended with 409 after 5 s. `settle_is_grpc` sends an empty message, and takes the void from a trailer. A question's answer has to be read to its end before any of it is given out, since only the trailer says whose it is. And an interceptor's `UNAUTHENTICATED` comes with HTTP's 200, so it needed its own place beside the 4xx that a voided request is given.
 - **A 503 after every void.** After a call at a paused backend was voided, the phone backed off, shook hands with another edge over a lossy link, and could meet the same backend there. The worst caught payment took 2,135 ms. That edge knows which backend is frozen, so it now makes one new attempt itself.
+- **Every 4xx of a voided request as `invalid`.** When a retry voids a live copy, that copy's handler answers 409, and its rider would hear that a good request has to change. We first held the 409 back only if someone else had freed the claim already, but the two edges free it at about the same moment. Now a 409 with no result always gives 503.
 - **The demo backend's table in SQLite.** A paused backend would hold the write lock, and so stop the others, in a few of each hundred pauses. The processes append to one file instead, and the first row wins.
 - **The demo backend hides a second forward,** now that its table turns one away. The fault campaign runs it with `--plain`.
 

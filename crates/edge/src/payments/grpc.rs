@@ -47,9 +47,9 @@ impl Status {
         Some(Self::parse(code.as_bytes()))
     }
 
-    /// Whether it is one of the codes that gRPC's own table maps to an HTTP status of 4xx, less `CANCELLED`.
+    /// Whether it is one of the codes that gRPC's own table maps to an HTTP status of 4xx other than 409 and 499.
     pub(super) fn finds_fault_with_request(self) -> bool {
-        matches!(self, Self::Code(3 | 5..=11 | 16))
+        matches!(self, Self::Code(3 | 5 | 7..=9 | 11 | 16))
     }
 
     fn parse(code: &[u8]) -> Self {

@@ -1,6 +1,6 @@
 //! Ends claims by their backends' word: a request's own, one that is in a retry's way, and those that a sweep finds.
 
-use http::{Response, StatusCode};
+use http::Response;
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::{Author, Ending, Freed, Inquiry, Question, Standing, Status, Void};
@@ -110,10 +110,6 @@ impl Payments {
             }
             Finding::Void(void) => match (timeout(STORE_WAIT, void.free()).await, objection) {
                 (Ok(Ok(Freed::Succeeded)), _) => End::Again,
-                // Someone else's void has turned the handler away, and nothing is wrong with the request.
-                (Ok(Ok(Freed::Earlier)), Some(refusal)) if refusal.status() == StatusCode::CONFLICT => {
-                    End::Replaced(Err(Refusal::VOIDED))
-                }
                 (_, Some(mut refusal)) => {
                     refusal.headers_mut().insert(VERDICT, Verdict::Invalid.into());
                     End::Replaced(Ok(refusal.map(Body::from)))

@@ -71,8 +71,8 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
                 return Trip::NotRun(Ok(response.map(Buffer::new)));
             }
             None if status.as_u16() >= 400 && Safeguard::UnnamedError.holds() => {
-                // A repeat meets the first copy's row, or its void.
-                let is_objection = status.is_client_error() && !is_repeat;
+                // A 409 is the contract's answer to an attempt that another request has voided.
+                let is_objection = status.is_client_error() && status != StatusCode::CONFLICT && !is_repeat;
                 let objection = is_objection.then(|| response.map(Buffer::new));
                 return Trip::Unknown { cause: Refusal::GATEWAY_FAILED, objection };
             }

@@ -103,7 +103,8 @@ async fn a_broken_call_that_ran_gives_its_receipt_and_replays_fetch_it() {
 async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
     let (site, mut backend) = Site::with_mock(SETTLES).await;
     let mut attempts = Vec::new();
-    for (status, expected) in [(500, (503, Some(Unavailable))), (422, (422, Some(Invalid)))] {
+    let again = (503, Some(Unavailable));
+    for (status, expected) in [(500, again), (409, again), (422, (422, Some(Invalid)))] {
         let sent = site.send(payment());
         let (call, attempt) = forward(&mut backend).await;
         call.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 3\r\n\r\nwhy")).await;
@@ -517,7 +518,9 @@ mod grpc {
     #[tokio::test]
     async fn a_voided_call_gets_the_status_that_found_fault_with_it() {
         let (site, mut backend) = start().await;
-        for (code, expected) in [("16", (200, Some(Invalid))), ("14", (503, Some(Unavailable)))] {
+        for (code, expected) in
+            [("16", (200, Some(Invalid))), ("10", (503, Some(Unavailable))), ("14", (503, Some(Unavailable)))]
+        {
             let sent = site.send(call());
             answer(&mut backend, code, None).await;
             answer(&mut backend, "0", Some(("larkwire-void", None))).await;

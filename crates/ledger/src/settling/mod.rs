@@ -54,10 +54,8 @@ pub struct Void<'a>(&'a Inquiry);
 /// What a key holds once the claim of a void attempt has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Freed {
-    /// Nothing: this call removed the claim.
-    Now,
-    /// Nothing: someone else had removed it.
-    Earlier,
+    /// Nothing.
+    Unused,
     /// A later attempt's claim or result.
     Succeeded,
 }
@@ -179,9 +177,8 @@ impl Void<'_> {
     /// Removes the claim, so that the key is as if it had never been used. After an error the ledger keeps trying.
     pub async fn free(self) -> Result<Freed, Error> {
         Ok(match self.0.submit(KeyOp::Release { token: self.0.question.token() }).await? {
-            Outcome::Applied => Freed::Now,
             Outcome::Found(Some(_)) => Freed::Succeeded,
-            _ => Freed::Earlier,
+            _ => Freed::Unused,
         })
     }
 }

@@ -41,8 +41,8 @@ async fn every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge(
 
     assert_eq!(Operator::open(&listed(&stores)).await.unwrap().allow_voids("/pay/").await, Ok(true));
     let Standing::Askable(inquiry) = second.inquiry(&attempt(&names[0]).key).await.unwrap() else { panic!() };
-    for expected in [Freed::Now, Freed::Earlier] {
-        assert_eq!(inquiry.believe_void().await.unwrap().unwrap().free().await, Ok(expected));
+    for _ in ["freed", "found free"] {
+        assert_eq!(inquiry.believe_void().await.unwrap().unwrap().free().await, Ok(Freed::Unused));
     }
     assert_eq!(first.status(&attempt(&names[0])).await, Ok(Status::Absent));
 }
