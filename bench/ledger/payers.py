@@ -72,7 +72,9 @@ class WholeEdges:
         output("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
                "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
                "-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", self.certificate)  # fmt: skip
-        backend = address(self.serve("backend", "--plain", "--threads", "4", "--history", self.folder / "backend.jsonl"))
+        backend = address(
+            self.serve("backend", "--plain", "--threads", "4", "--history", self.folder / "backend.jsonl")
+        )
         edge = ["edge", "--backend", f"h2c://{backend}", "--workers", "1", "--ledger", self.args.ledger]
         self.edges = [self.serve(*edge, "--cert", self.certificate, "--key", key) for _ in range(self.count)]
         self.addresses = list(map(address, self.edges))
