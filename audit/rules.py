@@ -66,6 +66,8 @@ def exact_requests(record: Record) -> Cases:
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
         if run["key"]:
             got = without(got, {"larkwire-payment", "larkwire-attempt"})
+        if order.kind == "position":  # The client numbers a latest value.
+            got = without(got, {"larkwire-order"})
         is_read = order.method in ("GET", "HEAD") and not any("method" in name for name, _ in sent)
         may_go_early = is_read and not order.size and not run["key"]
         if may_go_early and EARLY_MARK in got:
