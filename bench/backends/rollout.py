@@ -52,7 +52,8 @@ class Centre:
 
     def __init__(self, site: Site) -> None:
         self.site = site
-        self.demo = ports_of(site.spawn(site.program, "backend", "--plain", "--listen=127.0.0.1:0", "--payment-ms=50"))[0]
+        demo = site.spawn(site.program, "backend", "--plain", "--listen=127.0.0.1:0", "--payment-ms=50")
+        self.demo = ports_of(demo)[0]
         self.port = free_port()
         self.dns_port = free_port()
         self.started = 0
