@@ -28,6 +28,7 @@ use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
 use super::oversight::{self, Peer, SentHandle};
 use super::payments;
+use super::peer_kind::PeerKind;
 use super::prepared::{HandleUnused, Prepared};
 use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
@@ -455,6 +456,15 @@ impl Call {
         }
         let mut head = self.head.clone();
         if let Some(handle) = &self.handle {
+            debug_assert!(self.latest.is_none(), "no payment stands in for another");
+            debug_assert!(
+                link.kind == PeerKind::Edge || handle.stamp().is_none() && self.prepared.is_none(),
+                "a plain server gets only the key"
+            );
+            debug_assert!(
+                self.prepared.as_ref().is_none_or(|app| app.handle().key() == handle.key()),
+                "the key of a handle that the app holds never changes"
+            );
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
@@ -521,6 +531,7 @@ impl Call {
     }
 
     async fn take_number(&mut self, link: &Link) -> Result<(), Failure> {
+        debug_assert!(self.order.is_none(), "every attempt of a value has the same number");
         let (route, uri, timeouts) = (self.route.clone(), self.head.uri.clone(), self.remaining());
         let number = async {
             let number = route.numbers.next(link, &uri, timeouts).await;
