@@ -36,4 +36,6 @@ Handles do not wait, since a new identity would end them all after every long po
 
 **A wrong first try.** SQLite's row was to be set as the edge opened the file. After a long clean stop, a second edge would then have seen both signs before the first had moved the clock. So it is set once the clock is current.
 
+**A review found** that `ledger list` through a new tunnel, after a restart, declared a copy and ended every unpaid handle. Now only edges judge an address, and the commands that accept a loss or change the shards.
+
 **What failed.** Seven tests used a restored dump as a rollback that leaves no sign, to test witnesses and readings. They now drop the sign's tables in the same transaction.

@@ -17,3 +17,4 @@ A cut export needs no count any more: a missing row settles nothing.
 **Stored errors are final.** Changing one made every error suspect in a backup or a copy. `refused_statuses` covers the statuses that come before a handler.
 
 **`ledger import`** adds paid keys as kept addresses, through the same reader. It takes a last line with no end, which `reconcile` refuses: a cut key that is kept does no harm, while one that is settled may be another payment's.
+A review found that a drawn key's claim skips the kept addresses, so an import did not bar a handle whose stamp still vouched. The charter now notes the import's time, and claims under earlier stamps look there too. Ending those stamps would have stranded the unpaid handles.

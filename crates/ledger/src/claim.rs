@@ -84,6 +84,8 @@ pub(crate) struct Doubt {
 
 /// An attempt that is about to claim its key.
 pub(crate) struct Bid<'a> {
+    /// Its key is dated, and later than any that an operator has imported, so the store need not look among the kept ones.
+    pub(crate) is_never_kept: bool,
     pub(crate) attempt: &'a Attempt,
     pub(crate) payment: &'a Payment,
     pub(crate) is_deduplicated: bool,
@@ -257,7 +259,7 @@ impl Bid<'_> {
         let owner = self.attempt.key.named_user().map(|user| Owner::new(&key, user));
         let terms = Terms { lock, fingerprint, not_before: self.not_before, is_kept, owner };
         let (draft, record) = self.hold(driver, terms, key, None);
-        let op = KeyOp::Claim { token: draft.0.token, record, version, is_dated: self.attempt.is_dated() };
+        let op = KeyOp::Claim { token: draft.0.token, record, version, is_dated: self.is_never_kept };
         (draft, op)
     }
 
@@ -277,6 +279,8 @@ impl Bid<'_> {
         let route = if taken_over.is_some() { None } else { self.payment.settle_route.clone() };
         // The backend would turn a takeover away, and the attempt that it could answer for would be forgotten.
         let may_be_taken_over = route.is_none() || !Safeguard::NoTakeover.holds();
+        // Anyone can open an anonymous lock, and could then unlock the pair that other claims share.
+        let recipient = (!terms.lock.is_anonymous()).then(|| driver.key_pairs.lock().recipient(&key));
         let record = record::write(&ClaimRecord {
             terms: terms.clone(),
             key: taken_over.as_ref().unwrap_or(self.key).clone(),
@@ -287,7 +291,7 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
             is_deduplicated: self.is_deduplicated && may_be_taken_over,
             owner: terms.owner,
-            recipient: Some(driver.key_pairs.lock().recipient(&key)),
+            recipient,
             settle_route: route.as_deref().map(str::to_owned),
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });

@@ -15,6 +15,8 @@ pub(crate) struct History {
     former: Vec<Former>,
     /// The ledger's time when a slot last left a shard, or zero.
     pub(crate) moved_at: i64,
+    /// No key that an operator has imported has a later stamp.
+    pub(crate) imported_until: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

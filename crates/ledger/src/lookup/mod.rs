@@ -149,7 +149,12 @@ impl<'a> Lookup<'a> {
     fn bid<'b>(&'b self, payment: &'b Payment, reclaim: Reclaim) -> Bid<'b> {
         let not_before = rules::earliest_date(self.attempt.stamp, self.layout.now());
         let is_deduplicated = reclaim == Reclaim::InDoubt;
+        let may_be_imported = self
+            .attempt
+            .stamp
+            .is_some_and(|stamp| stamp.millis() <= self.layout.charter().history.imported_until);
         Bid {
+            is_never_kept: self.attempt.is_dated() && !may_be_imported,
             attempt: self.attempt,
             payment,
             is_deduplicated,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Operator;
 use crate::charter::{Charter, PerUser, Scope};
-use crate::clock::View;
+use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::store::{Day, KeyOp, Op};
 use crate::{Error, Key};
@@ -56,13 +56,22 @@ impl Operator {
     /// It can be cut short and run again. Returns how many different keys there were.
     pub async fn import(
         &mut self,
-        PaidKeys { charter, mut addresses, hosts }: PaidKeys,
+        PaidKeys { mut charter, mut addresses, hosts }: PaidKeys,
     ) -> Result<usize, Error> {
         addresses.sort_unstable();
         addresses.dedup();
+        let views = self.stores.on_all(&[]).await?;
+        if views.iter().any(|view| view.version > charter.version) {
+            return Err(overtaken());
+        }
+        // A rollback may have taken the ledger's clock back, but not its machine's.
+        let latest = views.iter().map(|view| view.clock.now.max(view.wall)).max().unwrap_or(0);
+        charter.history.imported_until = charter.history.imported_until.max(latest + MAX_LEAD);
+        self.stores.change(charter).await?;
+
         let notes = Vec::from_iter(hosts.into_iter().map(|host| Op::Key(host, KeyOp::Keep(Day::FOR_GOOD))));
-        self.stores.on_all(&notes).await?;
         let before = self.stores.layout()?;
+        self.stores.on_all(&notes).await?;
         for shard in self.stores.shards() {
             let today = Day::at(self.stores.view(shard).wall);
             let here = addresses.iter().filter(|address| before.route(address.slot()).home == shard);
@@ -76,9 +85,13 @@ impl Operator {
         let is_unchanged = |(shard, view): (usize, &View)| {
             before.covers(shard, view) && before.view(shard).is_some_and(|was| was.identity == view.identity)
         };
-        if before.charter().version != charter.version || !views.iter().enumerate().all(is_unchanged) {
-            return Err(Error::Unavailable("the ledger has changed during the import; run it again".into()));
+        if !views.iter().enumerate().all(is_unchanged) {
+            return Err(overtaken());
         }
         Ok(addresses.len())
     }
+}
+
+fn overtaken() -> Error {
+    Error::Unavailable("the ledger has changed during the import; run it again".into())
 }

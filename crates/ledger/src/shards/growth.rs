@@ -135,6 +135,7 @@ impl Growth {
     /// a payment in doubt stays [moving](Share::moving) until this is called again.
     pub async fn spread(&mut self) -> Result<(), Error> {
         self.stores.check_places_but(&[])?;
+        self.stores.judge_addresses().await?;
         moves::spread(&mut self.stores).await
     }
 }

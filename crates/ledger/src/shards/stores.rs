@@ -267,7 +267,7 @@ impl Stores {
     /// Takes the stores that are listed as `shards` to be those shards, less some commits. Any other store that has held
     /// such a place is shut out.
     pub(crate) async fn seat(&mut self, mut charter: Charter, shards: &[usize]) -> Result<(), Error> {
-        self.check_all_in_reach()?;
+        self.judge_addresses().await?;
         charter.check_all_listed(self.sessions.len())?;
         let now = self.layout()?.now();
         // A loss that an edge has found counts on every shard, also once it has been announced.
@@ -287,8 +287,15 @@ impl Stores {
         self.change_to(version, charter).await
     }
 
+    /// Finds the copies that only their addresses show. It is for a command that must not take one for the original.
+    pub(crate) async fn judge_addresses(&mut self) -> Result<(), Error> {
+        self.sessions.iter_mut().for_each(Session::judge_address);
+        self.on_all(&[]).await.map(drop)
+    }
+
     /// Ends every shard's loss.
     pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
+        self.judge_addresses().await?;
         // This fails any move that is under way, whose copies may be among the lost commits.
         self.change(self.charter()?.clone()).await?;
         for shard in self.shards() {

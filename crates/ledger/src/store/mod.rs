@@ -241,6 +241,13 @@ impl Session {
         }
     }
 
+    /// Has an operator's next batch take a server at an unknown address for a copy, as an edge's does.
+    pub(crate) fn judge_address(&mut self) {
+        if let Store::Postgres(store) = &mut self.store {
+            store.judge_address();
+        }
+    }
+
     /// Whether the next batch would make a new ledger.
     pub(crate) fn would_create(&self) -> bool {
         matches!(&self.store, Store::Sqlite(store) if store.is_missing())

@@ -84,6 +84,22 @@ async fn a_copy_of_a_stopped_servers_folder_or_of_its_database_fails_closed() {
     assert_fails_closed(&edge, &earlier[1], &template.replace("template1", "twin"), "database").await;
 }
 
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_move_by_base_backup_can_be_confirmed_before_any_edge_starts() {
+    let original = Postgres::start(&[]);
+    let edge = open(&original.url()).await;
+    let earlier = handle("earlier", &edge);
+    edge.close().await.unwrap();
+    let copy = original.start_standby();
+    copy.call("pg_ctl", &["promote", "-D", "data"]);
+    Operator::open(&copy.url()).await.unwrap().list().await.unwrap();
+    accept_loss(&copy.url()).await;
+    let there = Ledger::open(&copy.url(), options()).await.unwrap();
+    pay(&there, &attempt("undated")).await;
+    assert_eq!(refusal(&there, &earlier).await, Status::WrongLedger);
+}
+
 /// A limit. It has the same blocks and the same address as an original that was stopped and started, which must pay.
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
@@ -107,7 +123,12 @@ async fn a_server_keeps_each_name_by_which_it_was_reached_through_a_crash() {
         .replace(&server.host, &u32::from(server.host.parse::<std::net::Ipv4Addr>().unwrap()).to_string())
         + "?sslmode=disable";
     open(&server.url()).await.close().await.unwrap();
-    open(&other_name).await.close().await.unwrap();
+    // After a restart, a command that comes by a new name declares nothing.
+    server.crash();
+    server.run(&[]);
+    assert_eq!(Operator::open(&other_name).await.unwrap().lost_shards().await, Ok(vec![]));
+    open(&server.url()).await.close().await.unwrap();
+    Operator::open(&other_name).await.unwrap();
     for (name, url) in [("other", other_name), ("first", server.url())] {
         server.crash();
         server.run(&[]);

@@ -7,6 +7,7 @@ use crate::support::*;
 
 on_shards!(
     imported_keys_do_not_run_again_after_a_loss_or_a_spread,
+    a_handle_whose_stamp_still_vouches_is_barred_too,
     an_import_that_a_change_overtakes_says_so
 );
 
@@ -56,4 +57,15 @@ async fn an_import_that_a_change_overtakes_says_so(store: fn() -> Store) {
     keys.add(&key("lost")).unwrap();
     Operator::open(&store.location()).await.unwrap().make_per_user("pay.example", "sub").await.unwrap();
     assert!(operator.import(keys).await.unwrap_err().to_string().contains("run it again"));
+}
+
+/// As after a rollback that nobody has announced.
+async fn a_handle_whose_stamp_still_vouches_is_barred_too(store: fn() -> Store) {
+    let store = store();
+    init(&store.location()).await;
+    let edge = open(&store.location()).await;
+    let [lost, waiting] = ["lost", "waiting"].map(|name| stamped(name, &edge));
+    import(&mut Operator::open(&store.location()).await.unwrap(), std::slice::from_ref(&lost)).await;
+    assert_eq!(refusal(&edge, &lost).await, Status::Forgotten);
+    pay(&edge, &waiting).await;
 }

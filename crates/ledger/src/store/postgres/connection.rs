@@ -186,7 +186,7 @@ impl Login {
         self,
         facts: &Facts,
         if_missing: IfMissing,
-        addresses: &[i64],
+        addresses: &home::Addresses,
     ) -> Result<Connection, Error> {
         let settings = format!("{SESSION_SETTINGS} SET synchronous_commit = {}", commit_level(facts)?);
         let replicated = facts.waits_for_standby;
@@ -394,7 +394,11 @@ pub(super) fn commit_level(facts: &Facts) -> Result<&str, Error> {
 }
 
 /// Returns whether the ledger is a dump that 0.5.0 [noticed](home::settle).
-async fn check_ledger(client: &Client, if_missing: IfMissing, addresses: &[i64]) -> Result<bool, Error> {
+async fn check_ledger(
+    client: &Client,
+    if_missing: IfMissing,
+    addresses: &home::Addresses,
+) -> Result<bool, Error> {
     let row = ask(client, &format!("SELECT {LEDGER_EXISTS}, {FOLLOWS_ANOTHER}")).await?;
     let exists: bool = row.get(0);
     if row.get(1) {

@@ -37,13 +37,21 @@ const SERVER_RUN: &str =
 
 const AS_THE_OWNER: &str = "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
 
-/// Notes that the ledger is here, and declares the loss if it was elsewhere. `addresses` are hashes of the servers and the
-/// database in the client's URL. With none, it only looks for a dump.
+/// How a client knows the ledger, and what follows if the ledger has restarted and knows none of that.
+#[derive(Clone, Default)]
+pub(super) struct Addresses {
+    /// Of each server in its URL, with the database. With none, it only looks for a dump.
+    pub(super) hashes: Vec<i64>,
+    /// It declares a copy. Otherwise it leaves that to the next client, since an operator may come by any tunnel.
+    pub(super) are_judged: bool,
+}
+
+/// Notes that the ledger is here, and declares the loss if it was elsewhere.
 ///
 /// Returns whether it is a dump that 0.5.0 noticed, which kept its identity. A login that may not use a sign's tables
 /// does without that sign.
-pub(super) async fn settle(client: &Client, addresses: &[i64]) -> Result<bool, tokio_postgres::Error> {
-    let places = if addresses.is_empty() { String::new() } else { look_at_places(addresses) };
+pub(super) async fn settle(client: &Client, addresses: &Addresses) -> Result<bool, tokio_postgres::Error> {
+    let places = if addresses.hashes.is_empty() { String::new() } else { look_at_places(addresses) };
     let said = client.simple_query(&format!("{}; {places}; {FINDINGS}", look_for_a_dump())).await?;
     let is_true = |column: usize| {
         said.iter().any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(column) == Some("true")))
@@ -110,12 +118,12 @@ fn look_for_a_dump() -> String {
     )
 }
 
-fn look_at_places(addresses: &[i64]) -> String {
+fn look_at_places(Addresses { hashes, are_judged }: &Addresses) -> String {
     let if_unknown_format = if_unknown_format();
     let begin_writing = begin_writing();
     let declare = declare_a_copy();
     let share = share("larkwire.places, larkwire.unbroken");
-    let addresses = Vec::from_iter(addresses.iter().map(i64::to_string)).join(",");
+    let addresses = Vec::from_iter(hashes.iter().map(i64::to_string)).join(",");
     format!(
         "DO $places$ DECLARE
             own bigint[] := '{{{addresses}}}';
@@ -142,10 +150,13 @@ fn look_at_places(addresses: &[i64]) -> String {
             IF EXISTS (SELECT FROM larkwire.places)
                 AND NOT EXISTS (SELECT FROM larkwire.places WHERE run = this_run OR address = ANY (own))
             THEN
-                DELETE FROM larkwire.places;
                 IF current_setting('larkwire.is_new_copy', true) IS DISTINCT FROM 'true' THEN
+                    IF NOT {are_judged} THEN
+                        RETURN;
+                    END IF;
                     {declare};
                 END IF;
+                DELETE FROM larkwire.places;
             END IF;
             UPDATE larkwire.places SET run = this_run WHERE run <> this_run;
             INSERT INTO larkwire.places

@@ -59,8 +59,10 @@ enum Route {
 
 impl Postgres {
     pub(super) fn new(url: &str, if_missing: IfMissing, client: Client) -> Result<Self, Error> {
+        let mut servers = Servers::new(url, if_missing)?;
+        servers.addresses.are_judged = client == Client::Edge;
         Ok(Self {
-            servers: Servers::new(url, if_missing)?,
+            servers,
             route: None,
             has_used_a_gatherer: false,
             client,
@@ -125,6 +127,11 @@ impl Postgres {
 
     pub(super) fn has_found_a_gatherer(&self) -> bool {
         matches!(&self.route, Some(Route::Direct { search: Some(search), .. }) if search.is_over())
+    }
+
+    pub(super) fn judge_address(&mut self) {
+        self.servers.addresses.are_judged = true;
+        self.disconnect();
     }
 
     pub(super) fn disconnect(&mut self) {

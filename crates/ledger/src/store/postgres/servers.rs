@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Facts, Login, commit_level};
 use super::failovers::NOTE_A_STANDBY;
+use super::home::Addresses;
 use super::senders::streaming_standbys;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
@@ -45,7 +46,7 @@ pub(super) struct Servers {
     target: Arc<Target>,
     if_missing: IfMissing,
     /// Those by which the ledger [knows itself](super::home).
-    addresses: Vec<i64>,
+    pub(super) addresses: Addresses,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
     /// Where the primary that was found last is.
@@ -74,7 +75,7 @@ impl Servers {
         let target = Target::parse(url)?;
         let watches = target.servers.iter().map(|_| Mutex::default()).collect();
         Ok(Self {
-            addresses: target.addresses(),
+            addresses: Addresses { hashes: target.addresses(), are_judged: false },
             target: target.into(),
             if_missing,
             suspect: None,
@@ -88,7 +89,7 @@ impl Servers {
 
     /// For a gatherer, which names one server in its own way. No edge comes through it before it has come directly.
     pub(super) fn without_addresses(self) -> Self {
-        Self { addresses: Vec::new(), ..self }
+        Self { addresses: Addresses::default(), ..self }
     }
 
     pub(super) async fn connect_to_primary(&mut self) -> Result<Connection, Error> {
