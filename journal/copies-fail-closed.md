@@ -39,3 +39,5 @@ Handles do not wait, since a new identity would end them all after every long po
 **A review found** that `ledger list` through a new tunnel, after a restart, declared a copy and ended every unpaid handle. Now only edges judge an address, and the commands that accept a loss or change the shards.
 
 **What failed.** Seven tests used a restored dump as a rollback that leaves no sign, to test witnesses and readings. They now drop the sign's tables in the same transaction.
+
+The fault campaign then failed: an edge whose clock was hours behind had moved the ledger's, and the next edge to start saw a gap. Within one boot, SQLite's gap is now measured by the time since that boot. PostgreSQL shows a client no such clock.

@@ -95,14 +95,28 @@ pub(crate) struct SettledRecord {
     /// The status of a gRPC call, whose HTTP status is 200 even if it fails.
     #[serde(skip_deserializing)]
     pub(crate) grpc_status: Option<u32>,
+    /// 0.5.0 or an earlier release wrote it, and so ended it before that field.
+    #[serde(skip)]
+    pub(crate) is_earlier: bool,
 }
 
 impl Record for SettledRecord {
     fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
         self.owner = tail.next()?;
         self.is_confirmed = tail.next()?;
+        self.is_earlier = tail.0.is_empty();
         self.grpc_status = tail.next()?;
         Ok(())
+    }
+}
+
+impl SettledRecord {
+    /// An operator of 0.5.0 could free or replace a backend's error. Every other result holds in any backup or copy.
+    pub(crate) fn may_have_been_corrected(&self) -> bool {
+        self.is_earlier
+            && self.status >= 400
+            && !self.is_confirmed
+            && !matches!(self.response, Stored::ByOperator(_))
     }
 }
 

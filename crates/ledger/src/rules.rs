@@ -35,7 +35,7 @@ pub(crate) enum Purpose<'a> {
 
 /// What one shard holds at the attempt's address.
 pub(crate) enum Found<'a> {
-    Row(&'a View, Row),
+    Row(&'a View, Row, Memory),
     Nothing(Memory),
 }
 
@@ -51,12 +51,21 @@ impl Ask<'_> {
         let status = match found {
             _ if matches!(self.pin, Pin::Another) => Status::Taken,
             Found::Nothing(memory) => self.judge_absence(memory),
-            Found::Row(_, Row::Kept(_)) => Status::Forgotten,
-            Found::Row(_, Row::Claim(row)) if record::is_old(&row.record) => Status::Taken,
-            Found::Row(view, Row::Claim(row)) => return self.judge_claim(view, &row),
-            Found::Row(_, Row::Settled(row)) => {
+            Found::Row(_, Row::Kept(_), _) => Status::Forgotten,
+            Found::Row(_, Row::Claim(row), _) if record::is_old(&row.record) => Status::Taken,
+            Found::Row(view, Row::Claim(row), _) => return self.judge_claim(view, &row),
+            Found::Row(_, Row::Settled(row), memory) => {
                 let record: SettledRecord = record::read(&row.record)?;
                 match self.open(&record.lock, &record.fingerprint) {
+                    // Its correction, and a retry that ran, may be among the lost commits.
+                    Ok(_)
+                        if record.may_have_been_corrected() && memory.is_lost && !self.attempt.is_dated() =>
+                    {
+                        Status::MayBeLost
+                    }
+                    Ok(_) if record.may_have_been_corrected() && memory.standing == Some(Standing::Lost) => {
+                        Status::WrongLedger
+                    }
                     Ok(key) => {
                         let login = self.judge_login(&record.lock, record.owner, &key);
                         replay(record, &key, self.id, self.attempt, self.purpose.payment(), login)?

@@ -110,6 +110,7 @@ impl OldResult {
         let (lock, (status, response)) = read(bytes)?;
         let record = SettledRecord {
             is_confirmed: false,
+            is_earlier: false,
             grpc_status: None,
             lock: lock.lock.clone(),
             fingerprint: lock.fingerprint(),

@@ -73,7 +73,7 @@ impl<'a> Lookup<'a> {
         };
         match look {
             Look::Empty(status) => Ok(status),
-            Look::Row { view, row, .. } => Ok(ask.judge(Found::Row(&view, row))?.into_status()),
+            Look::Row { shard, view, row } => Ok(ask.judge(self.found(shard, &view, row))?.into_status()),
         }
     }
 
@@ -129,7 +129,7 @@ impl<'a> Lookup<'a> {
     async fn answer(&self, ask: &Ask<'_>, bid: &Bid<'_>, look: Look) -> Result<Decision, Halt> {
         let status = match look {
             Look::Empty(status) => status,
-            Look::Row { shard, view, row } => match ask.judge(Found::Row(&view, row))? {
+            Look::Row { shard, view, row } => match ask.judge(self.found(shard, &view, row))? {
                 Finding::Status(status) => status,
                 Finding::TakeOver(doubt) => return self.take_over(shard, bid, *doubt).await,
             },
@@ -212,6 +212,10 @@ impl<'a> Lookup<'a> {
             }
         }
         Ok(Look::Empty(status))
+    }
+
+    fn found<'b>(&self, shard: usize, view: &'b View, row: Row) -> Found<'b> {
+        Found::Row(view, row, self.past.memory(self.layout, shard, view))
     }
 
     fn judge_absence(&self, ask: &Ask<'_>, shard: usize, view: &View) -> Result<Status, Error> {

@@ -305,6 +305,7 @@ impl Settled {
         let Ending { status, grpc_status } = ending.into();
         let record = SettledRecord {
             is_confirmed: false,
+            is_earlier: false,
             grpc_status,
             lock: terms.lock.clone(),
             fingerprint: terms.fingerprint,

@@ -101,3 +101,27 @@ async fn freeing_excuses_no_stamp_from_after_the_backup() {
         assert_eq!(refusal(&open(&store.location()).await, &handle).await, Status::WrongLedger);
     }
 }
+
+#[tokio::test]
+async fn an_error_that_0_5_0_may_have_corrected_is_no_answer_after_a_loss() {
+    let store = Store::sqlite();
+    let edge = open(&store.location()).await;
+    let [dated, undated, later] = [stamped("dated", &edge), attempt("undated"), stamped("later", &edge)];
+    let declined = Status::Unstored { status: 402 };
+    for attempt in [&dated, &undated] {
+        claim(&edge, attempt).await.complete_unstored(402).await.unwrap();
+    }
+    // That release ended a result with no owner before its last three fields.
+    store.execute("UPDATE results SET record = substr(record, 1, length(record) - 3)").await.unwrap();
+    claim(&edge, &later).await.complete_unstored(402).await.unwrap();
+    assert_eq!(refusal(&edge, &dated).await, declined);
+
+    Operator::after_restore(&store.location(), &[]).await.unwrap();
+    edge.flush().await.unwrap();
+    for (attempt, status) in
+        [(&dated, Status::WrongLedger), (&undated, Status::MayBeLost), (&later, declined)]
+    {
+        assert_eq!(edge.status(attempt).await.as_ref(), Ok(&status));
+        assert_eq!(refusal(&edge, attempt).await, status);
+    }
+}

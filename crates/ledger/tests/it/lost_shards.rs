@@ -143,3 +143,20 @@ async fn an_operator_settles_the_doubts_of_the_shards_in_reach(store: fn() -> St
     }
     assert_eq!(replays(&edge, &doubts).await, doubts.len());
 }
+
+/// A limit. The old stores hold the same bytes as if they had never been replaced.
+#[tokio::test]
+async fn an_edge_that_reaches_only_replaced_stores_takes_a_key_that_has_passed_their_loss_for_absent() {
+    let [first, second, third, fourth] = [(); 4].map(|()| Store::simulated());
+    init(&listed([&first, &second])).await;
+    let outdated = open(&listed([&first, &second])).await;
+    let location = listed([&fourth, &third]);
+    Growth::open(&listed([&first, &third])).await.unwrap().join([1]).await.unwrap();
+    Growth::open(&location).await.unwrap().join([0]).await.unwrap();
+
+    let key = many("any").into_iter().find(|it| shard_of(it) == 0).unwrap();
+    let (edge, payment) = (open(&location).await, payment().settled_through("pay"));
+    let claim = granted(edge.claim(&key, &payment, larkwire_ledger::Reclaim::InDoubt).await.unwrap());
+    claim.complete(&receipt("paid")).await.unwrap();
+    assert_eq!(outdated.status(&key).await, Ok(Status::Absent));
+}

@@ -8,6 +8,8 @@ use rusqlite::{Connection, OptionalExtension, Result, TransactionBehavior};
 
 use crate::signs::{self, IS_A_COPY, LONGEST_GAP, MAY_BE_A_BACKUP};
 
+const MINUTE: i64 = 60_000;
+
 /// Where a ledger is opened. What the system does not tell is empty.
 #[derive(PartialEq, Eq)]
 pub(super) struct Home {
@@ -43,12 +45,21 @@ impl Home {
             tx.execute("DELETE FROM last_home", [])?;
             tx.execute("INSERT INTO last_home VALUES (?, ?, ?)", [&self.file, &self.machine, &self.boot])?;
         }
-        let has_gap = tx.execute(
-            "DELETE FROM in_use WHERE ? - (SELECT ticked_at FROM ledger) > ?",
-            [wall, LONGEST_GAP],
-        )? > 0;
-        if has_gap {
-            tx.execute("UPDATE ledger SET is_lost = TRUE", [])?;
+        let is_same_boot = !self.boot.is_empty() && last.is_some_and(|last| last.boot == self.boot);
+        let earliest_origin: Option<i64> =
+            tx.query_row("SELECT min(mark) FROM in_use", [], |row| row.get(0))?;
+        let mut has_gap = false;
+        if let Some(origin) = earliest_origin {
+            // Within one boot, this is the time by the slowest clock that an edge has had, however that was set since.
+            let now = if is_same_boot { origin * MINUTE + since_boot() } else { wall };
+            let ticked_at: i64 = tx.query_row("SELECT ticked_at FROM ledger", [], |row| row.get(0))?;
+            has_gap = now - ticked_at > LONGEST_GAP;
+            if has_gap {
+                tx.execute_batch("UPDATE ledger SET is_lost = TRUE; DELETE FROM in_use")?;
+            } else if !is_same_boot {
+                tx.execute("DELETE FROM in_use", [])?;
+                note_use(&tx, wall)?;
+            }
         }
         tx.commit()?;
         if is_a_copy {
@@ -66,14 +77,27 @@ impl Home {
     }
 }
 
-/// Notes whether an edge is at work. One that ends cleanly takes the note away, and any other puts it back within a
-/// heartbeat. Only a change is written.
-pub(super) fn note_use(db: &Connection, is_in_use: bool) -> Result<()> {
-    if db.prepare_cached("SELECT 1 FROM in_use")?.exists([])? == is_in_use {
+/// Notes that an edge is at work, by the minute in which its clock says that the machine booted. Only a change is written.
+pub(super) fn note_use(db: &Connection, wall: i64) -> Result<()> {
+    let origin = (wall - since_boot()).div_euclid(MINUTE);
+    if db.prepare_cached("SELECT 1 FROM in_use WHERE mark = ?")?.exists([origin])? {
         return Ok(());
     }
-    db.execute(if is_in_use { "INSERT OR IGNORE INTO in_use VALUES (1)" } else { "DELETE FROM in_use" }, [])
-        .map(drop)
+    db.execute("INSERT OR IGNORE INTO in_use VALUES (?)", [origin]).map(drop)
+}
+
+/// For an edge that ends cleanly. Any other puts its note back within a heartbeat.
+pub(super) fn end_use(db: &Connection) -> Result<()> {
+    db.execute("DELETE FROM in_use", []).map(drop)
+}
+
+/// Milliseconds by a clock that nobody sets. It counts only where boots have IDs.
+fn since_boot() -> i64 {
+    #[cfg(target_os = "linux")]
+    if let Ok(time) = nix::time::ClockId::CLOCK_BOOTTIME.now() {
+        return crate::clock::millis(time.into());
+    }
+    0
 }
 
 /// Marks a new ledger as one that takes undated keys only from an edge that names it.
@@ -89,6 +113,28 @@ pub(super) fn needs_name(db: &Connection) -> Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wrong_clock_makes_no_gap_within_one_boot() {
+        const HOUR: i64 = 60 * MINUTE;
+        let now = 1_800_000_000_000;
+        let home = |boot: &str| Home { file: "born 1".into(), machine: "a".into(), boot: boot.into() };
+        // The clocks of the edge that was killed and of the next, when the first last ticked, and the next one's boot.
+        for (killed, next, stopped_for, boot, has_gap) in [
+            (now - 5 * HOUR, now, 0, "1", false),
+            (now, now + 5 * HOUR, 0, "1", false),
+            (now, now - 5 * HOUR, 2 * HOUR, "1", true),
+            (now, now + 5 * HOUR, 0, "2", true),
+            (now, now, 0, "2", false),
+        ] {
+            let mut db = Connection::open_in_memory().unwrap();
+            super::super::apply::create_tables(&db, 7, killed - stopped_for).unwrap();
+            home("1").settle(&mut db, killed).unwrap();
+            note_use(&db, killed).unwrap();
+            home(boot).settle(&mut db, next).unwrap();
+            assert_eq!(db.query_row("SELECT is_lost FROM ledger", [], |row| row.get(0)), Ok(has_gap));
+        }
+    }
 
     #[test]
     fn a_copy_of_the_blocks_is_told_from_a_reboot_and_from_another_container() {

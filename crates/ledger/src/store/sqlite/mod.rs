@@ -115,12 +115,12 @@ impl Sqlite {
 
     pub(super) fn note_use(&mut self) {
         // The next heartbeat tries again.
-        let _ = self.with_connection(|db| home::note_use(db, true));
+        let _ = self.with_connection(|db| home::note_use(db, wall()));
     }
 
     pub(super) fn end_use(&mut self) {
         // A log that stays is whole, and the next process reads it.
-        let _ = self.with_connection(|db| home::note_use(db, false).and_then(|()| empty_log(db)));
+        let _ = self.with_connection(|db| home::end_use(db).and_then(|()| empty_log(db)));
     }
 
     pub(crate) fn with_connection<T>(
