@@ -83,7 +83,11 @@ impl Purchase {
                 |it: &&Rc<Self>| it.own_key.as_ref().is_some_and(|key| key.starts_with("order-"));
             let earlier =
                 purchases.iter().filter(is_numbered).filter(|it| it.phone == app.phone.index).count();
-            if host == PER_USER_HOST && !prepares { format!("order-{earlier}") } else { draw::text(32) }
+            if host == PER_USER_HOST && !prepares {
+                format!("order-{earlier}")
+            } else {
+                format!("{}-{}", draw::text(32), purchases.len())
+            }
         });
         note!(
             subject,
