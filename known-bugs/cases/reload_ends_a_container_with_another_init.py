@@ -6,7 +6,7 @@
 
 import time
 
-from rig import CONTROL, LARKWIRE, Edge, await_port, curl, main, run, start, till
+from rig import CONTROL, LARKWIRE, Edge, await_port, curl, main, need, run, start, till
 
 
 def shows():
@@ -18,7 +18,7 @@ def shows():
     time.sleep(1)
     edge.config.write_text(edge.config.read_text().replace("workers = 1", "workers = 2"))
     first = run("pgrep", "-P", container.pid).split()[0].decode()
-    run("nsenter", "--target", first, "--pid", "--mount", *words, "--reload")
+    need(start("nsenter", "--target", first, "--pid", "--mount", *words, "--reload").wait(30) == 0, "the reload failed")
     time.sleep(15)
     print((answer := curl(edge.url)).text)
     return answer.status != 201

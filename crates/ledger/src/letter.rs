@@ -117,4 +117,17 @@ mod tests {
         assert_eq!(letter.open(&own, key.id(), &key), Ok(response));
         assert_eq!(letter.open(&own, key.id(), &other), Err(Error::Damaged));
     }
+
+    #[test]
+    #[should_panic(expected = "known bug F2323")]
+    fn a_neighbouring_payer_cannot_open_a_letter_with_the_ledgers_files() {
+        let key = Key::new("a", None, b"the-key-of-a-payment").unwrap();
+        let [(_, own), (_, neighbours)] =
+            [(); 2].map(|()| Lock::new(key.id(), &Caller::new([], Some(b"secret"))));
+        let mut pairs = KeyPairs::default();
+        let locked_private = pairs.recipient(&neighbours).locked_private;
+        let response = Response { status: 201, headers: Vec::new(), body: "paid".into() };
+        let letter = Letter { locked_private, ..pairs.recipient(&own).seal(&key, &response) };
+        assert!(letter.open(&neighbours, key.id(), &key).is_err(), "known bug F2323");
+    }
 }
