@@ -183,6 +183,7 @@ impl<C: Client> Phone<C> {
                 }
             }
             sleep_until(due).await;
+            self.recorder.lock().due(&request);
             open.spawn(self.clone().send(line.clone(), request));
         }
         all_ended(&mut open).await;

@@ -19,6 +19,8 @@ const COLD_PHONES: u32 = 900;
 const COLD_GAP: Duration = Duration::from_millis(10);
 /// The links that the group `radio` has, where they exist: those calm enough for a few milliseconds to show.
 const CALM_LINKS: [&str; 2] = ["city", "steady-city"];
+/// The lab's links that the group `trips` has beside `city`.
+const TRIP_LINKS: [&str; 2] = ["jittery", "distant"];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Case {
@@ -94,6 +96,11 @@ impl Case {
             (Traffic::Trips { priority: false }, Capacity::Paired, Faults::Usual) => Some("pairs"),
             (_, Capacity::Paired, _) => None,
             (Traffic::Trips { priority: false }, Capacity::Recorded, Faults::Usual) => Some("trips"),
+            (Traffic::Trips { priority: false }, _, Faults::Usual)
+                if TRIP_LINKS.contains(&&*self.link.name) =>
+            {
+                Some("trips")
+            }
             (Traffic::Trips { .. } | Traffic::Starts, ..) => (self.link.name == "city").then_some("trips"),
             (Traffic::ColdStart | Traffic::Download | Traffic::Upload, ..) => Some("transfers"),
             (.., Faults::RadioDelays) => CALM_LINKS.contains(&&*self.link.name).then_some("radio"),

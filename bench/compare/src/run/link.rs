@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-const CONSTANT: [&str; 4] = ["city", "fading", "rural", "clean"];
+const CONSTANT: [&str; 6] = ["city", "fading", "jittery", "distant", "rural", "clean"];
 const PAIRS: &str = "pairs";
 const GENERATED: [&str; 6] = ["steady", "walking", "driving", "highway", "subway", "weak"];
 

@@ -292,6 +292,7 @@ impl Tally {
     }
 
     fn start(&mut self, request: &Request, key: Option<&Bytes>, due: Instant) {
+        self.recorder.due(request);
         self.progress.sent += 1;
         self.largest_exchange = self.largest_exchange.max(request.request_bytes + request.response_bytes);
         if let Some(key) = key {

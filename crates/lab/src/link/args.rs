@@ -99,6 +99,10 @@ pub enum Preset {
     City,
     /// The same with 8% loss in fades of 30 ms
     Fading,
+    /// `city` with up to 40 ms of jitter each way
+    Jittery,
+    /// `city` with a round trip of 350 ms
+    Distant,
     /// 300 ms, 0.4 Mbit/s up and 2 down, 5% loss in runs of 4 packets
     Rural,
 }
@@ -162,6 +166,8 @@ impl Preset {
             Self::Clean => LinkSpec::clean(),
             Self::City => LinkSpec::city(),
             Self::Fading => LinkSpec::fading(),
+            Self::Jittery => LinkSpec::jittery(),
+            Self::Distant => LinkSpec::distant(),
             Self::Rural => LinkSpec::rural(),
         }
     }

@@ -150,6 +150,16 @@ impl LinkSpec {
         Self { loss_runs: LossRuns::Fades(Duration::from_millis(30)), ..Self::city() }
     }
 
+    /// [`city`](Self::city) with up to 40 ms of jitter each way.
+    pub fn jittery() -> Self {
+        Self { jitter: Duration::from_millis(40), ..Self::city() }
+    }
+
+    /// [`city`](Self::city) with a round trip of 350 ms.
+    pub fn distant() -> Self {
+        Self { rtt: Duration::from_millis(350), ..Self::city() }
+    }
+
     /// 300 ms, 0.4 Mbit/s up and 2 down, a deep queue, 5% loss in runs of 4 packets, and 2% reordering.
     pub fn rural() -> Self {
         Self {

@@ -25,6 +25,9 @@ pub struct Floor {
     pub interactive_ms: Waits,
     /// Of tiles, served in the order in which they were asked for.
     pub tile_ms: Waits,
+    /// Of screens of those tiles.
+    #[serde(default)]
+    pub screen_ms: Waits,
 }
 
 /// A phone's link, which one class of requests has to itself.
@@ -58,13 +61,14 @@ impl Floor {
             let in_coverage = |at: Instant| epoch + link.next_coverage(phone.into(), at - epoch);
             for request in workload.requests(phone).filter(|request| request.class != Class::Other) {
                 let lane = &mut lanes[usize::from(request.class.is_interactive())];
+                recorder.due(&request);
                 recorder.ended(&request, lane.exchange(&request, epoch + request.at, in_coverage));
             }
         }
         let report = recorder.report();
-        let [interactive_ms, tile_ms] =
-            [report.interactive_ms, report.tile_ms].map(|waits| Waits { curve: Vec::new(), ..waits });
-        Self { interactive_ms, tile_ms }
+        let [interactive_ms, tile_ms, screen_ms] = [report.interactive_ms, report.tile_ms, report.screen_ms]
+            .map(|waits| Waits { curve: Vec::new(), ..waits });
+        Self { interactive_ms, tile_ms, screen_ms }
     }
 }
 

@@ -6,6 +6,7 @@ mod html;
 mod markup;
 mod recorder;
 mod samples;
+mod screens;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -50,6 +51,8 @@ pub struct Report {
     pub interactive_ms: Waits,
     /// The waits of tiles.
     pub tile_ms: Waits,
+    /// The waits of screens: from the first of one pan's tiles until the last has ended. Its counts are of screens.
+    pub screen_ms: Waits,
     /// The waits of rides.
     pub ride_ms: Waits,
     /// The waits of payments.
@@ -185,13 +188,18 @@ impl Report {
         self.markers.extend(events.map(|(at, label)| Marker { at_ms: at.as_millis() as u64, label }));
     }
 
-    /// The rows of the table of waits: the classes, their floors, and the parts of whole trips.
+    /// The rows of the table of waits: the classes, screens, their floors, and the parts of whole trips.
     fn rows(&self) -> impl Iterator<Item = (&str, &Waits)> {
         let trips = self.trips.iter().flat_map(Trips::rows);
         let floors = self.floor.iter().flat_map(|floor| {
-            [("floor, interactive", &floor.interactive_ms), ("floor, map tiles", &floor.tile_ms)]
+            [
+                ("floor, interactive", &floor.interactive_ms),
+                ("floor, map tiles", &floor.tile_ms),
+                ("floor, screens", &floor.screen_ms),
+            ]
         });
-        self.classes().chain(floors.chain(trips).filter(|(_, waits)| waits.count > 0))
+        let others = [("screens of tiles", &self.screen_ms)].into_iter().chain(floors).chain(trips);
+        self.classes().chain(others.filter(|(_, waits)| waits.count > 0))
     }
 
     /// The classes that had requests, with names for people.

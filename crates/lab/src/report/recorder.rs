@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::samples::Samples;
+use super::screens::ScreenRecorder;
 use super::trips::TripRecorder;
 use super::{HeaderBytes, Report, WINDOW, Window};
 use crate::workload::{Class, Request, Start};
@@ -21,6 +22,7 @@ pub struct Recorder {
     wrong: u64,
     unfinished: u64,
     cancelled: u64,
+    screens: ScreenRecorder,
     trips: TripRecorder,
 }
 
@@ -54,6 +56,13 @@ impl Recorder {
         self.trips.began(phone, start, at);
     }
 
+    /// Records that a request is due. Call it for each of a phone's requests, in their order.
+    pub fn due(&mut self, request: &Request) {
+        if request.class == Class::Tile {
+            self.screens.due(request.phone, request.at);
+        }
+    }
+
     /// Records how a request ended. Call it once for every request.
     pub fn ended(&mut self, request: &Request, ending: Ending) {
         let Request { class, at, .. } = *request;
@@ -70,6 +79,9 @@ impl Recorder {
             Ending::Failed(reason) => self.count_failures(reason, 1),
             Ending::Wrong => self.wrong += 1,
             Ending::Unfinished => self.unfinished += 1,
+        }
+        if class == Class::Tile {
+            self.screens.ended(request.phone, at, waited);
         }
         self.trips.ended(request, waited);
         self.classes.entry(class).or_default().record_wait(waited);
@@ -104,6 +116,7 @@ impl Recorder {
         self.wrong += other.wrong;
         self.unfinished += other.unfinished;
         self.cancelled += other.cancelled;
+        self.screens.merge(&other.screens);
         self.trips.merge(&other.trips);
     }
 
@@ -128,6 +141,7 @@ impl Recorder {
             failures: self.failures.clone(),
             interactive_ms: whole.interactive.waits(),
             tile_ms: waits(Class::Tile),
+            screen_ms: self.screens.waits(),
             ride_ms: waits(Class::Ride),
             payment_ms: waits(Class::Payment),
             other_ms: waits(Class::Other),

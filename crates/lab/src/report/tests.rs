@@ -63,7 +63,8 @@ fn header_bytes_are_kept_for_each_window() {
 fn an_empty_run_has_a_zero_for_every_documented_key() {
     let json: serde_json::Value = serde_json::from_str(&Recorder::default().report().to_json()).unwrap();
     let keys = "requests failed wrong unfinished interactive_ms/p50 interactive_ms/p99 interactive_ms/p999 \
-        tile_ms/p50 tile_ms/p99 tile_ms/p999 header_bytes/raw_median header_bytes/median header_bytes/mean \
+        tile_ms/p50 tile_ms/p99 tile_ms/p999 screen_ms/p50 screen_ms/p99 screen_ms/p999 \
+        header_bytes/raw_median header_bytes/median header_bytes/mean \
         link_bytes/up link_bytes/down blocked_streams_peak decoder_bytes_peak";
     for key in keys.split_whitespace() {
         assert_eq!(json.pointer(&format!("/{key}")).and_then(serde_json::Value::as_f64), Some(0.0), "{key}");
@@ -102,6 +103,7 @@ fn the_floor_is_the_round_trip_plus_the_stalls_and_ignores_loss() {
     let city = Floor::of(&workload, &LinkSpec::city());
     assert!((125.0..150.0).contains(&city.interactive_ms.p99) && city.interactive_ms.unanswered == 0);
     assert!((200.0..400.0).contains(&city.tile_ms.p50), "{city:?}");
+    assert!((1.2..2.0).contains(&(city.screen_ms.p50 / city.tile_ms.p50)), "{city:?}");
     assert!(Floor::of(&workload, &LinkSpec::city().over(Radio::Subway)).interactive_ms.p99 > 1000.0);
     assert!(Report { floor: Some(city), ..Report::default() }.to_string().contains("floor, interactive"));
 }
@@ -130,6 +132,33 @@ fn a_first_screen_ends_with_the_last_tile_of_its_first_second() {
     assert_eq!((trips.launch.first_answer_ms.max, trips.launch.first_screen_ms.max.round()), (2.0, 1_000.0));
     assert_eq!((trips.return_.first_screen_ms.max, trips.restart.first_screen_ms.count), (NEVER_MS, 0));
     assert_eq!(trips.connected_small_ms.count, 2);
+}
+
+#[test]
+fn a_screen_waits_for_the_last_of_its_tiles_in_whatever_order_they_end() {
+    let ms = Duration::from_millis;
+    let tile = |phone, at| Request { phone, ..request(Class::Tile, ms(at)) };
+    let tiles = [
+        (tile(0, 0), Ending::Answered(ms(900))),
+        (tile(0, 99), Ending::Answered(ms(10))),
+        (tile(0, 198), Ending::Cancelled(ms(802))),
+        (tile(0, 298), Ending::Answered(ms(2))),
+        (tile(1, 0), Ending::Wrong),
+        (tile(1, 1), Ending::Answered(ms(1))),
+    ];
+    let mut recorder = Recorder::default();
+    tiles.iter().for_each(|(tile, _)| recorder.due(tile));
+    tiles.into_iter().rev().for_each(|(tile, ending)| recorder.ended(&tile, ending));
+    recorder.due(&tile(0, 5_000));
+    let mut merged = Recorder::default();
+    merged.merge(&recorder);
+    let report = merged.report();
+    let screens = &report.screen_ms;
+    assert_eq!(
+        (screens.count, screens.unanswered, screens.p50.round(), screens.curve[0].0),
+        (3, 1, 1e3, 2.0)
+    );
+    assert!(report.to_string().contains("screens of tiles"));
 }
 
 #[test]

@@ -64,6 +64,7 @@ enum News {
         start: Start,
         at: Duration,
     },
+    Due(Request),
     Ended(Ended),
 }
 
@@ -157,7 +158,7 @@ impl Trip {
     /// Runs to the end, and hands each request to `on_end` as it ends.
     pub fn run(self, mut on_end: impl FnMut(Ended)) -> Totals {
         self.follow(|news| match news {
-            News::Began { .. } => {}
+            News::Began { .. } | News::Due(_) => {}
             News::Ended(ended) => on_end(ended),
         })
     }
@@ -166,6 +167,7 @@ impl Trip {
     pub(super) fn record(self, recorder: &mut Recorder) -> Totals {
         self.follow(|news| match news {
             News::Began { phone, start, at } => recorder.began(phone, start, at),
+            News::Due(request) => recorder.due(&request),
             News::Ended(ended) => ended.record(recorder),
         })
     }
@@ -410,6 +412,7 @@ impl Trip {
                 self.begin_stay(start, &request);
             }
             self.cancellations.extend(request.cancel_after.map(|after| Reverse(request.at + after)));
+            self.news.push(News::Due(request.clone()));
             self.queued.push_back(request);
         }
         while let Some(request) = self.queued.pop_front_if(|request| request.is_overdue(clock)) {

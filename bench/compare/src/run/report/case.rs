@@ -5,8 +5,8 @@ use std::fmt::{self, Display};
 use larkwire_lab::report::{Chart, NEVER_MS, Report, Waits};
 
 use super::figures::{
-    CANCELLED, FAILED, Figures, MEGABYTES, Measure, P50, P99, P999, Row, TILE_P50, TILE_P99, TILE_P999,
-    TRANSFER,
+    CANCELLED, FAILED, Figures, MEGABYTES, Measure, P50, P99, P999, Row, SCREEN_P50, SCREEN_P99, TILE_P50,
+    TILE_P99, TILE_P999, TRANSFER,
 };
 use super::table::Table;
 use super::trips::{CONNECTED_P99, EARLY, OPENINGS, SECOND};
@@ -37,7 +37,8 @@ impl Summary<'_> {
         match self.0.case.traffic {
             Traffic::Workload { .. } => vec![P50, P99, P999, TILE_P50, TILE_P99, MEGABYTES, FAILED],
             Traffic::Trips { .. } => {
-                vec![P50, P99, CONNECTED_P99, TILE_P50, TILE_P99, CANCELLED, MEGABYTES, SECOND, FAILED, EARLY]
+                let waits = [P50, P99, CONNECTED_P99, TILE_P50, TILE_P99, SCREEN_P50, SCREEN_P99];
+                waits.into_iter().chain([CANCELLED, MEGABYTES, SECOND, FAILED, EARLY]).collect()
             }
             Traffic::Starts => OPENINGS.into_iter().chain([MEGABYTES, FAILED, EARLY]).collect(),
             Traffic::Floor | Traffic::ColdStart => vec![P50, P99, MEGABYTES, FAILED],

@@ -20,6 +20,8 @@ pub(super) const P999: Measure = wait("interactive p99.9", |r| r.interactive_ms.
 pub(super) const TILE_P50: Measure = wait("tile p50", |r| r.tile_ms.p50);
 pub(super) const TILE_P99: Measure = wait("tile p99", |r| r.tile_ms.p99);
 pub(super) const TILE_P999: Measure = wait("tile p99.9", |r| r.tile_ms.p999);
+pub(super) const SCREEN_P50: Measure = wait("screen p50", |r| r.screen_ms.p50);
+pub(super) const SCREEN_P99: Measure = wait("screen p99", |r| r.screen_ms.p99);
 pub(super) const TRANSFER: Measure = wait("transfer", |r| r.other_ms.max);
 pub(super) const MEGABYTES: Measure = Measure {
     name: "MB",
