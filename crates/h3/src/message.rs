@@ -90,6 +90,11 @@ impl<'a> Head<'a> {
         Ok(head)
     }
 
+    /// What was found in a response's head that has been checked before.
+    pub(crate) fn of_response(status: u16, content_length: Option<u64>, priority: Option<&'a [u8]>) -> Self {
+        Self { status, content_length, priority: priority.map(Cow::from), ..Self::default() }
+    }
+
     /// A request's profile by itself, given the priority that holds for it.
     pub(crate) fn profile(&self, priority: Priority) -> Profile {
         Profile::new(self.method, self.has_key, priority)
@@ -104,6 +109,13 @@ impl<'a> Head<'a> {
         let empty = answers_head_request || matches!(self.status, 204 | 304);
         BodyLength(if empty { Some(0) } else { self.content_length })
     }
+}
+
+/// Whether `fields` may end any well-formed head, and change nothing that the connection knows of it.
+pub(crate) fn are_incidental(fields: &[Field]) -> bool {
+    split(fields, []).is_ok_and(|([], head)| {
+        head.content_length.is_none() && head.priority.is_none() && head.host.is_none() && !head.te
+    })
 }
 
 pub(crate) fn check_trailers(fields: &[Field]) -> Result<(), Malformed> {

@@ -47,7 +47,7 @@ mod table;
 mod wire;
 
 pub use decoder::{Decoder, Section};
-pub use encoder::{Encoder, policy};
+pub use encoder::{Encoder, PLAIN_PREFIX, policy, write_plain_lines};
 pub use error::{Error, Fault};
 pub use field::{Field, Sensitivity};
 pub use index::StreamId;

@@ -132,9 +132,26 @@ pub fn fields(
         lines.push(plain("content-length", digits.format(length).as_bytes()));
     }
 
-    // `http` will not share its bytes, so copy them all into one allocation.
+    copied(&lines)
+}
+
+/// The `pseudo` headers and then every field, those that belong to one connection too.
+pub fn all_fields(pseudo: &[(&str, &[u8])], headers: &HeaderMap) -> Vec<Field> {
+    let mut lines = Vec::with_capacity(pseudo.len() + headers.len());
+    for &(name, value) in pseudo {
+        lines.push(Line { name: name.as_bytes(), value, sensitivity: Sensitivity::Normal });
+    }
+    for (name, value) in headers {
+        let sensitivity = if value.is_sensitive() { Sensitivity::NeverIndex } else { Sensitivity::Normal };
+        lines.push(Line { name: name.as_ref(), value: value.as_bytes(), sensitivity });
+    }
+    copied(&lines)
+}
+
+/// `http` will not share its bytes, so they are all copied into one allocation.
+fn copied(lines: &[Line<'_>]) -> Vec<Field> {
     let mut text = BytesMut::with_capacity(lines.iter().map(|line| line.name.len() + line.value.len()).sum());
-    for line in &lines {
+    for line in lines {
         text.put_slice(line.name);
         text.put_slice(line.value);
     }

@@ -1,6 +1,6 @@
 //! The number by which a backend orders latest values, and the question for the server's time that it rests on.
 
-use http::{HeaderName, HeaderValue, Request};
+use http::{HeaderName, HeaderValue, Method, Request};
 
 use crate::payment::{QUERY, Query};
 
@@ -15,5 +15,10 @@ pub const TIME: HeaderName = HeaderName::from_static("larkwire-time");
 
 /// Whether `request` is the question for the time.
 pub fn asks_for_time<B>(request: &Request<B>) -> bool {
-    request.method() == Query::METHOD && request.headers().get(QUERY) == Some(&TIME_QUERY)
+    is_time_query(request.method(), || request.headers().get(QUERY).map(HeaderValue::as_bytes))
+}
+
+/// The same, given a way to the request's first [`QUERY`].
+pub fn is_time_query<'a>(method: &Method, query: impl FnOnce() -> Option<&'a [u8]>) -> bool {
+    method == Query::METHOD && query() == Some(TIME_QUERY.as_bytes())
 }

@@ -4,19 +4,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
-use http::{HeaderValue, Response};
-use larkwire_h3::{Profile, ShedOrder};
+use larkwire_h3::{Field, Profile, ShedOrder};
 use larkwire_runtime::driver;
 use larkwire_runtime::shedding::SHEDDING;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::Stats;
 use super::admitted::Exchange;
 use super::memory::{Account, Hold, Level, MemoryBudget, Transport};
 use super::request_queue::{Class, Part, RequestQueue};
 use super::roster::Roster;
 use super::stats::Tally;
+use super::{ResponseHead, Stats};
 
 /// A view that is flung about cancels whole bursts of requests, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
@@ -106,14 +105,12 @@ impl Resources {
     }
 
     /// Tells the client, with a response that it gets anyway, what is likely to be turned away.
-    pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
+    pub(super) fn warn_if_shedding(&self, head: &mut ResponseHead) {
         let queue = self.queue.lock();
         if queue.is_overwhelmed(driver::now()) {
-            response
-                .headers_mut()
-                .insert(SHEDDING, queue.ration().map_or(HeaderValue::from_static("?1"), Into::into));
+            let value = queue.ration().map_or("?1".into(), |percent| percent.to_string());
+            head.push(Field::new(SHEDDING.to_string(), value));
         }
-        response
     }
 
     pub(super) fn is_overloaded(&self) -> bool {

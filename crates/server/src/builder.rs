@@ -30,10 +30,11 @@ use super::handover::tenure::Tenure;
 use super::heads::Mapped;
 use super::memory::{self, MemoryBudget};
 use super::proxy_protocol::Balancers;
+use super::service::Tower;
 use super::sockets;
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
-use super::{Common, Server, Settings, tcp};
+use super::{Common, Handler, Server, Settings, tcp};
 
 /// How many packets may be on their way from other workers to one worker.
 const STRAY_PACKETS: usize = 1024;
@@ -212,8 +213,9 @@ impl Builder {
     {
         let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1), Ports::default())?;
         let parts = parts.remove(0);
-        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
-        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+        let handler = Tower { service, mapped: parts.common.mapped };
+        let resources = parts.resources.clone();
+        let start = move |exchange: Exchange| exchange.start(&handler, &resources);
         tokio::spawn(Worker::new(parts, socket, None, start).run());
         Ok(server)
     }
@@ -322,6 +324,23 @@ impl Listener {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
     {
+        let mapped = self.builder.mapped;
+        self.serve_handlers(move |worker| {
+            let service = make(worker);
+            (Tower { service: service.clone(), mapped }, service)
+        })
+    }
+
+    /// The same, but `make` returns a handler for the worker's HTTP/3 requests beside the service for those over TCP.
+    pub fn serve_handlers<H, S, B>(
+        self,
+        make: impl Fn(usize) -> (H, S) + Send + Sync + 'static,
+    ) -> io::Result<Server>
+    where
+        H: Handler + 'static,
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+    {
         let old = OldServer::new(&self.ports, self.steering);
         let network = self.builder.network.clone();
         let (mut server, parts) = self.builder.assemble(self.addr, self.steering, self.ports)?;
@@ -330,10 +349,9 @@ impl Listener {
                 let batch_bytes = parts.resources.budget.batch_bytes();
                 let inlet = Inlet::new(&parts.common.ports.lock(), &old, parts.index, batch_bytes)?;
                 let inlet = inlet.on_socket(network.open(addr)?);
-                let service = make(parts.index);
-                let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
-                let start =
-                    move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+                let handler = make(parts.index).0;
+                let resources = parts.resources.clone();
+                let start = move |exchange: Exchange| exchange.start(&handler, &resources);
                 tokio::task::spawn_local(Worker::new(parts, Box::new(inlet), None, start).run());
             }
             return Ok(server);
@@ -355,13 +373,14 @@ impl Listener {
 }
 
 /// A worker's thread.
-fn work<S, B>(
+fn work<H, S, B>(
     parts: Parts,
     old: &Arc<OldServer>,
-    make: &dyn Fn(usize) -> S,
+    make: &dyn Fn(usize) -> (H, S),
     started: impl FnOnce(),
 ) -> io::Result<()>
 where
+    H: Handler + 'static,
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
@@ -371,7 +390,7 @@ where
         .on_thread_park(batching.rest())
         .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
-        let service = make(parts.index);
+        let (handler, service) = make(parts.index);
         let (inlet, listeners) = {
             let ports = parts.common.ports.lock();
             let inlet = Inlet::new(&ports, old, parts.index, parts.resources.budget.batch_bytes())?;
@@ -381,8 +400,8 @@ where
             let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
             tokio::task::spawn_local(front.accept(listener));
         }
-        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
-        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+        let resources = parts.resources.clone();
+        let start = move |exchange: Exchange| exchange.start(&handler, &resources);
         let worker = Worker::new(parts, Box::new(inlet), Some(batching), start);
         started();
         // As a task the worker takes its turn with the service's tasks. The future in `block_on` would not.

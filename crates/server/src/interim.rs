@@ -8,7 +8,7 @@ use larkwire_runtime::driver::Session;
 use larkwire_runtime::sickness::{SICK, TELL};
 use tokio::sync::mpsc;
 
-use super::heads;
+use super::ResponseHead;
 
 /// A request extension that sends 1xx responses, such as 103 Early Hints. HTTP/1.1 requests have none.
 #[derive(Clone)]
@@ -47,8 +47,8 @@ impl Interim {
             _ if !response.status().is_informational() => false,
             Stream::Http2 { queue, .. } => queue.try_send(response).is_ok(),
             Stream::Http3(session, id) => session.upgrade().is_some_and(|session| {
-                let fields = heads::response_fields(&response.into_parts().0, None);
-                session.update(|state, now| state.h3.send_response(now, *id, &fields, false)).is_ok()
+                let mut head = ResponseHead::from(&response.into_parts().0);
+                session.update(|state, now| state.h3.send_response(now, *id, head.edit(), false)).is_ok()
             }),
         };
         if !is_sent {

@@ -12,12 +12,16 @@ use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::SendError;
 use crate::message::{self, Head};
+use crate::prepared::PreparedHead;
 use crate::priority::Priority;
 use crate::quic::{Dir, StreamId};
 use crate::{Field, frame, qpack};
 
 /// Up to this size, not even a response in a burst is made to wait for table inserts.
 const SMALL_BODY_BYTES: u64 = 1024;
+/// A head goes uncompressed before a body that is this many times as long. Compressing it would save a few bytes in a
+/// hundred at most, and costs more time than sealing the body (journal/short-way.md).
+const PLAIN_HEAD_RATIO: u64 = 16;
 /// Just below the default of RFC 9218. It orders what one end sends, and the other is not told.
 const BURST_URGENCY: u8 = 4;
 
@@ -44,6 +48,15 @@ impl AddAssign for HeaderBytes {
         self.raw += other.raw;
         self.encoded += other.encoded;
     }
+}
+
+/// How a response's head is compressed.
+enum Coding {
+    Plain,
+    /// By what the connection's encoder has learned.
+    Learned {
+        interactive: bool,
+    },
 }
 
 impl Connection {
@@ -145,7 +158,49 @@ impl Connection {
         end: bool,
     ) -> Result<(), SendError> {
         let head = Head::response(fields)?;
-        self.check_size(fields)?;
+        let raw = raw_size(fields);
+        self.check_section(raw, fields.len())?;
+        let (next, coding) = self.begin_response(id, &head, raw, end)?;
+        let frame = match coding {
+            Coding::Plain => self.plain_frame(&[], fields, raw),
+            Coding::Learned { interactive } => self.headers_frame(now, id, fields, interactive).0,
+        };
+        self.write(now, id, &mut [frame], next);
+        Ok(())
+    }
+
+    /// The same for a head that is `prepared` and then has the fields `added`.
+    pub fn send_prepared_response(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        prepared: &PreparedHead,
+        added: &[Field],
+        end: bool,
+    ) -> Result<(), SendError> {
+        let all = || [prepared.fields(), added].concat();
+        if !message::are_incidental(added) {
+            return self.send_response(now, id, &all(), end);
+        }
+        let raw = prepared.raw_size() + raw_size(added);
+        self.check_section(raw, prepared.fields().len() + added.len())?;
+        let (next, coding) = self.begin_response(id, &prepared.head(), raw, end)?;
+        let frame = match coding {
+            Coding::Plain => self.plain_frame(prepared.lines(), added, raw),
+            Coding::Learned { interactive } => self.headers_frame(now, id, &all(), interactive).0,
+        };
+        self.write(now, id, &mut [frame], next);
+        Ok(())
+    }
+
+    /// Notes what a head of `raw` bytes says. Gives the phase that follows it, and how it is to be coded.
+    fn begin_response(
+        &mut self,
+        id: StreamId,
+        head: &Head<'_>,
+        raw: usize,
+        end: bool,
+    ) -> Result<(Phase, Coding), SendError> {
         let request = sending(self.requests.get_mut(&id).map(Box::as_mut), Phase::Head)?;
         let next = if head.is_interim() {
             if !request.outbound.outbox.is_empty() {
@@ -162,11 +217,19 @@ impl Connection {
         };
         let small = request.outbound.size.is_some_and(|size| size <= SMALL_BODY_BYTES);
         let interactive = request.priority.interactive().unwrap_or(small || request.profile.is_interactive());
+        let is_dwarfed = request.outbound.size.is_some_and(|size| size >= PLAIN_HEAD_RATIO * raw as u64);
         self.quic.classify(id, request.class());
+        Ok((next, if is_dwarfed && !small { Coding::Plain } else { Coding::Learned { interactive } }))
+    }
 
-        let (frame, _) = self.headers_frame(now, id, fields, interactive);
-        self.write(now, id, &mut [frame], next);
-        Ok(())
+    /// A plain block of the `lines` that are written already, and then `fields`. Together they have `raw` bytes.
+    fn plain_frame(&mut self, lines: &[u8], fields: &[Field], raw: usize) -> Bytes {
+        let mut block = Vec::with_capacity(raw + 32);
+        block.extend_from_slice(&qpack::PLAIN_PREFIX);
+        block.extend_from_slice(lines);
+        qpack::write_plain_lines(fields, &mut block);
+        self.header_bytes += HeaderBytes { raw: raw as u64, encoded: block.len() as u64 };
+        frame::start(frame::HEADERS, block.len(), &block)
     }
 
     /// Sends a chunk of the body, the last if `end`.
@@ -286,8 +349,12 @@ impl Connection {
 
     /// RFC 9114 section 4.2.2.
     fn check_size(&self, fields: &[Field]) -> Result<(), SendError> {
+        self.check_section(raw_size(fields), fields.len())
+    }
+
+    fn check_section(&self, raw: usize, count: usize) -> Result<(), SendError> {
         let limit = self.peer_settings.as_ref().map_or(usize::MAX, |settings| settings.section_bytes());
-        if raw_size(fields) + 32 * fields.len() > limit { Err(SendError::TooLarge) } else { Ok(()) }
+        if raw + 32 * count > limit { Err(SendError::TooLarge) } else { Ok(()) }
     }
 }
 

@@ -2,10 +2,12 @@
 
 mod block;
 mod growth;
+mod plain;
 pub mod policy;
 mod state;
 
 use growth::Growth;
+pub use plain::{PLAIN_PREFIX, write_plain_lines};
 use policy::{Policy, Source};
 use state::EncoderState;
 

@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
@@ -238,9 +238,15 @@ impl Sender {
         if slot.send_stopped { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    pub fn send_response(&mut self, fields: &[larkwire_h3::Field], end: bool) -> Result<(), SendError> {
-        self.stream.session.update(|state, now| state.h3.send_response(now, self.stream.id, fields, end))?;
-        (self.stream.finished, self.is_eager) = (end, true);
+    /// Has `send` write a response's head, and all the rest of it too if `end`.
+    pub fn send_response(
+        &mut self,
+        end: bool,
+        send: impl FnOnce(&mut larkwire_h3::Connection, Instant, StreamId) -> Result<(), SendError>,
+    ) -> Result<(), SendError> {
+        self.stream.session.update(|state, now| send(&mut state.h3, now, self.stream.id))?;
+        self.stream.finished = end;
+        self.is_eager = true;
         Ok(())
     }
 
