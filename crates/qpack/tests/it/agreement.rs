@@ -2,11 +2,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use larkwire_qpack::{Field, Limits};
+use larkwire_qpack::policy::StaticIndex;
+use larkwire_qpack::{Field, Limits, PLAIN_PREFIX, Sensitivity, write_plain_lines};
 use proptest::prelude::*;
 
 use crate::chaos::{self, Mode};
-use crate::pair::{Pair, limits};
+use crate::pair::{Pair, decode, limits};
 
 fn holds_for_many_seeds(mode: Mode) {
     let runs: Vec<_> = (0..120).map(|seed| chaos::run(mode, seed, 600)).collect();
@@ -64,12 +65,33 @@ fn a_reckless_policy_cannot_break_agreement() {
     holds_for_many_seeds(Mode::Reckless);
 }
 
+/// An entry of the static table or else a name, any other value, and whether it may never be indexed.
+type Line = (Option<u8>, Vec<u8>, Option<Vec<u8>>, bool);
+
 proptest! {
     #[test]
     fn any_bytes_round_trip(fields: Vec<(Vec<u8>, Vec<u8>)>, compact: bool) {
         let fields: Vec<_> = fields.into_iter().map(|(name, value)| Field::new(name, value)).collect();
         let mut pair = Pair::new(limits(compact));
         for _ in 0..3 {
+            pair.send(&fields);
+        }
+    }
+
+    #[test]
+    fn a_plain_block_arrives_exactly_among_any_others(lines: Vec<Line>, compact: bool) {
+        let field = |(index, name, value, is_secret): Line| {
+            let entry = index.and_then(|index| StaticIndex::new(u64::from(index) % 99));
+            let name = entry.map_or(name, |entry| entry.name().into());
+            let value = value.or(entry.map(|entry| entry.value().into())).unwrap_or_default();
+            Field::new(name, value).with_sensitivity(if is_secret { Sensitivity::NeverIndex } else { Sensitivity::Normal })
+        };
+        let fields = Vec::from_iter(lines.into_iter().map(field));
+        let mut block = PLAIN_PREFIX.to_vec();
+        write_plain_lines(&fields, &mut block);
+        let mut pair = Pair::new(limits(compact));
+        for stream in 0..4 {
+            prop_assert_eq!(&decode(&mut pair.decoder, 1000 + 4 * stream, &block).unwrap(), &fields);
             pair.send(&fields);
         }
     }
