@@ -19,6 +19,7 @@ mod reload;
 mod request;
 mod scenario;
 mod sim;
+mod subscribe;
 mod supervisor;
 mod trace;
 mod values;

@@ -17,14 +17,15 @@ use larkwire::client::{ForeignHost, Keyed, NoIndexing, NotAnEdge, SavedState, St
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
-use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
+use larkwire::{Body, Client, ErrorKind, MaxSilence, Outcome, Timeouts};
 use tempfile::{NamedTempFile, PersistError};
 
 use crate::{process, values};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
-                        and 4 if its outcome is unknown.")]
+                        and 4 if its outcome is unknown. With --subscribe it exits with 0 at a 204 or a signal, \
+                        and with 1 if the server refuses the subscription.")]
 pub(crate) struct Args {
     /// An https URL
     #[arg(value_parser = parse_url)]
@@ -80,6 +81,13 @@ pub(crate) struct Args {
     /// Give up sooner, once nothing has answered for this long
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     silence_limit: Option<Duration>,
+    /// Follow server-sent events through any reconnection, and print a line of JSON for each
+    #[arg(long, conflicts_with_all = ["data", "head", "include", "handle", "keyed"])]
+    subscribe: bool,
+    /// Ping, so as to notice a silence this long. A subscription then looks for another edge, and any other request fails
+    /// [default: 3 with --subscribe]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    max_silence: Option<Duration>,
     /// Never fall back to TCP
     #[arg(long)]
     http3_only: bool,
@@ -92,7 +100,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (client, request) = (args.client()?, args.request()?);
     let runtime = process::runtime()?;
     let ended = runtime.block_on(async {
-        let ended = exchange(&args, &client, request).await;
+        let ended = match args.subscribe {
+            true => crate::subscribe::follow(&client, request).await,
+            false => exchange(&args, &client, request).await,
+        };
         if let Some(path) = &args.state
             && let Err(error) = store_state(path, &client).await
         {
@@ -186,6 +197,9 @@ impl Args {
         }
         if self.keyed {
             request.extensions_mut().insert(Keyed);
+        }
+        if let Some(limit) = self.max_silence {
+            request.extensions_mut().insert(MaxSilence::new(limit));
         }
         if self.no_indexing {
             request.extensions_mut().insert(NoIndexing);

@@ -22,6 +22,8 @@ mod retries;
 mod scope;
 #[path = "client/shedding.rs"]
 mod shedding;
+#[path = "client/subscriptions.rs"]
+mod subscriptions;
 #[path = "client/suspension.rs"]
 mod suspension;
 #[path = "client/suspicion.rs"]

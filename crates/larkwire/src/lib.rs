@@ -4,6 +4,7 @@ pub mod client;
 
 mod connection;
 mod deadline;
+mod max_silence;
 mod networks;
 mod progress;
 mod sick_notice;
@@ -23,5 +24,6 @@ pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection};
 #[doc(hidden)]
 pub use self::deadline::Deadline;
+pub use self::max_silence::MaxSilence;
 pub use self::progress::UploadProgress;
 pub use self::urgency::UrgencyHandle;

@@ -47,6 +47,7 @@ pub(super) struct Liveness {
     listening_since: Instant,
     /// When a datagram last arrived or a ping last left.
     last_contact: Instant,
+    last_heard: Instant,
     /// When a request last opened or a body last moved.
     last_progress: Instant,
     last_opened: Instant,
@@ -75,6 +76,7 @@ impl Liveness {
             can_afford_to_wait: false,
             listening_since: now,
             last_contact: now,
+            last_heard: now,
             last_progress: now,
             last_opened: now,
             has_pinged_since_progress: false,
@@ -105,6 +107,10 @@ impl Liveness {
 
     pub(super) fn last_contact(&self) -> Instant {
         self.last_contact
+    }
+
+    pub(super) fn last_heard(&self) -> Instant {
+        self.last_heard
     }
 
     /// An answer cannot be expected before the upload has ended.
@@ -223,6 +229,7 @@ impl Connection {
         }
         let liveness = &mut self.liveness;
         liveness.last_contact = now;
+        liveness.last_heard = now;
         if self.quic.side().is_server()
             && let Some(since) = unanswered_since
             && now >= since + OUTAGE
@@ -273,13 +280,15 @@ impl Connection {
             self.terminate(now, ConnectionError::HandshakeTimeout);
         } else if passed(self.silence_deadline()) {
             self.end_silent_requests(now);
+        } else if passed(self.watch_deadline()) {
+            self.end_unheard_requests(now);
         } else {
             self.sweep(now);
         }
     }
 
     fn limit_due(&self) -> Option<Instant> {
-        let of_requests = [self.silence_deadline(), self.liveness.next_sweep];
+        let of_requests = [self.silence_deadline(), self.watch_deadline(), self.liveness.next_sweep];
         let of_requests = earliest(of_requests).filter(|_| !self.requests.is_empty());
         earliest([self.handshake_deadline(), of_requests])
             .map(|due| due.max(self.liveness.grace_until.unwrap_or(due)))
@@ -380,6 +389,8 @@ impl Connection {
             FIRST_PING.min(usual)
         } else if let Some(since) = self.silence_began() {
             if last_contact < since + LONG_SILENCE { usual } else { usual.max(LONG_SILENCE_PING_INTERVAL) }
+        } else if self.only_listens() {
+            LONGEST_PING_INTERVAL
         } else if !self.requests.values().any(|request| request.is_incomplete()) {
             // Each ping wakes the radio, so a stream is left alone until its next event is overdue.
             let wait =
@@ -391,6 +402,7 @@ impl Connection {
             // Noticing a dead edge adds at most a quarter to a long wait.
             (quiet / 4).min(LONGEST_PING_INTERVAL).max(usual)
         };
+        let interval = self.watch_interval().map_or(interval, |stated| stated.min(interval));
         // A peer may ask for an idle timeout that is shorter than any of these (RFC 9114 section 5.1).
         last_contact.checked_add(interval.min(self.idle_ping_interval()))
     }
@@ -399,7 +411,7 @@ impl Connection {
         (self.quic.idle_timeout() / 3).max(SHORTEST_PING_INTERVAL)
     }
 
-    fn silence_began(&self) -> Option<Instant> {
+    pub(super) fn silence_began(&self) -> Option<Instant> {
         Some(self.quic.unanswered_since()?.max(self.liveness.listening_since))
     }
 

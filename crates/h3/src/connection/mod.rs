@@ -17,6 +17,7 @@ mod request;
 mod send;
 mod shutdown;
 mod urgency;
+mod watch;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -38,6 +39,8 @@ pub use self::receive::Recv;
 use self::request::Request;
 pub use self::send::{HeaderBytes, Sent};
 use self::shutdown::Shutdown;
+pub use self::watch::OnSilence;
+use self::watch::Watch;
 use crate::burst::Burst;
 use crate::config::Config;
 use crate::error::ConnectionError;
@@ -80,6 +83,8 @@ pub struct Connection {
     /// Bytes of our messages that wait for flow control.
     queued: usize,
     liveness: Liveness,
+    /// Some may be of requests that have ended.
+    watches: Vec<Watch>,
     shutdown: Shutdown,
     /// Writes with no key whose responses may be unacknowledged. A client cannot ask for one again, so a drain waits.
     answered_writes: Vec<StreamId>,
@@ -142,6 +147,7 @@ impl Connection {
             held: 0,
             queued: 0,
             liveness: Liveness::new(now),
+            watches: Vec::new(),
             shutdown: Shutdown::Open,
             answered_writes: Vec::new(),
             last_words: Vec::new(),

@@ -22,6 +22,7 @@ mod retries;
 mod rider;
 mod scope;
 mod steering;
+mod subscriptions;
 mod suspension;
 mod suspicion;
 mod tcp_edge;

@@ -30,6 +30,7 @@ use super::server_time::ServerTime;
 use super::tcp::{FirstDial, LeftOut, Tcp};
 use crate::connection::{EarlyRequest, LastId};
 use crate::directory::Edition;
+use crate::max_silence::Subscribed;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -69,6 +70,10 @@ pub(super) struct Inner {
     reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
 }
+
+/// A response extension, by which a subscription learns whose end to watch for.
+#[derive(Clone)]
+pub(super) struct ServedBy(pub(super) Link);
 
 /// Counts a request until it is dropped.
 struct Counted<'a>(&'a AtomicUsize);
@@ -177,7 +182,7 @@ impl Link {
         let began = Instant::now();
         let counted = self.on_request(head);
         match early.response(head, timeouts).await? {
-            Some(response) => Ok(self.on_response(response)),
+            Some(response) => Ok(self.on_response(head, response)),
             None => {
                 drop(counted);
                 let left = timeouts.head.saturating_sub(began.elapsed());
@@ -194,7 +199,10 @@ impl Link {
         counted
     }
 
-    fn on_response(&self, response: Response<Body>) -> Response<Body> {
+    fn on_response(&self, head: &Parts, mut response: Response<Body>) -> Response<Body> {
+        if head.extensions.get::<Subscribed>().is_some() {
+            response.extensions_mut().insert(ServedBy(self.clone()));
+        }
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);
         response
@@ -221,7 +229,7 @@ impl Link {
                 }),
         };
         match response {
-            Ok(response) => Ok(self.on_response(response)),
+            Ok(response) => Ok(self.on_response(head, response)),
             // A proxy's GOAWAY can leave out a request that it has passed on.
             Err(error) if self.kind == PeerKind::Plain && !head.method.is_safe() && is_left_out(&error) => {
                 Err(error.with_outcome(Outcome::OutcomeUnknown))
@@ -316,6 +324,11 @@ impl Link {
             Wire::Quic(connection) => connection.ping(),
             Wire::Tcp(tcp) => tcp.liveness().ask(),
         }
+    }
+
+    /// Has the navigator look at its vitals again.
+    pub(super) fn report_change(&self) {
+        self.activity.notify_one();
     }
 
     pub(super) fn is_rationed(&self) -> bool {
@@ -501,7 +514,10 @@ impl Link {
             Wire::Quic(connection) => connection.inspect(|h3| Hearing {
                 transport: Transport::Quic,
                 rtt: h3.quic().rtt(),
-                owed_since: h3.quic().awaiting_since(),
+                owed_since: h3.quic().awaiting_since().map(|since| {
+                    let is_awaited = self.unanswered_requests.load(Relaxed) > 0;
+                    if is_awaited { since } else { since + h3.leeway() }
+                }),
                 listening_since: h3.listening_since(),
                 answered_at: h3.quic().answered_at(),
                 answered_sent_at: h3.quic().acked_sent_at(),

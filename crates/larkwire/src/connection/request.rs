@@ -16,7 +16,7 @@ use crate::sick_notice::SickNotice;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::UntimedBody;
 use crate::urgency::UrgencyHandle;
-use crate::{Body, Error, ErrorKind, Outcome, UploadProgress, message};
+use crate::{Body, Error, ErrorKind, MaxSilence, Outcome, UploadProgress, message};
 
 impl Shared {
     pub(super) async fn exchange(
@@ -71,6 +71,9 @@ pub(super) async fn response(
     let stream_limit = head.extensions.get::<StreamLimit>();
     if let Some(urgency) = head.extensions.get::<UrgencyHandle>() {
         urgency.follow(&receiver);
+    }
+    if let Some((limit, on_silence)) = MaxSilence::of(&head.extensions) {
+        limit.follow_stream(&receiver, on_silence);
     }
     let sick_notice = head.extensions.get::<SickNotice>();
     let head = poll_fn(|cx| {

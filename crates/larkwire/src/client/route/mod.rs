@@ -214,6 +214,17 @@ impl Route {
         }
     }
 
+    /// Waits until new requests no longer use `link`.
+    pub(super) async fn moves_from(&self, link: &Link) {
+        loop {
+            let moved = self.shared.moved.notified();
+            if self.shared.state.lock().link(Way::Main) != Some(link) {
+                return;
+            }
+            moved.await;
+        }
+    }
+
     /// See [`Client::forget_peer`](crate::Client::forget_peer).
     pub(super) fn forget(&self, peer: &Peer) {
         // Edges share certificates and tickets, and a ticket does not show which certificate it stands for.

@@ -28,6 +28,8 @@ pub(super) struct Shared {
     pub(super) early_dial: EarlyDial,
     /// Is told at each turn that leaves no survey under way.
     pub(super) settled: Notify,
+    /// Is told at each turn that changes the main link.
+    pub(super) moved: Notify,
     /// Wakes the driver.
     pub(super) activity: Arc<Notify>,
 }
@@ -44,6 +46,8 @@ pub(super) struct State {
     /// The route has been dropped.
     pub(super) has_ended: bool,
     is_offline: bool,
+    /// The main link, after the last turn.
+    last_main: Option<LinkId>,
     /// The order in which to call the requests that wait.
     order: Order,
 }
@@ -88,6 +92,7 @@ impl Shared {
             last_error: None,
             has_ended: false,
             is_offline: false,
+            last_main: None,
             order: Order::AsAsked,
         };
         Self {
@@ -96,6 +101,7 @@ impl Shared {
             queue: WaitQueue::default(),
             early_dial: EarlyDial::default(),
             settled: Notify::new(),
+            moved: Notify::new(),
             activity: Arc::default(),
         }
     }
@@ -125,6 +131,10 @@ impl Shared {
         }
         self.set_offline(state, state.navigator.is_offline());
         self.call_waiters(state);
+        let main = state.navigator.link(Way::Main);
+        if std::mem::replace(&mut state.last_main, main) != main {
+            self.moved.notify_waiters();
+        }
         if !state.navigator.is_surveying() {
             self.settled.notify_waiters();
         }

@@ -3,9 +3,9 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,11 +16,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::MaxSilence;
 use crate::deadline::Deadline;
 use crate::net::Stream;
 
 /// How long HTTP/2 may be quiet, with requests open, before it is pinged.
 const PING_AFTER: Duration = Duration::from_secs(1);
+/// The same at most, while only subscriptions are open. It keeps a NAT's mapping alive.
+const LONGEST_PING_AFTER: Duration = Duration::from_secs(20);
 
 /// When a connection last showed life, and whether anything is waiting on it.
 #[derive(Default)]
@@ -35,6 +38,8 @@ pub(in crate::client) struct Liveness {
 #[derive(Default)]
 struct State {
     open_requests: usize,
+    /// The limit of each of those that is a subscription's, and has its head.
+    listeners: Vec<Weak<Mutex<Duration>>>,
     /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
     heard_at: Option<Instant>,
@@ -48,15 +53,54 @@ struct State {
     is_left_alone: bool,
 }
 
+impl State {
+    /// The shortest limit of its requests, if all are subscriptions that only listen.
+    fn stated_limit(&mut self) -> Option<Duration> {
+        self.listeners.retain(|listener| listener.strong_count() > 0);
+        if self.listeners.len() < self.open_requests {
+            return None;
+        }
+        self.listeners.iter().filter_map(|listener| Some(*listener.upgrade()?.lock())).min()
+    }
+
+    fn ping_after(&mut self) -> Duration {
+        let stated = self.stated_limit().unwrap_or_default();
+        stated.saturating_sub(PING_AFTER).clamp(PING_AFTER, LONGEST_PING_AFTER)
+    }
+}
+
 impl Liveness {
     pub(super) fn open_request(self: &Arc<Self>) -> OpenRequest {
         let mut state = self.state.lock();
-        if state.open_requests == 0 {
+        if state.open_requests == 0 || state.stated_limit().is_some() && state.pinged_at.is_none() {
             state.quiet_since = Some(Instant::now());
             self.is_used.notify_one();
         }
         state.open_requests += 1;
         OpenRequest(self.clone())
+    }
+
+    /// Counts an open request as one that only listens, until the result is dropped.
+    pub(super) fn listen(self: &Arc<Self>, limit: &MaxSilence) -> Arc<Mutex<Duration>> {
+        let listener = Arc::new(Mutex::new(Duration::ZERO));
+        self.state.lock().listeners.push(Arc::downgrade(&listener));
+        let (follower, liveness) = (Arc::downgrade(&listener), Arc::downgrade(self));
+        limit.follow(move |limit| {
+            let Some((listener, liveness)) = follower.upgrade().zip(liveness.upgrade()) else { return false };
+            let old = std::mem::replace(&mut *listener.lock(), limit);
+            let mut state = liveness.state.lock();
+            // The quiet that the old limit allowed is no silence.
+            if limit < old && state.pinged_at.is_none() {
+                state.quiet_since = Some(Instant::now());
+            }
+            true
+        });
+        listener
+    }
+
+    /// For how long a ping has been unanswered.
+    pub(super) fn ping_age(&self) -> Duration {
+        self.state.lock().pinged_at.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
     pub(super) fn stop_pinging(&self) {
@@ -105,10 +149,10 @@ impl Liveness {
         self.state.lock().open_requests
     }
 
-    /// When the ping that follows [`PING_AFTER`] of quiet leaves.
+    /// When the ping that follows a quiet spell leaves.
     pub(super) fn owed_since(&self) -> Option<Instant> {
         let pinged_at = self.state.lock().pinged_at;
-        pinged_at.or_else(|| Some(self.quiet_since()? + PING_AFTER))
+        pinged_at.or_else(|| Some(self.quiet_since()? + self.ping_after()))
     }
 
     pub(in crate::client) async fn is_heard_after(&self, time: Instant) {
@@ -151,8 +195,10 @@ impl Liveness {
                 self.is_used.notified().await;
                 continue;
             };
-            if quiet < PING_AFTER {
-                sleep(PING_AFTER - quiet).await;
+            let left = self.ping_after().saturating_sub(quiet);
+            if !left.is_zero() {
+                // Another request, or another limit, may shorten the wait.
+                sleep(left.min(PING_AFTER)).await;
                 continue;
             }
             // A process that wakes from a long suspension has yet to ask.
@@ -184,6 +230,10 @@ impl Liveness {
     /// `None` while nothing is to be asked.
     pub(in crate::client) fn quiet_for(&self) -> Option<Duration> {
         self.quiet_since().map(|since| since.elapsed())
+    }
+
+    fn ping_after(&self) -> Duration {
+        self.state.lock().ping_after()
     }
 
     fn quiet_since(&self) -> Option<Instant> {

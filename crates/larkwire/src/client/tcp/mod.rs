@@ -10,6 +10,7 @@ mod http2;
 mod liveness;
 mod progress;
 mod receipts;
+mod silence;
 
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
@@ -17,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Either};
+use futures_util::future::{BoxFuture, Either, OptionFuture};
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
@@ -36,6 +37,7 @@ use self::http1::Http1;
 use self::http2::Http2;
 use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
+use self::silence::Silence;
 use super::context::Context;
 use super::peer_kind::PeerKind;
 use crate::deadline::Deadline;
@@ -45,7 +47,7 @@ use crate::net::Network;
 use crate::stream_limit::StreamLimit;
 use crate::tls::ClientTls;
 use crate::untimed::{LiftLimit, UntimedBody};
-use crate::{Body, Error, ErrorKind, Outcome, Timeouts, UploadProgress, semantics};
+use crate::{Body, Error, ErrorKind, MaxSilence, Outcome, Timeouts, UploadProgress, semantics};
 
 /// A handshake whose round trips took longer may have waited out a tunnel or a suspension.
 const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
@@ -147,6 +149,9 @@ impl Tcp {
         let owes_delivery = Delivery::is_owed_for(request.body());
         let is_untimed = request.extensions().get::<UntimedBody>().is_some();
         let stream_limit = request.extensions().get::<StreamLimit>().copied();
+        let silence = MaxSilence::of(request.extensions())
+            .filter(|_| self.can_ping())
+            .map(|(limit, on_silence)| Silence { limit, on_silence, liveness: self.dialer.liveness.clone() });
         let mut request = request.map(|body| progress.watch(body));
         if let Some(upload) = request.extensions_mut().remove::<UploadProgress>() {
             // Another server may take frequent pings for abuse, and a body that leaves with its head is worth none.
@@ -177,7 +182,11 @@ impl Tcp {
             _ => return Err(unsent(ErrorKind::Timeout, "no stream was free before the deadline")),
         };
         progress.advance();
-        let response = progress.bound(left, exchange).await;
+        let response = tokio::select! {
+            biased;
+            response = progress.bound(left, exchange) => response,
+            Some(error) = OptionFuture::from(silence.clone().map(Silence::fails)) => return Err(error),
+        };
         let late = || {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };
@@ -191,6 +200,9 @@ impl Tcp {
         let is_lifted = is_untimed.then(Arc::<AtomicBool>::default);
         if let Some(is_lifted) = is_lifted.clone() {
             response.extensions_mut().insert(LiftLimit(Arc::new(move || is_lifted.store(true, Relaxed))));
+        }
+        if let Some(silence) = silence {
+            response = response.map(|body| silence.watch(body));
         }
         Ok(response.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall, is_lifted)))
     }
