@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::bottleneck::Bottleneck;
 use super::loss::Loss;
-use super::{Direction, Fate, LinkSpec, REORDER_DELAY};
+use super::{Direction, Fate, LinkSpec, MAX_PAYLOAD_BYTES, REORDER_DELAY};
 
 /// One direction of a link, without the packets themselves.
 #[derive(Debug)]
@@ -64,6 +64,9 @@ impl Channel {
 
     /// The fate of a packet of `bytes` bytes, and how many of it arrive.
     pub(crate) fn send(&mut self, now: Instant, bytes: usize) -> (Fate, usize) {
+        if bytes > MAX_PAYLOAD_BYTES {
+            return (Fate::Lost, 0);
+        }
         let (spec, rng) = (&*self.spec, &mut self.rng);
         let entered = (now.saturating_duration_since(self.epoch).as_secs_f64())
             - self.epoch.saturating_duration_since(now).as_secs_f64();

@@ -39,6 +39,9 @@ pub use self::wire::Wire;
 /// How much longer than its neighbours a reordered packet is held.
 pub const REORDER_DELAY: Duration = Duration::from_millis(15);
 
+/// What an MTU of 1,500 leaves for a UDP payload under IPv4. A longer datagram is lost.
+pub const MAX_PAYLOAD_BYTES: usize = 1_472;
+
 /// One direction of a link, carrying packets of type `P`.
 ///
 /// Flows share a bottleneck by pushing into the same link, with a `P` that says whose packet it is.
@@ -58,7 +61,7 @@ pub enum Fate {
     Arrives(Instant),
     /// The policer or the full queue dropped it: congestion.
     Dropped,
-    /// The radio or an outage lost it.
+    /// The radio or an outage lost it, or it was too long.
     Lost,
 }
 

@@ -96,6 +96,12 @@ fn an_outage_loses_everything_during_it() {
 }
 
 #[test]
+fn a_datagram_over_the_mtu_is_lost() {
+    assert_eq!(send("", 2, 1_472, 10 * MS).1, [0, 1]);
+    assert_eq!(send("", 2, 1_473, 10 * MS).1.len(), 0);
+}
+
+#[test]
 fn a_link_works_before_its_epoch() {
     let now = Instant::now();
     let spec = Arc::new(parse("--outage 0:100 --jitter-ms 0").unwrap().spec());
