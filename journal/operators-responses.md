@@ -11,6 +11,6 @@
 | **An X25519 key whose private half the record's key locks** | Chosen. Nothing in the ledger, its log or its backups opens the response. |
 
 **A wrong guess.** The first version derived a pair from each record's key, on a guess of 15 µs. It took 36 µs on a busy machine, for every payment. Working the key out only when a claim is abandoned would spare that, but a killed edge abandons nothing, and those are most doubts.
-So 64 claims share a pair, which comes to 0.6 µs and 65 bytes a claim. A payer among those who also has the ledger's files can unlock the pair, so the response's key takes in its own idempotency key as well. A review found that a claim with no proof gave the pair away to anyone, so such a claim has none. A result costs nothing more unless an operator gave it.
+So 64 claims shared a pair for a time, which came to 0.6 µs a claim. That was a hole (F2323): a payer among those who also had the ledger's files, and the other's idempotency key, could open the response. **Each claim now has its own pair**, for 36 µs and 65 bytes. A claim with no proof has no payer to write to, and so no pair. A result costs nothing more unless an operator gave it.
 
 A doubt of 0.5.0 or earlier has no public key. Its response goes to a key that comes from the idempotency key, which is the only secret that it shares with its payer. That is the fourth option, with its weakness.

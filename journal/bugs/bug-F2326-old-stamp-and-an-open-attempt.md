@@ -1,6 +1,6 @@
 # F2326: an old stamp and an open attempt end a new payment as unknown (open)
 
-The simulation found it, in seed 612, when [the fix of F2323](../studies/key-pair-for-each-claim.patch) changed what each seed draws.
+The simulation found it, in seed 612, when the fix of F2323 changed what each seed draws.
 
 **Cause.** The retention was 20 s, and the phone's stamp was older. A lossy link made the phone suspect its edge, so the payment went to a second edge while the first attempt was open. That edge answered `too_old`. A call may take a new stamp only if no attempt can have run, so it ended as unknown. Nothing ran.
 

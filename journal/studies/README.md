@@ -133,7 +133,6 @@ three-node shard, and drawn keys already steer round a failover in 0.2 s. Look a
 
 ## Work that has not landed
 
-Both patches apply to the commit that added them.
+Each patch applies to the commit that added it.
 
-- [key-pair-for-each-claim.patch](key-pair-for-each-claim.patch) fixes F2323. It waits for [F2326](../bugs/bug-F2326-old-stamp-and-an-open-attempt.md).
 - [wider-simulation.patch](wider-simulation.patch) gives the simulation TCP, replaced shards, forged tokens and tighter checks of what a payer is told. It also corrects a check that fails about one seed in 800 wrongly. It passed 998 of 1,000 seeds, and waits for F2205.

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
+use crate::letter::Recipient;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
@@ -279,8 +280,8 @@ impl Bid<'_> {
         let route = if taken_over.is_some() { None } else { self.payment.settle_route.clone() };
         // The backend would turn a takeover away, and the attempt that it could answer for would be forgotten.
         let may_be_taken_over = route.is_none() || !Safeguard::NoTakeover.holds();
-        // Anyone can open an anonymous lock, and could then unlock the pair that other claims share.
-        let recipient = (!terms.lock.is_anonymous()).then(|| driver.key_pairs.lock().recipient(&key));
+        // Anyone can open an anonymous lock, so its record has no payer to write to.
+        let recipient = (!terms.lock.is_anonymous()).then(|| Recipient::new(&key));
         let record = record::write(&ClaimRecord {
             terms: terms.clone(),
             key: taken_over.as_ref().unwrap_or(self.key).clone(),

@@ -16,7 +16,6 @@ use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
-use crate::letter::KeyPairs;
 use crate::pace::Pace;
 use crate::signs::LONGEST_GAP;
 use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, Site, batch_len};
@@ -42,7 +41,6 @@ pub(crate) struct Driver {
     /// See [`Session::is_file`].
     pub(crate) is_file: bool,
     pub(crate) testimony: Testimony,
-    pub(crate) key_pairs: Arc<Mutex<KeyPairs>>,
 }
 
 /// What becomes of work whose caller has stopped waiting.
@@ -98,7 +96,6 @@ impl Driver {
             options,
             is_file: session.is_file(),
             testimony: keeper.testimony(),
-            key_pairs: Arc::default(),
         };
         let is_simulated = session.is_simulated();
         let stop = driver.stop.clone();

@@ -14,17 +14,6 @@ use crate::{Error, Key, Response};
 
 /// Each letter has a key of its own, so one nonce serves them all.
 const NONCE: Token = Token(0);
-/// Drawing a pair takes some 30 µs, which every payment would pay. So this many claims share one. Their payers could
-/// unlock it, given the ledger's files, but a letter also needs its own payment's idempotency key.
-const CLAIMS_A_PAIR: u32 = 64;
-
-/// The X25519 keys that one process puts in its claims.
-#[derive(Default)]
-pub(crate) struct KeyPairs {
-    private: [u8; 32],
-    public: [u8; 32],
-    uses_left: u32,
-}
 
 /// Where a [`Letter`] is sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,23 +31,17 @@ pub(crate) struct Letter {
     data: Bytes,
 }
 
-impl KeyPairs {
-    /// Whoever has `key`.
-    pub(crate) fn recipient(&mut self, key: &RecordKey) -> Recipient {
-        if self.uses_left == 0 {
-            let private: [u8; 32] = rand::random();
-            let public = PublicKey::from(&StaticSecret::from(private)).to_bytes();
-            *self = Self { private, public, uses_left: CLAIMS_A_PAIR };
-        }
-        self.uses_left -= 1;
-        Recipient { public: self.public, locked_private: key.lock_private_key(self.private) }
-    }
-}
-
 impl Recipient {
+    /// Whoever has `key`. No two claims share a pair, or one's payer could open the other's letter.
+    pub(crate) fn new(key: &RecordKey) -> Self {
+        let private: [u8; 32] = rand::random();
+        let public = PublicKey::from(&StaticSecret::from(private)).to_bytes();
+        Self { public, locked_private: key.lock_private_key(private) }
+    }
+
     /// For a claim of 0.5.0 or earlier, which names none: whoever knows the idempotency key. Its result no longer shows that.
     pub(crate) fn of_text(address: KeyId, key: &Key) -> Self {
-        KeyPairs::default().recipient(&key_of_text(address, key))
+        Self::new(&key_of_text(address, key))
     }
 
     /// Encrypts the response of the payment with that `key`.
@@ -106,9 +89,7 @@ mod tests {
             [(); 2].map(|()| Lock::new(key.id(), &Caller::new([], Some(b"secret"))));
         let response = Response { status: 201, headers: Vec::new(), body: "paid".into() };
 
-        let mut pairs = KeyPairs::default();
-        pairs.recipient(&strangers);
-        let letter = pairs.recipient(&own).seal(&key, &response);
+        let letter = Recipient::new(&own).seal(&key, &response);
         assert_eq!(letter.open(&own, key.id(), &other), Err(Error::Damaged));
         assert_eq!(letter.open(&own, key.id(), &key), Ok(response.clone()));
         assert_eq!(letter.open(&strangers, key.id(), &key), Err(Error::Damaged));
@@ -119,15 +100,13 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug F2323")]
     fn a_neighbouring_payer_cannot_open_a_letter_with_the_ledgers_files() {
         let key = Key::new("a", None, b"the-key-of-a-payment").unwrap();
         let [(_, own), (_, neighbours)] =
             [(); 2].map(|()| Lock::new(key.id(), &Caller::new([], Some(b"secret"))));
-        let mut pairs = KeyPairs::default();
-        let locked_private = pairs.recipient(&neighbours).locked_private;
+        let locked_private = Recipient::new(&neighbours).locked_private;
         let response = Response { status: 201, headers: Vec::new(), body: "paid".into() };
-        let letter = Letter { locked_private, ..pairs.recipient(&own).seal(&key, &response) };
-        assert!(letter.open(&neighbours, key.id(), &key).is_err(), "known bug F2323");
+        let letter = Letter { locked_private, ..Recipient::new(&own).seal(&key, &response) };
+        assert!(letter.open(&neighbours, key.id(), &key).is_err());
     }
 }
