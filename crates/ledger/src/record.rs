@@ -89,9 +89,10 @@ pub(crate) struct SettledRecord {
     pub(crate) response: Stored,
     #[serde(skip_deserializing)]
     pub(crate) owner: Option<Owner>,
-    /// An operator of 0.5.0 has confirmed a backend's error.
+    /// The command of 0.5.0 cannot free or replace this error. Its operator has confirmed it, or a later release has
+    /// stored it.
     #[serde(skip_deserializing)]
-    pub(crate) is_confirmed: bool,
+    pub(crate) is_final: bool,
     /// The status of a gRPC call, whose HTTP status is 200 even if it fails.
     #[serde(skip_deserializing)]
     pub(crate) grpc_status: Option<u32>,
@@ -103,7 +104,7 @@ pub(crate) struct SettledRecord {
 impl Record for SettledRecord {
     fn read_tail(&mut self, tail: &mut Tail<'_>) -> Result<(), Error> {
         self.owner = tail.next()?;
-        self.is_confirmed = tail.next()?;
+        self.is_final = tail.next()?;
         self.is_earlier = tail.0.is_empty();
         self.grpc_status = tail.next()?;
         Ok(())
@@ -115,8 +116,13 @@ impl SettledRecord {
     pub(crate) fn may_have_been_corrected(&self) -> bool {
         self.is_earlier
             && self.status >= 400
-            && !self.is_confirmed
+            && !self.is_final
             && !matches!(self.response, Stored::ByOperator(_))
+    }
+
+    pub(crate) fn is_by_operator(&self) -> bool {
+        let is_confirmed = self.is_earlier && self.is_final;
+        is_confirmed || matches!(self.response, Stored::ByOperator(_) | Stored::Letter(_))
     }
 }
 
@@ -204,7 +210,7 @@ mod tests {
     fn tail_of(head: &[u8], tail: &[u8]) -> Result<(bool, bool, Option<u32>), Error> {
         let record: SettledRecord = read(&[head, tail].concat())?;
         assert_eq!(record.status, 402);
-        Ok((record.owner.is_some(), record.is_confirmed, record.grpc_status))
+        Ok((record.owner.is_some(), record.is_final, record.grpc_status))
     }
 
     #[test]

@@ -109,7 +109,7 @@ impl OldResult {
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, Error> {
         let (lock, (status, response)) = read(bytes)?;
         let record = SettledRecord {
-            is_confirmed: false,
+            is_final: false,
             is_earlier: false,
             grpc_status: None,
             lock: lock.lock.clone(),

@@ -137,7 +137,8 @@ impl Entry {
         };
         let result: SettledRecord =
             if row.is_old { OldResult::read(&row.record)?.record } else { record::read(&row.record)? };
-        let SettledRecord { status, response, is_confirmed, .. } = result;
+        let by_operator = result.is_by_operator();
+        let SettledRecord { status, response, .. } = result;
         let replayable = matches!(
             response,
             Stored::Sealed { .. }
@@ -145,12 +146,7 @@ impl Entry {
                 | Stored::ByOperator(Some(_))
                 | Stored::Letter(_)
         );
-        Ok(Some(Self::Settled {
-            status,
-            replayable,
-            by_operator: is_confirmed || matches!(response, Stored::ByOperator(_) | Stored::Letter(_)),
-            payment: PaymentId::new(id),
-        }))
+        Ok(Some(Self::Settled { status, replayable, by_operator, payment: PaymentId::new(id) }))
     }
 
     pub(super) fn is_settled_like(&self, other: &Self) -> bool {

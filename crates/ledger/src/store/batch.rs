@@ -304,7 +304,7 @@ impl Settled {
     pub(crate) fn new(terms: &Terms, ending: impl Into<Ending>, response: Stored) -> Self {
         let Ending { status, grpc_status } = ending.into();
         let record = SettledRecord {
-            is_confirmed: false,
+            is_final: status >= 400,
             is_earlier: false,
             grpc_status,
             lock: terms.lock.clone(),

@@ -1,4 +1,5 @@
-//! A backend that counts the runs of each `/held/NAME`, and can keep one from answering.
+//! A backend that counts the runs of each `/held/NAME`, and can keep one from answering. It declines those whose
+//! names begin with `declined`.
 
 use std::net::SocketAddr;
 
@@ -62,6 +63,9 @@ async fn serve(mut stream: BufReader<TcpStream>, state: watch::Sender<State>) ->
         state.send_modify(|state| state.runs.push(name.into()));
         let _ = state.subscribe().wait_for(|state| state.held.as_deref() != Some(name)).await;
     }
-    stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 4\r\nconnection: close\r\n\r\npaid").await?;
+    let (status, body) =
+        if head.starts_with("POST /held/declined") { ("402 Declined", "owed") } else { ("200 OK", "paid") };
+    let response = format!("HTTP/1.1 {status}\r\ncontent-length: 4\r\nconnection: close\r\n\r\n{body}");
+    stream.write_all(response.as_bytes()).await?;
     stream.read_to_end(&mut Vec::new()).await.map(drop)
 }

@@ -14,7 +14,7 @@ use serde_json::Value;
 use self::rig::Program::{New, Old};
 use self::rig::{Ended, Order, Rig, Stores};
 use self::steps::Step;
-use crate::text;
+use crate::{SERVER_NAME, text};
 
 macro_rules! migrations {
     ($($name:ident: $stores:ident;)*) => {$(
@@ -151,4 +151,29 @@ async fn a_handle_that_may_have_met_0_4_0_runs_only_if_no_other_user_has_its_key
     assert_eq!(rig.pay(New, EARLY, WAITING).await, Ended::Taken);
     assert_eq!(rig.pay(New, EARLY, WAITING.prepared_again("later")).await, Ended::Paid);
     assert_eq!(["own", "waiting"].map(|name| rig.held.runs(name)), [1, 1]);
+}
+
+/// Such an error is replayed after a restore, which would be wrong if it had been freed and paid since the backup.
+#[tokio::test]
+#[ignore = "needs the released 0.5.0"]
+async fn the_command_of_0_5_0_cannot_correct_an_error_that_this_release_stored() {
+    let mut rig = Rig::start(Stores::Sqlite).await;
+    rig.restart(EARLY, New).await;
+    for (name, edge, is_final) in [("declined-by-0-5-0", LATE, false), ("declined-by-this-one", EARLY, true)]
+    {
+        let order = Order::shared(name).with_key(name);
+        assert_eq!(rig.pay(New, edge, order).await, Ended::Declined);
+        let show = format!("show {name} --host {SERVER_NAME} --json");
+        let shown: Value = rig.operate(Old, &show).await.parse().unwrap();
+        assert_eq!(shown["claim"].is_null(), is_final, "{shown}");
+        let claim = shown["claim"].as_str().map(|claim| format!("--claim {claim}")).unwrap_or_default();
+        let free = format!("resolve {name} --host {SERVER_NAME} --did-not-run {claim}");
+        assert_eq!(rig.command(Old, &free).output().await.unwrap().status.success(), !is_final);
+    }
+    let order = Order::shared("declined-by-this-one").with_key("declined-by-this-one");
+    assert_eq!(rig.pay(Old, LATE, order).await, Ended::Replayed);
+    assert_eq!(rig.held.runs("declined-by-this-one"), 1);
+    let show = format!("show declined-by-this-one --host {SERVER_NAME} --json");
+    let shown: Value = rig.operate(New, &show).await.parse().unwrap();
+    assert_eq!(shown["by_operator"], false, "{shown}");
 }

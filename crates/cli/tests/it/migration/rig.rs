@@ -36,6 +36,7 @@ pub(super) enum Program {
 #[derive(Debug, PartialEq)]
 pub(super) enum Ended {
     Paid,
+    Declined,
     Replayed,
     /// The handle is another user's.
     Taken,
@@ -58,6 +59,10 @@ pub(super) struct Order {
 impl Order {
     pub(super) const fn shared(name: &'static str) -> Self {
         Self { name, path: name, host: SERVER_NAME, key: None, login: "payer" }
+    }
+
+    pub(super) const fn with_key(self, key: &'static str) -> Self {
+        Self { key: Some(key), ..self }
     }
 
     pub(super) const fn per_user(name: &'static str, key: Option<&'static str>) -> Self {
@@ -261,6 +266,7 @@ impl Rig {
         match output.status.code() {
             Some(0) if text(&output.stdout).contains("larkwire-verdict: replayed") => Ended::Replayed,
             Some(0) if text(&output.stdout).ends_with("paid") => Ended::Paid,
+            Some(0) if text(&output.stdout).ends_with("owed") => Ended::Declined,
             Some(0) if text(&output.stdout).contains("larkwire-verdict: taken") => Ended::Taken,
             Some(3 | 4) if text(&output.stderr).contains("taken") => Ended::Taken,
             Some(3 | 4) => Ended::Failed,
