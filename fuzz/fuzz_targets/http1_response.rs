@@ -6,9 +6,12 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
 
-use http::{HeaderMap, Request, Response};
+use http::{HeaderMap, Request};
 use http_body_util::{BodyExt, Empty};
 use hyper::rt::{Read, ReadBufCursor, Write};
+use larkwire::Field;
+
+use self::backend::response_head::{Audience, ResponseHead};
 
 #[allow(dead_code, reason = "only responses are fuzzed")]
 #[path = "../../crates/edge/src/headers.rs"]
@@ -54,6 +57,9 @@ struct Message {
 mod backend {
     #[allow(dead_code, reason = "tunnels are not fuzzed")]
     mod response;
+    #[allow(dead_code, reason = "only cleaning is fuzzed")]
+    #[path = "../response_head.rs"]
+    pub(crate) mod response_head;
 
     use crate::Message;
 
@@ -64,7 +70,7 @@ mod backend {
         reader.expect(bodiless);
         let head = loop {
             match reader.head().ok()? {
-                Some(head) if head.status().is_informational() => {}
+                Some(head) if head.status.is_informational() => {}
                 Some(head) => break head,
                 None => reader.receive(pieces.next().unwrap_or_default()).ok()?,
             }
@@ -110,10 +116,22 @@ libfuzzer_sys::fuzz_target!(|input: (bool, bool, u8, &[u8])| {
 });
 
 impl Message {
-    fn new(mut head: Response<()>) -> Self {
-        headers::clean_response(&mut head);
-        Self { status: head.status().as_u16(), headers: head.into_parts().0.headers, ..Self::default() }
+    fn new(mut head: ResponseHead) -> Self {
+        head.clean(Audience::Client);
+        Self {
+            status: head.status.as_u16(),
+            headers: head.to_response().into_parts().0.headers,
+            ..Self::default()
+        }
     }
+}
+
+/// With its hop-by-hop fields, which decide what cleaning removes.
+fn listed(head: &http::response::Parts) -> ResponseHead {
+    let field = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+        Field::new(name.to_string(), value.as_bytes().to_vec())
+    };
+    ResponseHead { status: head.status, fields: head.headers.iter().map(field).collect() }
 }
 
 fn read_with_hyper(text: &[u8], bodiless: bool) -> Option<Message> {
@@ -128,11 +146,7 @@ fn read_with_hyper(text: &[u8], bodiless: bool) -> Option<Message> {
         let (head, body) = response.await.ok()?.into_parts();
         let body = body.collect().await.ok()?;
         let trailers = body.trailers().cloned().unwrap_or_default();
-        Some(Message {
-            body: body.to_bytes().into(),
-            trailers,
-            ..Message::new(Response::from_parts(head, ()))
-        })
+        Some(Message { body: body.to_bytes().into(), trailers, ..Message::new(listed(&head)) })
     });
     let mut connection = Some(Box::pin(connection));
     loop {

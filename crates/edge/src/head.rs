@@ -192,10 +192,9 @@ impl Head {
         self.raw_target.as_ref().map_or_else(escaped, |raw| &raw.0)
     }
 
-    /// Gives the client a backend's 1xx response, if its protocol can carry one.
-    pub(crate) fn pass_on_interim(&self, mut response: Response<()>) {
+    /// Gives the client a backend's cleaned 1xx response, if its protocol can carry one.
+    pub(crate) fn pass_on_interim(&self, response: Response<()>) {
         if let Some(interim) = &self.interim {
-            headers::clean_response(&mut response);
             interim.send(response);
         }
     }

@@ -6,8 +6,9 @@
 use std::cell::RefCell;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, DATE, TE, TRANSFER_ENCODING, UPGRADE};
-use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue};
 
 /// In a backend's response: the attempt that made it.
 pub(crate) const RESULT: HeaderName = HeaderName::from_static("larkwire-result");
@@ -32,6 +33,15 @@ enum Message {
 impl Removed {
     pub(crate) fn from_request(headers: &HeaderMap) -> Self {
         Self::new(headers, Message::Request)
+    }
+
+    /// For a response whose `connection` lists these `options`.
+    pub(crate) fn from_response<'a>(options: impl Iterator<Item = &'a [u8]>, is_payments: bool) -> Self {
+        let unusual = options.filter(|option| !option.eq_ignore_ascii_case(b"keep-alive"));
+        Self {
+            named: unusual.filter_map(|name| HeaderName::from_bytes(name).ok()).collect(),
+            message: if is_payments { Message::PaymentsResponse } else { Message::Response },
+        }
     }
 
     pub(crate) fn has(&self, name: &[u8]) -> bool {
@@ -72,47 +82,26 @@ pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
     Removed::from_request(trailers).clean_trailers(trailers);
 }
 
-/// Drops what a backend may not tell a client, and returns the rule for the trailers.
-pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
-    clean(response, Message::Response)
-}
-
-/// The same, but it leaves what the backend says of an attempt.
-pub(crate) fn clean_payments_response(response: &mut Response<()>) -> Removed {
-    clean(response, Message::PaymentsResponse)
-}
-
-fn clean(response: &mut Response<()>, message: Message) -> Removed {
-    let (status, headers) = (response.status(), response.headers_mut());
-    let mut removed = Removed::new(headers, message);
-    // RFC 9110 section 8.6. HTTP/3 clients fail a response that breaks it.
-    let length =
-        content_length(headers).filter(|_| !status.is_informational() && status != StatusCode::NO_CONTENT);
-    match (length, list(headers, CONTENT_LENGTH).count()) {
-        (_, 0) | (Some(_), 1) => {}
-        (Some(length), _) => drop(headers.insert(CONTENT_LENGTH, length.into())),
-        (None, _) => removed.named.push(CONTENT_LENGTH),
-    }
-    removed.strip(headers);
-    removed
-}
-
 /// Gives a response the time now, unless it has a date (RFC 9110 section 6.6.1).
 pub(crate) fn date(headers: &mut HeaderMap) {
-    thread_local! {
-        static LATEST: RefCell<(u64, HeaderValue)> = const { RefCell::new((0, HeaderValue::from_static(""))) };
+    if !headers.contains_key(DATE) {
+        headers.insert(DATE, HeaderValue::from_maybe_shared(date_now()).expect("a date is ASCII"));
     }
-    if headers.contains_key(DATE) {
-        return;
+}
+
+/// The time now, as `date` spells it.
+pub(crate) fn date_now() -> Bytes {
+    thread_local! {
+        static LATEST: RefCell<(u64, Bytes)> = const { RefCell::new((0, Bytes::new())) };
     }
     let now = SystemTime::now();
     let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() + 1;
     LATEST.with_borrow_mut(|(spelt_at, date)| {
         if std::mem::replace(spelt_at, second) != second {
-            *date = HeaderValue::try_from(httpdate::fmt_http_date(now)).expect("a date is ASCII");
+            *date = httpdate::fmt_http_date(now).into();
         }
-        headers.insert(DATE, date.clone());
-    });
+        date.clone()
+    })
 }
 
 /// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.
@@ -146,7 +135,11 @@ pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {
 
 /// The length that the head declares for the body, if it is one plain number, however often it is repeated.
 pub(crate) fn content_length(headers: &HeaderMap) -> Option<u64> {
-    let mut values = list(headers, CONTENT_LENGTH);
+    one_number(list(headers, CONTENT_LENGTH))
+}
+
+/// The same, for the items of any list.
+pub(crate) fn one_number<'a>(mut values: impl Iterator<Item = &'a [u8]>) -> Option<u64> {
     let digits = str::from_utf8(values.next().filter(|&first| values.all(|other| other == first))?).ok()?;
     digits.parse().ok().filter(|_| !digits.starts_with('+'))
 }
@@ -158,8 +151,12 @@ fn names(headers: &HeaderMap, name: HeaderName) -> Vec<HeaderName> {
 
 /// The items of a comma-separated field, over all of its lines.
 pub(crate) fn list(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
-    let lines = headers.get_all(name).into_iter();
-    lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    items(headers.get_all(name).into_iter().map(HeaderValue::as_bytes))
+}
+
+/// The same, given those `lines`.
+pub(crate) fn items<'a>(lines: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = &'a [u8]> {
+    lines.flat_map(|line| line.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
 }
 
 /// CGI and its heirs take `x_user` for `x-user`.

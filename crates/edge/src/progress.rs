@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
@@ -82,23 +82,53 @@ impl Progress {
 /// until the edge has then been running for this long.
 pub(crate) const LAST_LOOK: Duration = Duration::from_millis(50);
 
-/// Gives up on `future` once `has_moved` has said no for `limit`, and at most an eighth more. A pause of the edge
-/// counts as one look.
+/// Says when nothing has moved for a limit, and at most an eighth more. A pause of the edge counts as one look.
+pub(crate) struct Stall {
+    limit: Duration,
+    quiet_looks: u32,
+    next_look: Instant,
+}
+
+impl Stall {
+    const LOOKS: u32 = 8;
+
+    pub(crate) fn new(now: Instant, limit: Duration) -> Self {
+        Self { limit, quiet_looks: 0, next_look: now + limit / Self::LOOKS }
+    }
+
+    pub(crate) fn next_look(&self) -> Instant {
+        self.next_look
+    }
+
+    /// Takes a look if one is due.
+    pub(crate) fn is_over(&mut self, now: Instant, has_moved: impl FnOnce() -> bool) -> bool {
+        if now < self.next_look {
+            return false;
+        }
+        self.quiet_looks = if has_moved() { 0 } else { self.quiet_looks + 1 };
+        self.next_look =
+            now + if self.quiet_looks < Self::LOOKS { self.limit / Self::LOOKS } else { LAST_LOOK };
+        self.quiet_looks > Self::LOOKS
+    }
+}
+
+/// Gives up on `future` at a [`Stall`].
 pub(crate) async fn unless_stalled<F: Future>(
     limit: Duration,
     has_moved: impl Fn() -> bool,
     future: F,
 ) -> Option<F::Output> {
-    const LOOKS: u32 = 8;
-    let (mut future, mut quiet) = (pin!(future), 0);
-    while quiet <= LOOKS {
-        let wait = if quiet < LOOKS { limit / LOOKS } else { LAST_LOOK };
-        if let Ok(output) = tokio::time::timeout(wait, &mut future).await {
+    let now = || tokio::time::Instant::now().into_std();
+    let mut future = pin!(future);
+    let mut stall = Stall::new(now(), limit);
+    loop {
+        if let Ok(output) = tokio::time::timeout_at(stall.next_look().into(), &mut future).await {
             return Some(output);
         }
-        quiet = if has_moved() { 0 } else { quiet + 1 };
+        if stall.is_over(now(), &has_moved) {
+            return None;
+        }
     }
-    None
 }
 
 impl http_body::Body for Gauged {

@@ -17,12 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use http::uri::Authority;
 use http::{HeaderName, Method};
 use larkwire::server::Allowance;
 
 use crate::admission::Gate;
-use crate::backend::{Delivery, Pool, Relayed, Upload, Usage};
+use crate::backend::{Call, Delivery, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
 use crate::config::{Config, RouteSettings, host_name};
 use crate::head::Head;
@@ -47,7 +48,7 @@ pub(crate) struct Routes {
 pub(crate) struct Route {
     pub(crate) rules: RouteSettings,
     pub(crate) pool: Arc<Pool>,
-    usage: Arc<Usage>,
+    pub(crate) usage: Arc<Usage>,
     /// The same route with each canary's pool. Only those in [`Routes`] have any.
     canaries: Vec<Arc<Route>>,
     split: Split,
@@ -207,14 +208,24 @@ impl Routes {
 }
 
 impl Route {
-    /// Sends a request to one of its backends: see [`Pool::send`].
+    /// Sends a request to one of its backends: see [`Call`].
+    pub(crate) fn exchange<'a>(
+        &'a self,
+        head: &'a Head,
+        upload: Upload,
+        delivery: Delivery,
+    ) -> impl Future<Output = Result<Reply, Refusal>> {
+        Call::run(head, self, upload, delivery)
+    }
+
+    /// The same, in the types of the `http` crate.
     pub(crate) fn send<'a>(
         &'a self,
         head: &'a Head,
         upload: Upload,
         delivery: Delivery,
     ) -> impl Future<Output = Result<Relayed, Refusal>> {
-        self.pool.send(head, upload, delivery, &self.rules, &self.usage, || self.share(head))
+        self.exchange(head, upload, delivery).map_ok(Relayed::from)
     }
 
     /// The memory and disk that a client's request may keep bodies in.

@@ -78,19 +78,31 @@ pub fn remove_in_order(headers: &mut HeaderMap, is_unwanted: impl Fn(&HeaderName
 /// Whether the body is a series of messages, which must pass at once and may pause for long.
 #[inline]
 pub fn is_stream(headers: &HeaderMap) -> bool {
-    has_type(headers, &[EVENT_STREAM, GRPC])
+    is_stream_type(content_type(headers))
 }
 
 /// Whether it is a gRPC call, or the answer to one.
 #[inline]
 pub fn is_grpc(headers: &HeaderMap) -> bool {
-    has_type(headers, &[GRPC])
+    is_grpc_type(content_type(headers))
+}
+
+/// [`is_stream`], given the value of `content-type`.
+#[inline]
+pub fn is_stream_type(media_type: &[u8]) -> bool {
+    starts_with(media_type, EVENT_STREAM) || is_grpc_type(media_type)
+}
+
+/// [`is_grpc`], given the value of `content-type`.
+#[inline]
+pub fn is_grpc_type(media_type: &[u8]) -> bool {
+    starts_with(media_type, GRPC)
 }
 
 /// Whether it is a series of server-sent events.
 #[inline]
 pub fn is_event_stream(headers: &HeaderMap) -> bool {
-    has_type(headers, &[EVENT_STREAM])
+    starts_with(content_type(headers), EVENT_STREAM)
 }
 
 /// Whether a path segment is a number, or a long word with several digits, such as a UUID. `v2` and `refund-v2` are not.
@@ -122,10 +134,8 @@ pub fn number(value: &HeaderValue) -> Option<u64> {
 }
 
 #[inline]
-fn has_type(headers: &HeaderMap, kinds: &[&[u8]]) -> bool {
-    headers
-        .get(CONTENT_TYPE)
-        .is_some_and(|value| kinds.iter().any(|kind| starts_with(value.as_bytes(), kind)))
+fn content_type(headers: &HeaderMap) -> &[u8] {
+    headers.get(CONTENT_TYPE).map_or(&[], HeaderValue::as_bytes)
 }
 
 #[inline]

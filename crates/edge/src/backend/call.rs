@@ -1,489 +1,470 @@
 //! One request's attempts at the backends of a pool.
 //!
-//! No connection ever sends a request again by itself. That is decided here, and for a request that may run only
-//! once it takes proof that nothing ran.
+//! A [`Call`] is a record that its holder polls, when its waker says so and at its deadline. On a kept HTTP/1.1
+//! connection it needs no task, timer or boxed future. It only carries out what `retry` and `wait` decide.
 
-use std::future::pending;
-use std::io;
-use std::pin::{Pin, pin};
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::mem;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
-use http::Response;
-use larkwire::safeguard::Safeguard;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use larkwire::semantics;
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use larkwire::server::Hold;
 
-use super::connection::{Connection, Unprocessed};
+use super::alarm::{self, NO_HURRY};
+use super::attempt::{Answer, Attempt, Outcome};
+use super::connection::Connection;
 use super::delivery::Delivery;
-use super::expect::Expect;
 use super::health::{Backend, Health};
 use super::hedge::Grade;
-use super::lanes::{Company, Lane, Sharing};
-use super::pool::{Pool, Tried};
-use super::relay::{Answer, Answered, Relayed};
-use super::reuse::{Leftover, Reuse, Takes, Terms};
-use super::transport::SendError;
+use super::http2;
+use super::placing::Placing;
+use super::pool::Tried;
+use super::reply::{Answered, Relaying, Reply};
+use super::retry::{self, Before, History};
 use super::upload::{Content, Upload};
 use super::upstream::Slot;
-use super::usage::Usage;
-use super::{descriptors, http2, queue};
-use crate::config::RouteSettings;
-use crate::head::{Flow, Head};
-use crate::progress::{LAST_LOOK, Progress};
+use super::wait::{self, Expiry, HEDGE_LIMIT, Hedging, Rules, Sight, Step, Wait};
+use crate::head::Head;
 use crate::refusal::Refusal;
-use crate::spool::Share;
-use crate::whole::Whole;
+use crate::routes::Route;
 
-/// How often a request is offered again after a connection turned it down unprocessed.
-const MAX_TURNED_DOWN: usize = 4;
-/// A late attempt is looked at again after a quarter of its age, within these bounds.
-const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
-/// The first look comes no later than this, since the backend may have been ejected.
-const FIRST_LOOK: Duration = Duration::from_millis(250);
-/// A hedge that takes this long too is given up, unless the first backend is out. It is most likely a long poll.
-const HEDGE_LIMIT: Duration = Duration::from_secs(2);
+/// Forwards a cleaned request and gives the cleaned response. Dropping either cancels it.
+///
+/// A refusal's verdict is `Unavailable` only if the request provably ran at no backend. A success comes only once the
+/// backend has been sent all of the request, or has declined the rest. With a stream, only its end waits.
+pub(crate) struct Call {
+    delivery: Delivery,
+    upload: Upload,
+    stage: Stage,
+    due: Instant,
+    history: History,
+    tried: Tried,
+    /// Memory for what the backend may send ahead of the client.
+    room: Option<Hold>,
+    wait: Option<Box<Wait>>,
+    hedge: Option<Box<Hedge>>,
+    /// A hedge's answer that the first attempt may yet better.
+    fallback: Option<Box<Answer>>,
+}
 
-pub(super) struct Call<'a> {
-    pub(super) pool: &'a Pool,
+/// What a call is for.
+#[derive(Clone, Copy)]
+pub(super) struct Order<'a> {
     pub(super) head: &'a Head,
+    pub(super) route: &'a Route,
     pub(super) delivery: Delivery,
-    pub(super) rules: &'a RouteSettings,
-    pub(super) usage: &'a Arc<Usage>,
 }
 
-/// A request at one backend.
-struct Attempt {
-    slot: Slot,
-    /// When it began to go out. Until then nothing can have run.
-    sent: OnceLock<Instant>,
+enum Stage {
+    Placing(Placing),
+    Trying(Attempt),
+    /// The attempt has ended unserved, and a hedge may do better until the call is due.
+    Deferring {
+        next: Box<Next>,
+        is_last_hedge: bool,
+    },
+    /// A payment that was given up may still lie in a shared socket.
+    Withdrawing {
+        gone: BoxFuture<'static, ()>,
+        next: Box<Next>,
+    },
+    /// A success waits for the rest of its request to be written.
+    Relaying(BoxFuture<'static, Result<Reply, Refusal>>),
+    Ended,
 }
 
-/// What went before an attempt.
-#[derive(Clone, Copy, PartialEq)]
-enum Before {
-    Nothing,
-    TurnedDown,
-    /// A connection broke under it, perhaps over a stranger's resets. This attempt is its last.
-    Breakage,
+/// What follows an attempt.
+enum Next {
+    Relay(Answer),
+    Retry,
+    Refuse(Refusal),
 }
 
-/// What came of an attempt. The outer error is a connection that could not be opened, or [`Withheld`].
-type Exchanged = io::Result<Result<Response<()>, SendError<Unprocessed>>>;
-
-#[derive(Debug, thiserror::Error)]
-#[error("the payment's claim is not known to stand")]
-struct Withheld;
-
-/// How the wait for an attempt ended.
-enum Waited {
-    Ended(Exchanged),
-    /// A hedge was answered first, or better.
-    Overtaken(Box<Answer>),
-    /// The backend was ejected before anything was sent to it.
-    Unsent,
-    TimedOut,
-    /// The client stopped sending the body.
-    Starved,
+/// An attempt beside the first, with its own copy of the body.
+struct Hedge {
+    attempt: Attempt,
+    upload: Upload,
 }
 
-impl Call<'_> {
-    pub(super) async fn run(
-        self,
-        mut upload: Upload,
-        share: impl FnOnce() -> Share,
-    ) -> Result<Relayed, Refusal> {
-        if self.pool.lacks_proof() {
-            Box::pin(self.pool.wait_for_proof()).await;
+/// `None` goes on with the call's next stage.
+type Progressed = Option<Result<Reply, Refusal>>;
+
+impl Call {
+    /// Nothing happens until it is polled.
+    pub(crate) fn new(upload: Upload, delivery: Delivery, now: Instant) -> Self {
+        Self {
+            delivery,
+            upload,
+            stage: Stage::Placing(Placing::first(now)),
+            due: now,
+            history: History::default(),
+            tried: Tried::default(),
+            room: None,
+            wait: None,
+            hedge: None,
+            fallback: None,
         }
-        let mut tried = Tried::default();
-        let (mut turned_down, mut may_have_run) = (0, false);
-        let mut room = None;
-        let is_stream = self.head.is_open_ended() && self.delivery != Delivery::Keyed;
-        let answer = loop {
-            let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let is_streamed = upload.content() == Content::Stream;
-            let pick = || self.pool.pick(self.head, self.delivery, is_stream, &tried, self.usage);
-            let picked = match pick() {
-                Err(refusal) if queue::may_pass(refusal) && !is_streamed => {
-                    Box::pin(self.usage.queue_for(self.head, is_stream).wait(pick)).await
-                }
-                picked => picked,
-            };
-            let mut attempt = match picked {
-                Ok(slot) => Attempt { slot, sent: OnceLock::new() },
-                Err(Refusal::NO_BACKENDS) if Box::pin(self.pool.is_filled()).await => continue,
-                Err(refusal) => return give_up(refusal),
-            };
-            attempt.slot.set_waiting(!is_streamed);
-            if let Some(refusal) = self.misfit(attempt.slot.backend(), &upload) {
-                return give_up(refusal);
+    }
+
+    /// When to poll it again if it has not been woken.
+    pub(crate) fn deadline(&self) -> Instant {
+        self.due
+    }
+
+    /// Give it the same `head` and `route` each time.
+    pub(crate) fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        head: &Head,
+        route: &Route,
+    ) -> Poll<Result<Reply, Refusal>> {
+        let order = Order { head, route, delivery: self.delivery };
+        loop {
+            if let Some(ended) = ready!(self.poll_stage(cx, now, order)) {
+                self.stage = Stage::Ended;
+                return Poll::Ready(ended);
             }
-            // Once the request has left, nothing can refuse what its backend sends ahead. A payment's task reads at once.
-            if let Some(allowance) =
-                self.head.allowance.as_ref().filter(|_| room.is_none() && self.delivery != Delivery::Keyed)
-                && let bytes @ 1.. = attempt.slot.backend().dialer.read_ahead()
-            {
-                room = allowance.reserve(bytes).await;
-                if room.is_none() {
-                    return give_up(Refusal::EDGE_BUSY);
-                }
+        }
+    }
+
+    /// The same as a future, with a timer of its own.
+    pub(crate) fn run(
+        head: &Head,
+        route: &Route,
+        upload: Upload,
+        delivery: Delivery,
+    ) -> impl Future<Output = Result<Reply, Refusal>> {
+        let mut call = Self::new(upload, delivery, alarm::now());
+        alarm::drive(move |cx, now, due| {
+            let polled = call.poll(cx, now, head, route);
+            *due = call.deadline();
+            polled
+        })
+    }
+
+    fn poll_stage(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Progressed> {
+        Poll::Ready(match &mut self.stage {
+            Stage::Placing(placing) => {
+                let placed = ready!(placing.poll(cx, now, &mut self.due, order, &self.upload, &self.tried));
+                let begun = placed.and_then(|slot| self.begin(now, order, slot));
+                begun.err().map(|refusal| Err(self.history.give_up(refusal)))
             }
-            let (progress, copy) = (upload.progress(), self.copy_for_hedge(&upload));
-            let stall = upload.stall();
-            let mut connection = None;
-            let waited = {
-                let before = match turned_down {
-                    _ if may_have_run => Before::Breakage,
-                    0 => Before::Nothing,
-                    _ => Before::TurnedDown,
-                };
-                let mut exchange = pin!(self.exchange(&attempt, &mut upload, before, &mut connection));
-                match timeout(self.first_look(), &mut exchange).await {
-                    Ok(outcome) => Waited::Ended(outcome),
-                    Err(_) => {
-                        Box::pin(self.wait_long(exchange, &attempt, &progress, copy.as_ref(), stall)).await
-                    }
+            Stage::Trying(attempt) => match attempt.poll(cx, now, order, &mut self.upload) {
+                Poll::Ready(outcome) => self.conclude(now, order, outcome),
+                Poll::Pending => ready!(self.poll_wait(cx, now, order)),
+            },
+            Stage::Deferring { .. } => {
+                if self.poll_hedge(cx, now, order).is_pending() && now < self.due {
+                    return Poll::Pending;
                 }
-            };
-            // Its claim is about to say that the edge will send nothing more, and other streams keep the socket open.
-            if self.delivery == Delivery::Keyed
-                && matches!(waited, Waited::TimedOut | Waited::Ended(Ok(Err(SendError::Failed(_)))))
-                && let Some(Connection::Http2(shared, _)) = &connection
-            {
-                Box::pin(shared.withdraw()).await;
+                self.hedge = None;
+                let Stage::Deferring { next, is_last_hedge } = self.take_stage() else { unreachable!() };
+                if is_last_hedge { self.go_on(order, *next) } else { self.weigh(now, order, *next, now) }
             }
-            let slot = &mut attempt.slot;
-            match (waited, connection) {
-                (Waited::Ended(Ok(Ok(response))), Some(connection)) => {
-                    self.usage.hedges.on_answer(slot.answered(response.status()));
-                    let answer = Answer { head: response, connection, slot: attempt.slot };
-                    break match copy.filter(|_| grade(&answer) == Grade::Unserved) {
-                        Some(copy) => Box::pin(self.ask_another(answer, copy)).await,
-                        None => answer,
-                    };
-                }
-                (Waited::Overtaken(answer), _) => {
-                    self.usage.hedges.on_answer(slot.overtaken());
-                    break *answer;
-                }
-                (Waited::Ended(Err(error)), _) if error.get_ref().is_some_and(|it| it.is::<Withheld>()) => {
-                    return give_up(Refusal::LEDGER_DOWN);
-                }
-                (Waited::Ended(Err(error)), _) if descriptors::is_shortage(&error) => {
-                    return give_up(Refusal::EDGE_BUSY);
-                }
-                (Waited::Ended(Err(error)), _) => {
-                    slot.backend().mark_unreachable(&error);
-                    tried.unreachable.push(slot.backend().clone());
-                }
-                (Waited::Unsent, _) if turned_down < MAX_TURNED_DOWN => turned_down += 1,
-                (Waited::Unsent, _) => return give_up(Refusal::BACKEND_DOWN),
-                (Waited::Ended(Ok(Err(SendError::NotProcessed(proof)))), connection) => {
-                    slot.retire(connection.as_ref());
-                    tried.failed.push(slot.backend().clone());
-                    turned_down += 1;
-                    if turned_down > MAX_TURNED_DOWN || !upload.rewind(proof) {
-                        return give_up(Refusal::BACKEND_BUSY);
-                    }
-                }
-                (Waited::Ended(Ok(Err(SendError::Failed(error)))), _) => {
-                    // A client whose upload breaks off must not get a backend ejected.
-                    if progress.has_failed() {
-                        return Err(Refusal::UPLOAD_FAILED);
-                    }
-                    slot.failed(&error);
-                    tried.failed.push(slot.backend().clone());
-                    if may_have_run || !self.may_repeat(slot.backend()) || !upload.repeat() {
-                        return Err(Refusal::BACKEND_FAILED);
-                    }
-                    may_have_run = true;
-                }
-                (Waited::TimedOut, connection) => {
-                    slot.retire(connection.as_ref());
-                    slot.failed(&"no response within head_timeout");
-                    return Err(Refusal::BACKEND_TIMEOUT);
-                }
-                (Waited::Starved, _) => return Err(Refusal::UPLOAD_STALLED),
-                (Waited::Ended(Ok(Ok(_))), None) => unreachable!("a response comes on a connection"),
+            Stage::Withdrawing { gone, .. } => {
+                self.due = now + NO_HURRY;
+                ready!(gone.as_mut().poll(cx));
+                let Stage::Withdrawing { next, .. } = self.take_stage() else { unreachable!() };
+                self.go_on(order, *next)
             }
+            Stage::Relaying(reply) => {
+                self.due = now + NO_HURRY;
+                Some(ready!(reply.as_mut().poll(cx)))
+            }
+            Stage::Ended => unreachable!("a call is not polled after its end"),
+        })
+    }
+
+    fn take_stage(&mut self) -> Stage {
+        mem::replace(&mut self.stage, Stage::Ended)
+    }
+
+    fn take_attempt(&mut self) -> Attempt {
+        let Stage::Trying(attempt) = self.take_stage() else { unreachable!("an attempt is under way") };
+        attempt
+    }
+
+    fn begin(&mut self, now: Instant, order: Order<'_>, slot: Slot) -> Result<(), Refusal> {
+        slot.set_waiting(self.upload.content() != Content::Stream);
+        order.check_fit(slot.backend(), &self.upload)?;
+        // Once the request has left, nothing can refuse what its backend sends ahead. A payment's task reads at once.
+        if self.room.is_none()
+            && self.delivery != Delivery::Keyed
+            && let bytes @ 1.. = slot.backend().dialer.read_ahead()
+            && let Some(allowance) = &order.head.allowance
+        {
+            self.room = Some(allowance.reserve(bytes).now_or_never().flatten().ok_or(Refusal::EDGE_BUSY)?);
+        }
+        self.due = now + wait::first_look(&order.route.usage.hedges, order.route.rules.head_timeout());
+        self.stage = Stage::Trying(Attempt::new(order, slot, &self.upload, self.history.before()));
+        Ok(())
+    }
+
+    /// While the attempt is pending.
+    fn poll_wait(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Progressed> {
+        if self.hedge.is_some() && self.poll_hedge(cx, now, order) == Poll::Ready(Some(Grade::Good)) {
+            return Poll::Ready(self.take_fallback(now, order));
+        }
+        if now < self.due {
+            return Poll::Pending;
+        }
+        Poll::Ready(self.look(now, order))
+    }
+
+    #[cold]
+    fn look(&mut self, now: Instant, order: Order<'_>) -> Progressed {
+        let Order { head, route, .. } = order;
+        let may_hedge = self.copy_for_hedge(order).is_some();
+        let Stage::Trying(attempt) = &mut self.stage else { unreachable!("an attempt is under way") };
+        let progress = self.upload.progress();
+        let sight = Sight {
+            sent: attempt.sent(),
+            has_moved: progress.take_moved(),
+            is_starved: progress.is_starved(),
+            backend: attempt.backend().condition(),
+            has_peer: route.pool.has_healthy_besides(attempt.backend()),
+            is_pool_sick: route.pool.is_sick(),
+            has_hedge: self.hedge.is_some(),
+            has_fallback: self.fallback.is_some(),
         };
+        attempt.slot.set_waiting(!sight.is_starved);
+        let begin =
+            || Box::new(Wait::new(attempt.slot.started(), order.wait_rules(&attempt.slot, may_hedge)));
+        let orders = match self.wait.get_or_insert_with(begin).look(now, sight, &route.usage.hedges) {
+            Step::Go(orders) => orders,
+            Step::TakeFallback => return self.take_fallback(now, order),
+            Step::Leave => return self.conclude(now, order, Outcome::Unsent),
+            Step::Expired(Expiry::Backend) => return self.conclude(now, order, Outcome::TimedOut),
+            Step::Expired(Expiry::Client) => return self.conclude(now, order, Outcome::Starved),
+        };
+        self.due = orders.next_look;
+        match orders.hedge {
+            Hedging::AsItIs => {}
+            Hedging::Cancel => self.hedge = None,
+            Hedging::Start => {
+                let first = attempt.backend().clone();
+                self.start_hedge(now, order, &first);
+            }
+        }
+        if orders.say_sick
+            && let Some(interim) = &head.interim
+        {
+            interim.say_sick();
+        }
+        if orders.report_stall {
+            self.upload.report_stall();
+        }
+        None
+    }
+
+    fn conclude(&mut self, now: Instant, order: Order<'_>, outcome: Outcome) -> Progressed {
+        let mut attempt = self.take_attempt();
+        attempt.report(now, &outcome);
+        let limit_at = self.wait.take().map_or(now, |wait| wait.limit_at());
+        let Outcome::Answered(response) = outcome else {
+            return self.after_failure(now, order, attempt, outcome, limit_at);
+        };
+        order.route.usage.hedges.on_answer(now - attempt.slot.started());
+        self.weigh(now, order, Next::Relay(attempt.into_answer(response)), limit_at)
+    }
+
+    #[cold]
+    fn after_failure(
+        &mut self,
+        now: Instant,
+        order: Order<'_>,
+        attempt: Attempt,
+        outcome: Outcome,
+        limit_at: Instant,
+    ) -> Progressed {
+        let backend = attempt.backend();
+        match outcome {
+            Outcome::Unreachable(_) => self.tried.unreachable.push(backend.clone()),
+            Outcome::TurnedDown(_) | Outcome::Broken(_) => self.tried.failed.push(backend.clone()),
+            // Nothing ties the request to this backend any longer, so it starts afresh.
+            Outcome::Unsent => self.hedge = None,
+            _ => {}
+        }
+        let may_be_on_its_way =
+            matches!(outcome, Outcome::TimedOut | Outcome::Broken(_) | Outcome::UploadFailed);
+        let has_peer = order.route.pool.has_healthy_besides(backend);
+        let may_repeat = retry::may_repeat(self.delivery, order.route.rules.backend_deduplicates, has_peer);
+        let next = match self.history.after(outcome, may_repeat, &mut self.upload) {
+            Ok(()) => Next::Retry,
+            Err(refusal) => Next::Refuse(refusal),
+        };
+        // Its claim is about to say that the edge will send nothing more, and other streams keep the socket open.
+        if self.delivery == Delivery::Keyed
+            && may_be_on_its_way
+            && let Some(Connection::Http2(shared, _)) = attempt.connection()
+        {
+            let shared = shared.handle();
+            let gone = Box::pin(async move { shared.withdraw().await });
+            self.stage = Stage::Withdrawing { gone, next: Box::new(next) };
+            return None;
+        }
+        drop(attempt);
+        self.weigh(now, order, next, limit_at)
+    }
+
+    /// An attempt that ended unserved lets its hedge run on until `limit_at`. After a 502 or 503, one more may be sent.
+    fn weigh(&mut self, now: Instant, order: Order<'_>, next: Next, limit_at: Instant) -> Progressed {
+        if next.grade() != Grade::Unserved {
+            return self.go_on(order, next);
+        }
+        let is_last_hedge = self.hedge.is_none();
+        if is_last_hedge
+            && self.fallback.is_none()
+            && let Next::Relay(answer) = &next
+        {
+            self.ask_another(now, order, answer.slot.backend());
+        }
+        if self.hedge.is_none() {
+            return self.go_on(order, next);
+        }
+        self.due = if is_last_hedge { now + HEDGE_LIMIT } else { limit_at };
+        self.stage = Stage::Deferring { next: Box::new(next), is_last_hedge };
+        None
+    }
+
+    /// Does what is `next`, unless a hedge has had a better answer.
+    fn go_on(&mut self, order: Order<'_>, next: Next) -> Progressed {
+        self.hedge = None;
+        match (self.fallback.take(), next) {
+            (Some(better), next) if grade(&better) < next.grade() => self.relay(order, *better),
+            (_, Next::Relay(answer)) => self.relay(order, answer),
+            (_, Next::Refuse(refusal)) => Some(Err(refusal)),
+            (_, Next::Retry) => {
+                self.stage = Stage::Placing(Placing::Picking);
+                None
+            }
+        }
+    }
+
+    fn take_fallback(&mut self, now: Instant, order: Order<'_>) -> Progressed {
+        order.route.usage.hedges.on_answer(self.take_attempt().slot.overtaken(now));
+        self.go_on(order, Next::Retry)
+    }
+
+    fn relay(&mut self, order: Order<'_>, answer: Answer) -> Progressed {
         // The response counts what it does hold.
-        drop(room);
-        let Self { head, delivery, rules, .. } = self;
-        head.note_backend(&answer.slot.backend().name);
+        self.room = None;
+        order.head.note_backend(&answer.slot.backend().name);
+        // Its file is freed as soon as it has been written.
+        let upload = mem::replace(&mut self.upload, Upload::none());
         let answered = Answered {
-            head,
+            order,
             content: upload.content(),
             progress: upload.progress(),
-            delivery,
-            is_repeat: may_have_run,
-            rules,
+            is_repeat: self.history.may_have_run(),
         };
-        // Its file is freed as soon as it has been written.
-        drop(upload);
-        answered.relay(answer, share).await
-    }
-
-    /// Connects, sends the request once, and waits for the response's head.
-    async fn exchange(
-        &self,
-        attempt: &Attempt,
-        upload: &mut Upload,
-        before: Before,
-        connection: &mut Option<Connection>,
-    ) -> Exchanged {
-        let (head, backend) = (self.head, attempt.slot.backend());
-        let only_once = self.delivery.harmless().is_none();
-        let expect = if only_once && upload.content() != Content::Empty {
-            backend.expect(self.rules)
-        } else {
-            Expect::No
-        };
-        // What a login or an upgrade leaves on a connection must reach no other client, whether or not it succeeds.
-        let is_private = head.upgrade.is_some() || head.logs_in_connection();
-        // Only a new connection shows that a backend which was out is back.
-        let is_alone = is_private || only_once && backend.health() > Health::Ejected;
-        let terms = Terms {
-            delivery: self.delivery,
-            expect,
-            leftover: if backend.is_http2() { Leftover::Nothing } else { upload.leftover() },
-        };
-        let takes = if before != Before::Nothing || is_alone {
-            Takes::New
-        } else {
-            terms.takes(backend.probing.skips_bodies())
-        };
-        let sharing = match is_alone {
-            true => Sharing::Never,
-            false if backend.is_http2() && (before == Before::Breakage || http2::is_large(head)) => {
-                Sharing::InTurn
+        match answered.relay(answer) {
+            Relaying::Now(reply) => Some(reply),
+            Relaying::Later(reply) => {
+                self.stage = Stage::Relaying(reply);
+                None
             }
-            false if backend.is_http2() && self.delivery == Delivery::Keyed => Sharing::InTurn,
-            false => Sharing::AtOnce,
-        };
-        let company = Company { lane: self.lane(), upload: upload.if_large(), sharing };
-        let connection = connection.insert(attempt.slot.connect(takes, &company).await?);
-        if !upload.may_leave().await {
-            return Err(io::Error::other(Withheld));
         }
-        attempt.sent.get_or_init(Instant::now);
-        head.note_backend(&backend.name);
-        backend.note_host(head, false);
-        let sent = connection.send(head, upload.next(), expect).await;
-        let status = sent.as_ref().ok().map(Response::status);
-        backend.note_host(head, status.is_some());
-        // The backend may yet come to the body that it had no use for, and end the connection over it.
-        if self.delivery == Delivery::Keyed && status.is_some_and(|status| !status.is_success()) {
-            attempt.slot.retire(Some(connection));
-        }
-        if let Connection::Http1(connection) = connection {
-            let reaction = connection.reaction(status);
-            reaction.inspect(|&reaction| backend.habit.learn(reaction));
-            connection.reuse = match status {
-                Some(_) if !is_private => terms.reuse(reaction),
-                _ => Reuse::Never,
-            };
-        }
-        Ok(sent)
     }
 
-    /// Whether it may be sent again after its connection to the `first` backend has broken.
-    fn may_repeat(&self, first: &Arc<Backend>) -> bool {
-        match self.delivery {
-            Delivery::Repeatable(_) => true,
-            Delivery::Keyed => {
-                (self.rules.backend_deduplicates || !Safeguard::ForwardPaymentOnce.holds())
-                    && self.pool.has_healthy_besides(first)
+    fn copy_for_hedge(&self, Order { head, route, delivery }: Order<'_>) -> Option<Upload> {
+        if !route.pool.has_several() || !route.rules.hedge || head.upgrade.is_some() {
+            return None;
+        }
+        self.upload.copy(delivery.harmless()?).map(Upload::whole)
+    }
+
+    fn ask_another(&mut self, now: Instant, order: Order<'_>, first: &Arc<Backend>) {
+        if self.copy_for_hedge(order).is_some()
+            && order.route.pool.has_healthy_besides(first)
+            && (first.health() != Health::Up || order.route.usage.hedges.try_spend())
+        {
+            self.start_hedge(now, order, first);
+        }
+    }
+
+    /// One attempt at any backend but `first`, if one has a place.
+    fn start_hedge(&mut self, now: Instant, order: Order<'_>, first: &Arc<Backend>) {
+        if let Some(upload) = self.copy_for_hedge(order)
+            && let Some(slot) = order.route.pool.pick_for_hedge(now, order.head, first, &order.route.usage)
+        {
+            first.meter.hedges.inc();
+            let attempt = Attempt::new(order, slot, &upload, Before::Nothing);
+            self.hedge = Some(Box::new(Hedge { attempt, upload }));
+        }
+    }
+
+    /// Ready once no hedge runs, with the grade of an answer that has become the fallback. A failure is no answer.
+    #[cold]
+    fn poll_hedge(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Option<Grade>> {
+        let Some(hedge) = &mut self.hedge else { return Poll::Ready(None) };
+        let outcome = ready!(hedge.attempt.poll(cx, now, order, &mut hedge.upload));
+        let mut attempt = self.hedge.take().expect("it has just been polled").attempt;
+        attempt.report(now, &outcome);
+        Poll::Ready(match outcome {
+            Outcome::Answered(response) if Grade::from(response.status) < Grade::Failure => {
+                Some(grade(self.fallback.insert(Box::new(attempt.into_answer(response)))))
             }
-            Delivery::AtMostOnce => !Safeguard::ForwardOnce.holds(),
-        }
+            _ => None,
+        })
+    }
+}
+
+impl Order<'_> {
+    /// Whether its response may never end.
+    pub(super) fn is_stream(self) -> bool {
+        self.head.is_open_ended() && self.delivery != Delivery::Keyed
     }
 
-    /// Why the backend's protocol cannot carry the request. The pool may have changed since that was first checked.
-    fn misfit(&self, backend: &Backend, upload: &Upload) -> Option<Refusal> {
+    /// Whether the backend's protocol can carry the request. The pool may have changed since that was first checked.
+    fn check_fit(self, backend: &Backend, upload: &Upload) -> Result<(), Refusal> {
         match backend.is_http2() {
-            true if self.head.upgrade.is_some() => Some(Refusal::BAD_UPGRADE),
-            true if !http2::has_room_for(&self.head.uri) => Some(Refusal::LONG_TARGET),
-            false if upload.has_trailers() => Some(Refusal::BAD_TRAILERS),
+            true if self.head.upgrade.is_some() => Err(Refusal::BAD_UPGRADE),
+            true if !http2::has_room_for(&self.head.uri) => Err(Refusal::LONG_TARGET),
+            false if upload.has_trailers() => Err(Refusal::BAD_TRAILERS),
             false
                 if upload.content() == Content::Stream
                     && self.head.length.is_none()
                     && !backend.config().settings.reads_chunks =>
             {
-                Some(Refusal::NO_LENGTH)
+                Err(Refusal::NO_LENGTH)
             }
-            _ => None,
+            _ => Ok(()),
         }
     }
 
-    fn lane(&self) -> Lane {
-        match self.head.flow {
-            _ if self.delivery == Delivery::Keyed => Lane::Payments,
-            _ if self.head.is_read() => Lane::Reads,
-            Flow::Stream => Lane::Streams,
-            Flow::Whole => Lane::Writes,
-        }
-    }
-
-    fn copy_for_hedge(&self, upload: &Upload) -> Option<Whole> {
-        let may_hedge = self.pool.has_several() && self.rules.hedge && self.head.upgrade.is_none();
-        upload.copy(self.delivery.harmless().filter(|_| may_hedge)?)
-    }
-
-    fn first_look(&self) -> Duration {
-        self.usage.hedges.delay().min(FIRST_LOOK).min(self.rules.head_timeout())
-    }
-
-    /// Waits for an attempt that is late. Given a `copy` of the body, it may send a hedge meanwhile.
-    async fn wait_long(
-        &self,
-        mut exchange: Pin<&mut impl Future<Output = Exchanged>>,
-        attempt: &Attempt,
-        progress: &Progress,
-        copy: Option<&Whole>,
-        stall: Option<Arc<Notify>>,
-    ) -> Waited {
-        let backend = attempt.slot.backend();
+    fn wait_rules(self, slot: &Slot, may_hedge: bool) -> Rules {
+        let rules = &self.route.rules;
         let fields = self.head.header_map();
-        let is_stream = semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed;
-        let upload_limit =
-            if semantics::is_stream(&fields) { *self.rules.stream_timeout } else { *self.rules.body_timeout };
-        drop(fields);
-        // A hedge's answer that the first attempt may yet better.
-        let mut fallback: Option<Box<Answer>> = None;
-        let (mut hedge, mut hedged_at) = (None, Instant::now());
-        // One hedge for being late, and one more if the backend is then ejected.
-        let (mut was_late, mut was_out) = (false, false);
-        let mut moved = attempt.slot.started();
-        let mut looked = moved;
-        // A read stays, since no other edge may be better off.
-        let mut untold = self.delivery.harmless().and(self.head.interim.as_ref());
-        loop {
-            let now = Instant::now();
-            // Time in which the edge itself did not run is not the backend's.
-            let paused = (now - std::mem::replace(&mut looked, now)).saturating_sub(2 * LOOK_AGAIN.1);
-            let age = now - attempt.slot.started();
-            let has_peer = self.pool.has_healthy_besides(backend);
-            let is_out = backend.health() != Health::Up && has_peer;
-            moved = if progress.take_moved() {
-                now
+        let asks_for_stream = semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed;
+        Rules {
+            head_limit: rules.head_timeout(),
+            stream_head_limit: asks_for_stream.then(|| rules.stream_head_timeout()),
+            upload_limit: if semantics::is_stream(&fields) {
+                *rules.stream_timeout
             } else {
-                moved.max(attempt.sent.get().copied().unwrap_or(now))
-            };
-            moved = (moved + paused).min(now);
-            let is_starved = progress.is_starved();
-            attempt.slot.set_waiting(!is_starved);
-            let head_limit = match is_stream && backend.health() <= Health::Ejected {
-                true => self.rules.stream_head_timeout(),
-                false => self.rules.head_timeout(),
-            };
-            // In a series of messages, a silent client may be waiting for the backend.
-            let limit = match is_starved {
-                true if is_stream => head_limit.min(upload_limit),
-                true => upload_limit,
-                false => head_limit,
-            };
-            let left = limit.checked_sub(now - moved);
-            if let Some(answer) = fallback.take_if(|_| is_out || left.is_none()) {
-                return Waited::Overtaken(answer);
-            }
-            let Some(left) = left else {
-                if let Ok(outcome) = timeout(LAST_LOOK, &mut exchange).await {
-                    return Waited::Ended(outcome);
-                }
-                return if is_starved && limit == upload_limit { Waited::Starved } else { Waited::TimedOut };
-            };
-            if let Some(interim) = untold.take_if(|_| self.pool.is_sick()) {
-                interim.say_sick();
-            }
-            let is_in_vain = is_out || (backend.is_mute() && self.delivery.harmless().is_none());
-            if is_in_vain && attempt.sent.get().is_none() && !attempt.slot.is_trial() {
-                return Waited::Unsent;
-            }
-            if !is_out && now - hedged_at > HEDGE_LIMIT {
-                hedge = None;
-            }
-            let is_late = age >= self.usage.hedges.delay();
-            if let Some(copy) = copy
-                && hedge.is_none()
-                && has_peer
-                && (is_out && !was_out || is_late && !was_late && self.usage.hedges.try_spend())
-            {
-                (hedge, hedged_at, was_out) =
-                    (Some(Box::pin(self.hedge(backend, copy.clone()))), now, is_out);
-            }
-            was_late |= is_late;
-            if let Some(stall) = &stall
-                && is_late
-                && has_peer
-                && backend.is_frozen()
-            {
-                stall.notify_one();
-            }
-
-            let hedged = async {
-                match &mut hedge {
-                    Some(hedge) => hedge.await,
-                    None => pending().await,
-                }
-            };
-            tokio::select! {
-                biased;
-                outcome = &mut exchange => {
-                    let first = match &outcome {
-                        Ok(Ok(response)) => response.status().into(),
-                        _ => Grade::Unserved,
-                    };
-                    if let Some(hedge) = hedge.filter(|_| first == Grade::Unserved)
-                        && let Ok(Some(answer)) = timeout(left, hedge).await
-                    {
-                        fallback = Some(Box::new(answer));
-                    }
-                    return fallback.filter(|it| grade(it) < first).map_or(Waited::Ended(outcome), Waited::Overtaken);
-                }
-                answer = hedged => match answer.map(Box::new) {
-                    Some(answer) if grade(&answer) == Grade::Good => return Waited::Overtaken(answer),
-                    answer => (hedge, fallback) = (None, answer.or(fallback)),
-                },
-                () = sleep((age / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1).min(left)) => {}
-            }
+                *rules.body_timeout
+            },
+            is_harmless: self.delivery.harmless().is_some(),
+            may_hedge,
+            is_trial: slot.is_trial(),
         }
     }
+}
 
-    /// Offers a safe request that got 502 or 503 to another backend, and keeps that answer if there is no better.
-    async fn ask_another(&self, first: Answer, copy: Whole) -> Answer {
-        let backend = first.slot.backend();
-        let is_allowed = self.pool.has_healthy_besides(backend)
-            && (backend.health() != Health::Up || self.usage.hedges.try_spend());
-        match is_allowed {
-            true => timeout(HEDGE_LIMIT, self.hedge(backend, copy)).await.ok().flatten().unwrap_or(first),
-            false => first,
-        }
-    }
-
-    /// One attempt at any backend but `first`. A failure is no answer.
-    async fn hedge(&self, first: &Arc<Backend>, copy: Whole) -> Option<Answer> {
-        let mut upload = Upload::whole(copy);
-        let slot = self.pool.pick_for_hedge(self.head, first, self.usage)?;
-        let (mut attempt, mut connection) = (Attempt { slot, sent: OnceLock::new() }, None);
-        first.meter.hedges.inc();
-        match self.exchange(&attempt, &mut upload, Before::Nothing, &mut connection).await.ok()? {
-            Ok(response) => {
-                attempt.slot.answered(response.status());
-                Some(Answer { head: response, connection: connection?, slot: attempt.slot })
-                    .filter(|it| grade(it) < Grade::Failure)
-            }
-            Err(SendError::Failed(error)) => {
-                attempt.slot.failed(&error);
-                None
-            }
-            Err(SendError::NotProcessed(_)) => None,
+impl Next {
+    fn grade(&self) -> Grade {
+        match self {
+            Self::Relay(answer) => grade(answer),
+            Self::Retry | Self::Refuse(_) => Grade::Unserved,
         }
     }
 }
 
 fn grade(answer: &Answer) -> Grade {
-    answer.head.status().into()
+    answer.head.status.into()
 }

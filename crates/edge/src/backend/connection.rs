@@ -1,6 +1,6 @@
 //! One connection to a backend, in either protocol.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::Response;
 use http::uri::Scheme;
 use http_body::Frame;
 use larkwire::net::Network;
@@ -26,6 +25,7 @@ use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
 use super::pulse::is_retransmitting;
+use super::response_head::ResponseHead;
 use super::transport::{Ending, Io, SendError, Uploaded};
 use crate::config::{Address, PoolConfig};
 use crate::head::Head;
@@ -185,18 +185,63 @@ impl Connection {
         head: &Head,
         body: Body,
         expect: Expect,
-    ) -> Result<Response<()>, SendError<Unprocessed>> {
+    ) -> Result<ResponseHead, SendError<Unprocessed>> {
+        let mut unsent = Some(body);
+        poll_fn(|cx| {
+            if let Some(body) = unsent.take() {
+                self.start(cx, head, body, expect)?;
+            }
+            self.poll_head(cx, head)
+        })
+        .await
+    }
+
+    /// Begins to send a request, once.
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        head: &Head,
+        body: Body,
+        expect: Expect,
+    ) -> Result<(), SendError<Unprocessed>> {
         match self {
             Self::Http1(connection) => {
-                connection.send(head, body, expect).await.map_err(|error| error.map(Unprocessed::Http1))
+                connection.start(cx, head, body, expect).map_err(|error| error.map(Unprocessed::Http1))
             }
             Self::Http2(connection, stream) => {
-                // Boxed, or every request would carry the room for it.
-                let sent = Box::pin(connection.send(head, body)).await;
-                let (response, started) = sent.map_err(|error| error.map(Unprocessed::Http2))?;
+                let started = connection.start(head, body).map_err(|error| error.map(Unprocessed::Http2))?;
                 *stream = Some(Box::new(started));
-                Ok(response)
+                Ok(())
             }
+        }
+    }
+
+    /// Sends on, and gives the final head of the response to the `request` that was started.
+    pub(super) fn poll_head(
+        &mut self,
+        cx: &mut Context<'_>,
+        request: &Head,
+    ) -> Poll<Result<ResponseHead, SendError<Unprocessed>>> {
+        match self {
+            Self::Http1(connection) => {
+                connection.poll_head(cx, request).map_err(|error| error.map(Unprocessed::Http1))
+            }
+            Self::Http2(connection, stream) => {
+                let stream = stream.as_mut().expect("a request has been started");
+                stream.poll_head(cx, connection, request).map_err(|error| error.map(Unprocessed::Http2))
+            }
+        }
+    }
+
+    /// Reads what has come of a body into the spare capacity of `block`, if that needs no decoding. Says whether it did.
+    pub(super) fn read_straight(
+        &mut self,
+        cx: &mut Context<'_>,
+        block: &mut Vec<u8>,
+    ) -> Result<bool, BoxError> {
+        match self {
+            Self::Http1(connection) => connection.read_straight(cx, block),
+            Self::Http2(..) => Ok(false),
         }
     }
 

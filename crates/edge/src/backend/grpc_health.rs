@@ -2,11 +2,12 @@
 
 use std::future::poll_fn;
 
-use http::{HeaderMap, Response, StatusCode};
+use http::{HeaderMap, StatusCode};
 use larkwire::Body;
 use prost::Message;
 
 use super::connection::Connection;
+use super::response_head::ResponseHead;
 use super::transport::BLIND_READ_BYTES;
 
 pub(super) const PATH: &str = "/grpc.health.v1.Health/Check";
@@ -34,11 +35,11 @@ pub(super) fn question(service: &str) -> Body {
 }
 
 /// Reads the rest of the response, and says why it is not `SERVING`.
-pub(super) async fn judge(response: Response<()>, connection: &mut Connection) -> Result<(), String> {
-    if response.status() != StatusCode::OK {
-        return Err(format!("its gRPC health check answered {}", response.status()));
+pub(super) async fn judge(response: ResponseHead, connection: &mut Connection) -> Result<(), String> {
+    if response.status != StatusCode::OK {
+        return Err(format!("its gRPC health check answered {}", response.status));
     }
-    let mut fields: HeaderMap = response.into_parts().0.headers;
+    let mut fields: HeaderMap = response.to_response().into_parts().0.headers;
     let mut body = Vec::new();
     while body.len() <= MAX_ANSWER_BYTES
         && let Ok(Some(frame)) = poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES)).await

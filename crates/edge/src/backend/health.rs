@@ -78,7 +78,32 @@ pub(crate) enum Health {
     Unreachable,
 }
 
+/// All that is known of how a backend is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Condition {
+    /// By its probes and connections alone.
+    pub(super) liveness: Health,
+    pub(super) is_ejected: bool,
+    pub(super) is_mute: bool,
+    pub(super) is_frozen: bool,
+}
+
+impl Condition {
+    pub(super) fn health(self) -> Health {
+        self.liveness.max(if self.is_ejected { Health::Ejected } else { Health::Up })
+    }
+}
+
 impl Backend {
+    pub(super) fn condition(&self) -> Condition {
+        Condition {
+            liveness: self.liveness(),
+            is_ejected: self.ejected.load(Relaxed),
+            is_mute: self.is_mute(),
+            is_frozen: self.is_frozen(),
+        }
+    }
+
     /// It is as healthy as the `earlier` backend at its URL. If that was ejected, it is until it passes a probe.
     pub(super) fn new(
         dialer: Dialer,
@@ -357,8 +382,8 @@ impl Backend {
                 Ok(response) if settings.grpc_health.is_some() => {
                     grpc_health::judge(response, &mut connection).await
                 }
-                Ok(response) if path.is_none() || response.status().is_success() => Ok(()),
-                Ok(response) => Err(format!("its health path answered {}", response.status())),
+                Ok(response) if path.is_none() || response.status.is_success() => Ok(()),
+                Ok(response) => Err(format!("its health path answered {}", response.status)),
                 Err(SendError::Failed(error)) => Err(format!("its probe failed: {error}")),
                 Err(_) => Err("it turned its probe down".into()),
             }

@@ -10,11 +10,11 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::client::{self, SendRequest};
+use h2::client::{self, ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::uri::{InvalidUri, PathAndQuery, Scheme};
-use http::{HeaderMap, Method, Request, Response, Uri};
+use http::{HeaderMap, Method, Request, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::net::unacknowledged;
 use larkwire::semantics;
@@ -31,10 +31,10 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
 use super::pulse::{Ear, Patient, Pulse};
+use super::response_head::ResponseHead;
 use super::transport::{Io, SendError, Uploaded};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
-use crate::headers;
 use crate::progress::unless_stalled;
 
 /// A response's first window, and so the most that is read ahead of a client that has always been slow.
@@ -91,15 +91,20 @@ pub(super) struct Refused(Option<Body>);
 /// A request body that fails at trailers over which a backend might end the connection.
 struct SmallTrailers(Body);
 
-/// A request whose response has begun.
+/// A request that has been started.
 pub(super) struct Stream {
-    body: Http2Body,
+    response: Incoming,
     /// Joins frames as they come. h2 would keep each apart, at many times the size of a short message.
     _gatherer: Option<AbortOnDropHandle<()>>,
     remaining: Option<u64>,
     is_bodiless: bool,
     /// The task that sends a body which did not go out at once. Dropping it resets the stream.
     upload: Option<AbortOnDropHandle<Result<Uploaded, BoxError>>>,
+}
+
+enum Incoming {
+    Head(ResponseFuture),
+    Body(Http2Body),
 }
 
 impl Http2 {
@@ -175,11 +180,7 @@ impl Http2 {
         Ok(Self { sender, shared, is_stream: true })
     }
 
-    pub(super) async fn send(
-        &mut self,
-        head: &Head,
-        body: Body,
-    ) -> Result<(Response<()>, Stream), SendError<Refused>> {
+    pub(super) fn start(&mut self, head: &Head, body: Body) -> Result<Stream, SendError<Refused>> {
         let mut uri = head.uri.clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
         if let Some(escaped) = escaped_target(&head.uri) {
@@ -193,7 +194,7 @@ impl Http2 {
             .headers_mut()
             .extend(head.length_to_state(&body).map(|length| (CONTENT_LENGTH, length.into())));
 
-        let Ok((mut response, mut sending)) = self.sender.send_request(request, body.is_end_stream()) else {
+        let Ok((response, mut sending)) = self.sender.send_request(request, body.is_end_stream()) else {
             return Err(SendError::NotProcessed(Refused(Some(body))));
         };
         self.shared.pulse.on_request();
@@ -206,26 +207,14 @@ impl Http2 {
             }
             _ => Some(AbortOnDropHandle::new(tokio::spawn(upload(sending, body)))),
         };
-        while let Some(interim) = poll_fn(|cx| response.poll_informational(cx)).await {
-            let mut interim = interim.map_err(judge)?;
-            mark_never_indexed(interim.headers_mut());
-            head.pass_on_interim(interim);
-        }
-        let (mut response, body) = response.await.map_err(judge)?.into_parts();
-        mark_never_indexed(&mut response.headers);
-        let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
-        let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
-        let allowance = head.allowance.clone();
-        let spare = move |bytes| allowance.as_ref()?.spare(bytes);
-        let (body, gather) = receive_growing_http2_body(body, None, &self.shared.credit, spare);
-        let mut gather = Box::pin(gather);
-        // Most bodies have come with their head, and need no task.
-        let has_ended = gather.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
-        let _gatherer = (!has_ended).then(|| AbortOnDropHandle::new(tokio::spawn(gather)));
-        Ok((
-            Response::from_parts(response, ()),
-            Stream { body, _gatherer, remaining, is_bodiless: bodiless, upload },
-        ))
+        let is_bodiless = head.method == Method::HEAD;
+        Ok(Stream {
+            response: Incoming::Head(response),
+            _gatherer: None,
+            remaining: None,
+            is_bodiless,
+            upload,
+        })
     }
 
     /// Returns once nothing that was sent so far can reach the backend later: its TCP has taken it all, or the
@@ -332,18 +321,45 @@ fn escaped_target(uri: &Uri) -> Option<Result<PathAndQuery, InvalidUri>> {
 }
 
 impl Stream {
+    pub(super) fn poll_head(
+        &mut self,
+        cx: &mut Context<'_>,
+        connection: &Http2,
+        request: &Head,
+    ) -> Poll<Result<ResponseHead, SendError<Refused>>> {
+        let Incoming::Head(response) = &mut self.response else { unreachable!("there is one final head") };
+        while let Some(interim) = ready!(response.poll_informational(cx)) {
+            request.pass_on_interim(head_of(interim.map_err(judge)?.into_parts().0).into_interim());
+        }
+        let (head, body) = ready!(Pin::new(response).poll(cx)).map_err(judge)?.into_parts();
+        let head = head_of(head);
+        self.is_bodiless = semantics::is_bodiless(self.is_bodiless, head.status);
+        self.remaining = if self.is_bodiless { Some(0) } else { head.content_length() };
+        let allowance = request.allowance.clone();
+        let spare = move |bytes| allowance.as_ref()?.spare(bytes);
+        let (body, gather) = receive_growing_http2_body(body, None, &connection.shared.credit, spare);
+        self.response = Incoming::Body(body);
+        let mut gather = Box::pin(gather);
+        // Most bodies have come with their head, and need no task.
+        if gather.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self._gatherer = Some(AbortOnDropHandle::new(tokio::spawn(gather)));
+        }
+        Poll::Ready(Ok(head))
+    }
+
     pub(super) fn poll_frame(
         &mut self,
         cx: &mut Context<'_>,
         room: usize,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
+        let Incoming::Body(body) = &mut self.response else { unreachable!("the head comes first") };
         if self.is_bodiless {
             // The head was all of it. h2 takes an end that falls short of its `content-length` for an error, which
             // RFC 9113 section 8.1.1 does not.
-            while let Some(Ok(_)) = ready!(Pin::new(&mut self.body).poll_frame(cx)) {}
+            while let Some(Ok(_)) = ready!(Pin::new(&mut *body).poll_frame(cx)) {}
             return Poll::Ready(Ok(None));
         }
-        let frame = ready!(self.body.poll_piece(cx, room)).transpose()?;
+        let frame = ready!(body.poll_piece(cx, room)).transpose()?;
         let length = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
         self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(length as u64));
         Poll::Ready(Ok(frame))
@@ -354,7 +370,7 @@ impl Stream {
     }
 
     pub(super) fn has_ended(&self) -> bool {
-        self.body.is_end_stream()
+        matches!(&self.response, Incoming::Body(body) if body.is_end_stream())
     }
 
     /// Until [`Self::poll_upload`] has told of its end.
@@ -371,6 +387,11 @@ impl Stream {
 }
 
 impl Refused {
+    #[cfg(test)]
+    pub(super) fn for_test() -> Self {
+        Self(None)
+    }
+
     pub(super) fn into_body(self) -> Option<Body> {
         self.0
     }
@@ -400,6 +421,11 @@ impl http_body::Body for SmallTrailers {
     fn size_hint(&self) -> SizeHint {
         self.0.size_hint()
     }
+}
+
+fn head_of(mut response: http::response::Parts) -> ResponseHead {
+    mark_never_indexed(&mut response.headers);
+    ResponseHead::from_map(response.status, &response.headers)
 }
 
 async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, BoxError> {

@@ -3,14 +3,17 @@
 //! A `Backend` is one server, and all workers share what is known of its health. Each worker reaches it through
 //! an [`Upstream`] of its own, with its own connections and limits. `discovery` finds a pool's addresses, and its
 //! `Roster` keeps a backend for each. A [`Pool`] picks among a worker's upstreams, and a `Call` makes one request's
-//! attempts. `hedge`, `outlier`, `expect` and `reuse` are policy, with no I/O.
+//! attempts. `retry`, `wait`, `hedge`, `outlier`, `expect` and `reuse` are policy, with no I/O.
 
+mod alarm;
+mod attempt;
 mod call;
 mod closing;
 mod connection;
 mod delivery;
 mod descriptors;
 mod discovery;
+mod download;
 mod early;
 mod endpoint;
 mod expect;
@@ -25,53 +28,35 @@ mod lineup;
 mod lingering;
 mod monitor;
 mod outlier;
+mod placing;
 mod pool;
 mod probe;
 mod pulse;
 mod queue;
 mod registry;
-mod relay;
+mod reply;
+mod response_head;
+mod retry;
 mod reuse;
 mod roster;
-mod strain;
 mod transport;
 mod tunnel;
 mod unattended;
 mod upload;
 mod upstream;
 mod usage;
+mod wait;
 
-use std::sync::Arc;
-
-use self::call::Call;
+pub(crate) use self::call::Call;
 pub(crate) use self::delivery::Delivery;
+#[allow(unused_imports, reason = "no record of a worker holds a download yet")]
+pub(crate) use self::download::{Download, Filled};
 pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
-pub(crate) use self::relay::{Relayed, UploadAtRisk};
+#[allow(unused_imports, reason = "no record of a worker holds a reply yet")]
+pub(crate) use self::reply::{Relayed, Reply, ReplyBody, UploadAtRisk};
 pub(crate) use self::transport::Ending;
 pub(crate) use self::unattended::Caretaker;
 pub(crate) use self::upload::Upload;
 pub(crate) use self::usage::Usage;
-use crate::config::RouteSettings;
-use crate::head::Head;
-use crate::refusal::Refusal;
-use crate::spool::Share;
-
-impl Pool {
-    /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
-    ///
-    /// An error's verdict is `Unavailable` only if the request provably ran at no backend. A success comes only
-    /// once the backend has been sent all of the request, or has declined the rest. With a stream, only its end waits.
-    pub(crate) fn send<'a>(
-        &'a self,
-        head: &'a Head,
-        upload: Upload,
-        delivery: Delivery,
-        rules: &'a RouteSettings,
-        usage: &'a Arc<Usage>,
-        share: impl FnOnce() -> Share,
-    ) -> impl Future<Output = Result<Relayed, Refusal>> {
-        Call { pool: self, head, delivery, rules, usage }.run(upload, share)
-    }
-}

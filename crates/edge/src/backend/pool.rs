@@ -5,29 +5,24 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::Instant;
 
 use arc_swap::ArcSwap;
 use http::HeaderMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use super::closing::Closing;
 use super::delivery::Delivery;
 use super::health::{Backend, Health};
 use super::lineup::Lineup;
-use super::strain;
 use super::upstream::{Limits, Slot, Upstream};
 use super::usage::{Places, Usage};
 use crate::config::PoolSettings;
 use crate::head::Head;
 use crate::refusal::Refusal;
-
-/// How long a request waits for a first probe before it takes an unproven backend, and how often it looks.
-const PROOF_LIMIT: Duration = Duration::from_secs(3);
-const PROOF_LOOK: Duration = Duration::from_millis(5);
 
 /// One worker's view of a group of backends that can stand in for each other.
 #[repr(align(128))]
@@ -143,18 +138,12 @@ impl Pool {
             && self.lineup.load().upstreams().any(|it| it.backend.health() == Health::Unproven)
     }
 
-    pub(super) async fn wait_for_proof(&self) {
-        let began = Instant::now();
-        while self.lacks_proof() && began.elapsed() < PROOF_LIMIT {
-            sleep(PROOF_LOOK).await;
-        }
-    }
-
     /// Takes a slot at the best backend, or at one that is due a trial.
     ///
     /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.
     pub(super) fn pick(
         &self,
+        now: Instant,
         head: &Head,
         delivery: Delivery,
         is_stream: bool,
@@ -180,7 +169,7 @@ impl Pool {
         let admit = |upstream: &Arc<Upstream>| {
             check(upstream)?;
             let tally = if is_crowded(upstream) { usage.tally(head) } else { None };
-            Ok(upstream.admit(usage, streamer).with_tally(tally))
+            Ok(upstream.admit(now, usage, streamer).with_tally(tally))
         };
         let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -199,8 +188,7 @@ impl Pool {
             return Ok(slot.into_trial());
         }
         match lineup.best(self.turn.fetch_add(1, Relaxed), is_usable, has_failed, |it| check(it).is_err()) {
-            Some(best) => admit(best)
-                .map_err(|refusal| if strain::is_strained() { Refusal::EDGE_BUSY } else { refusal }),
+            Some(best) => admit(best),
             None if lineup.upstreams().len() == 0 => Err(Refusal::NO_BACKENDS),
             None => {
                 lineup.upstreams().for_each(|upstream| upstream.backend.note_host(head, false));
@@ -211,6 +199,7 @@ impl Pool {
 
     pub(super) fn pick_for_hedge(
         &self,
+        now: Instant,
         head: &Head,
         first: &Arc<Backend>,
         usage: &Arc<Usage>,
@@ -223,7 +212,7 @@ impl Pool {
                 && upstream.has_place(lineup.limits, head.profile.is_background(), None)
         };
         let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false, |it| !has_place(it))?;
-        has_place(best).then(|| best.admit(usage, None))
+        has_place(best).then(|| best.admit(now, usage, None))
     }
 
     /// Tells whether a route is within its share of a backend. It is taken to have as large a part of that backend's

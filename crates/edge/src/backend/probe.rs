@@ -107,7 +107,7 @@ async fn ask(connection: &mut Http1, probe: &Head, body: Body) -> Option<StatusC
 }
 
 async fn send(connection: &mut Http1, probe: &Head, body: Body) -> Option<StatusCode> {
-    connection.send(probe, body, Expect::No).await.ok().map(|response| response.status())
+    connection.send(probe, body, Expect::No).await.ok().map(|response| response.status)
 }
 
 async fn read_to_end(connection: &mut Http1) -> bool {

@@ -3,10 +3,12 @@
 //! When a train leaves a tunnel, its phones send a minute's requests at once. A healthy backend works those off within
 //! a second, while a refusal would cost each of them more than that, and send its phone to another edge.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use parking_lot::Mutex;
 
 use crate::refusal::Refusal;
 
@@ -16,34 +18,85 @@ const STANDSTILL: Duration = Duration::from_millis(250);
 /// Only the first in line looks, so a request that ends need not tell anyone.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The first in line holds the lock, on when a place was last found.
 #[derive(Default)]
-pub(super) struct Queue(Mutex<Option<Instant>>);
+pub(super) struct Queue(Arc<Mutex<Waiters>>);
+
+#[derive(Default)]
+struct Waiters {
+    /// By their numbers.
+    wakers: BTreeMap<u64, Waker>,
+    joined: u64,
+    /// When a place was last found.
+    moved: Option<Instant>,
+}
+
+/// A request's place in line, given up on drop.
+pub(super) struct Ticket {
+    waiters: Arc<Mutex<Waiters>>,
+    number: u64,
+    joined: Instant,
+}
 
 /// Whether it only says that every place is taken.
 pub(super) fn may_pass(refusal: Refusal) -> bool {
-    [Refusal::BACKEND_BUSY, Refusal::ROUTE_BUSY, Refusal::EDGE_BUSY].contains(&refusal)
+    [Refusal::BACKEND_BUSY, Refusal::ROUTE_BUSY].contains(&refusal)
 }
 
 impl Queue {
-    /// Gives what `pick` does once that is no longer a refusal that [`may_pass`], in the order of the calls.
-    pub(super) async fn wait<T>(&self, mut pick: impl FnMut() -> Result<T, Refusal>) -> Result<T, Refusal> {
-        let joined = Instant::now();
-        let mut moved = self.0.lock().await;
-        let stuck_at = moved.map_or(joined, |moved| moved.max(joined)) + STANDSTILL;
-        // Those ahead joined sooner, so they have left by then too.
-        let give_up = stuck_at.min(joined + LONGEST_WAIT);
-        loop {
-            match pick() {
-                Ok(place) => {
-                    *moved = Some(Instant::now());
-                    return Ok(place);
-                }
-                Err(refusal) if may_pass(refusal) && Instant::now() < give_up => {
-                    sleep(LOOK_INTERVAL).await;
-                }
-                Err(refusal) => return Err(refusal),
+    pub(super) fn join(&self, now: Instant) -> Ticket {
+        let mut waiters = self.0.lock();
+        waiters.joined += 1;
+        let number = waiters.joined;
+        waiters.wakers.insert(number, Waker::noop().clone());
+        Ticket { waiters: self.0.clone(), number, joined: now }
+    }
+}
+
+impl Ticket {
+    /// Gives what `pick` does once that is no longer a refusal that [`may_pass`], in the order of the tickets. Until
+    /// then, `due` says when to poll it again.
+    pub(super) fn poll<T>(
+        &self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        due: &mut Instant,
+        pick: impl FnOnce() -> Result<T, Refusal>,
+    ) -> Poll<Result<T, Refusal>> {
+        let mut waiters = self.waiters.lock();
+        if !waiters.is_first(self.number) {
+            waiters.wakers.insert(self.number, cx.waker().clone());
+            // Those ahead joined sooner, so they leave in time, and the last of them wakes this one.
+            *due = now + LONGEST_WAIT;
+            return Poll::Pending;
+        }
+        let stuck_at = waiters.moved.map_or(self.joined, |moved| moved.max(self.joined)) + STANDSTILL;
+        match pick() {
+            Ok(place) => {
+                waiters.moved = Some(now);
+                Poll::Ready(Ok(place))
             }
+            Err(refusal) if may_pass(refusal) && now < stuck_at.min(self.joined + LONGEST_WAIT) => {
+                *due = now + LOOK_INTERVAL;
+                Poll::Pending
+            }
+            Err(refusal) => Poll::Ready(Err(refusal)),
+        }
+    }
+}
+
+impl Waiters {
+    fn is_first(&self, number: u64) -> bool {
+        self.wakers.first_key_value().is_some_and(|(&first, _)| first == number)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut waiters = self.waiters.lock();
+        let was_first = waiters.is_first(self.number);
+        waiters.wakers.remove(&self.number);
+        if was_first && let Some(next) = waiters.wakers.values().next() {
+            next.wake_by_ref();
         }
     }
 }
@@ -55,17 +108,23 @@ mod tests {
     use futures_util::future::join_all;
 
     use super::*;
+    use crate::backend::alarm::{self, drive};
 
     /// For each of 30 requests that come at once, its place if it got one, and its wait.
     async fn burst(place_every: Duration) -> Vec<(Option<u32>, Duration)> {
         let queue = Queue::default();
-        let began = Instant::now();
+        let began = alarm::now();
         let given = Cell::new(0);
-        let pick = || match began.elapsed() >= place_every * (given.get() + 1) {
+        let pick = || match alarm::now() - began >= place_every * (given.get() + 1) {
             true => Ok(given.replace(given.get() + 1)),
             false => Err(Refusal::BACKEND_BUSY),
         };
-        join_all((0..30).map(async |_| (queue.wait(pick).await.ok(), began.elapsed()))).await
+        let wait = async |_| {
+            let ticket = queue.join(began);
+            let place = drive(|cx, now, due| ticket.poll(cx, now, due, pick)).await;
+            (place.ok(), alarm::now() - began)
+        };
+        join_all((0..30).map(wait)).await
     }
 
     #[tokio::test(start_paused = true)]

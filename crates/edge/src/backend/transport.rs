@@ -6,12 +6,13 @@ use std::task::{Context, Poll};
 
 use larkwire::BoxError;
 use larkwire::net::Stream;
-use larkwire::server::Allowance;
+use larkwire::server::{Allowance, Hold};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::client::TlsStream;
 
-use crate::head::Reservation;
+use super::delivery::Delivery;
+use crate::head::{Head, Reservation};
 
 /// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
@@ -107,12 +108,49 @@ impl<Proof> SendError<Proof> {
     }
 }
 
-/// How much of a response to read now.
-pub(super) fn piece_bytes(allowance: Option<&Allowance>, reservation: Option<&Reservation>) -> usize {
-    if reservation.is_some_and(Reservation::is_made) {
-        return MOST_READ_BYTES;
+/// Tells how much of a response there is room for.
+pub(super) struct Reach {
+    allowance: Option<Allowance>,
+    reservation: Option<Reservation>,
+    /// A payment's response is read whatever room its client has.
+    follows_client: bool,
+}
+
+impl Reach {
+    pub(super) fn of(head: &Head, delivery: Delivery) -> Self {
+        Self {
+            allowance: head.allowance.clone(),
+            reservation: head.reservation.clone(),
+            follows_client: delivery != Delivery::Keyed,
+        }
     }
-    allowance.map_or(BLIND_READ_BYTES, Allowance::sendable).clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
+
+    /// How much to read now.
+    pub(super) fn bytes(&self) -> usize {
+        match &self.allowance {
+            _ if self.reservation.as_ref().is_some_and(Reservation::is_made) => MOST_READ_BYTES,
+            Some(allowance) if self.follows_client => within_limits(allowance.sendable()),
+            _ => BLIND_READ_BYTES,
+        }
+    }
+
+    /// Counts what a connection holds unasked.
+    pub(super) fn count(&self, bytes: usize) -> Option<Hold> {
+        self.allowance.as_ref().map(|allowance| allowance.count(bytes))
+    }
+}
+
+/// How much to read when the response's head is due. The cache wants all of a body that has come with it.
+pub(super) fn first_read_bytes(head: &Head) -> usize {
+    match &head.allowance {
+        _ if head.reservation.is_some() => MOST_READ_BYTES,
+        Some(allowance) => within_limits(allowance.sendable()),
+        None => BLIND_READ_BYTES,
+    }
+}
+
+pub(super) fn within_limits(room: usize) -> usize {
+    room.clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
 }
 
 /// How an upload ended, if not by a fault.

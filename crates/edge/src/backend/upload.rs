@@ -1,7 +1,9 @@
 //! A request body on its way to a backend, over one or more attempts.
 
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
+use futures_util::future::BoxFuture;
 use larkwire::Body;
 use larkwire_ledger::Tenure;
 use parking_lot::Mutex;
@@ -21,8 +23,8 @@ pub(crate) struct Upload {
     whole: Option<Whole>,
     progress: Progress,
     departure: Option<Departure>,
-    /// That of a payment's claim.
-    tenure: Option<Box<Tenure>>,
+    /// A payment's claim, and whether it stands at the time when that is awaited.
+    tenure: Option<BoxFuture<'static, (Tenure, bool)>>,
     stall: Option<Arc<Notify>>,
 }
 
@@ -39,6 +41,10 @@ pub(super) enum Content {
 pub(super) struct Departure(Arc<Mutex<Option<Progress>>>);
 
 impl Upload {
+    pub(crate) fn none() -> Self {
+        Self::whole(Whole::default())
+    }
+
     pub(crate) fn whole(whole: Whole) -> Self {
         let (body, progress) = open(&whole);
         Self { next: Some(body), whole: Some(whole), progress, departure: None, tenure: None, stall: None }
@@ -46,7 +52,7 @@ impl Upload {
 
     /// A payment's, which leaves only while its claim stands.
     pub(crate) fn claimed(whole: Whole, tenure: Tenure) -> Self {
-        Self { tenure: Some(Box::new(tenure)), ..Self::whole(whole) }
+        Self { tenure: Some(check(tenure)), ..Self::whole(whole) }
     }
 
     /// Has `stall` told if the request waits at a backend that has stopped answering, while another could.
@@ -54,8 +60,10 @@ impl Upload {
         Self { stall: Some(stall), ..self }
     }
 
-    pub(super) fn stall(&self) -> Option<Arc<Notify>> {
-        self.stall.clone()
+    pub(super) fn report_stall(&self) {
+        if let Some(stall) = &self.stall {
+            stall.notify_one();
+        }
     }
 
     /// A body that comes from the client as it is sent.
@@ -99,11 +107,11 @@ impl Upload {
     }
 
     /// Ask just before an attempt's first byte.
-    pub(super) async fn may_leave(&mut self) -> bool {
-        match &mut self.tenure {
-            Some(tenure) => tenure.holds().await,
-            None => true,
-        }
+    pub(super) fn poll_may_leave(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        let Some(checking) = &mut self.tenure else { return Poll::Ready(true) };
+        let (tenure, holds) = ready!(checking.as_mut().poll(cx));
+        *checking = check(tenure);
+        Poll::Ready(holds)
     }
 
     /// The body for the first attempt, or for one that [`Self::rewind`] allowed.
@@ -136,6 +144,13 @@ impl Departure {
     pub(super) fn bytes(&self) -> Option<usize> {
         self.0.lock().as_ref().map(Progress::bytes)
     }
+}
+
+fn check(mut tenure: Tenure) -> BoxFuture<'static, (Tenure, bool)> {
+    Box::pin(async move {
+        let holds = tenure.holds().await;
+        (tenure, holds)
+    })
 }
 
 fn is_large(whole: &Whole) -> bool {

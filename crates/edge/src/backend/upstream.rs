@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
+use futures_util::future::BoxFuture;
 use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -21,9 +22,9 @@ use super::http1::Http1;
 use super::http2::Http2;
 use super::lanes::{Company, Lanes, Sharing};
 use super::outlier::Sample;
+use super::probe;
 use super::reuse::{Patience, Reuse, Takes};
 use super::usage::{Tally, Usage};
-use super::{probe, strain};
 use crate::metrics::Counts;
 
 /// How long a request waits for a file descriptor.
@@ -89,6 +90,12 @@ pub(super) enum Afterwards {
     MayReadBody(Duration),
 }
 
+/// What comes of asking for a connection.
+pub(super) enum Connect {
+    Ready(Connection),
+    Opening(BoxFuture<'static, io::Result<Connection>>),
+}
+
 /// One request's place in an upstream, given up on drop.
 pub(super) struct Slot {
     upstream: Arc<Upstream>,
@@ -141,7 +148,12 @@ impl Upstream {
             })
     }
 
-    pub(super) fn admit(self: &Arc<Self>, usage: &Arc<Usage>, streamer: Option<SocketAddr>) -> Slot {
+    pub(super) fn admit(
+        self: &Arc<Self>,
+        now: Instant,
+        usage: &Arc<Usage>,
+        streamer: Option<SocketAddr>,
+    ) -> Slot {
         if let Some(streamer) = streamer {
             *self.streams.lock().entry(streamer).or_default() += 1;
         }
@@ -154,12 +166,11 @@ impl Upstream {
             is_unanswered: true,
             is_waiting: false.into(),
             streamer,
-            started: Instant::now(),
+            started: now,
             is_trial: false,
             tally: None,
         };
         slot.set_waiting(true);
-        strain::observe(slot.started);
         slot
     }
 
@@ -329,25 +340,25 @@ impl Slot {
     }
 
     /// An HTTP/2 connection that has just been heard is as good as a new one, since a close says what it left unprocessed.
-    pub(super) async fn connect(&self, mut takes: Takes, company: &Company) -> io::Result<Connection> {
+    pub(super) fn connect(&self, mut takes: Takes, company: Company) -> Connect {
         let apart =
             if self.backend().dialer.minds_resets.load(Relaxed) { company.kept_apart() } else { None };
-        let company = apart.as_ref().unwrap_or(company);
+        let company = apart.unwrap_or(company);
         let mut rested = None;
         if self.upstream.backend.is_http2() {
             // A relay may acknowledge what it drops, which looks like a busy backend. So even a read asks first.
             if takes == Takes::Any {
                 takes = Takes::Recent;
             }
-            rested = self.upstream.share(company, Takes::Any);
+            rested = self.upstream.share(&company, Takes::Any);
             if let Some(connection) = rested.take_if(|it| it.pulse().vouches_for(takes)) {
-                return Ok(Connection::Http2(connection, None));
+                return Connect::Ready(Connection::Http2(connection, None));
             }
-        } else if let Some(connection) = self.upstream.take_idle(takes, company) {
-            return Ok(Connection::Http1(connection));
+        } else if let Some(connection) = self.upstream.take_idle(takes, &company) {
+            return Connect::Ready(Connection::Http1(connection));
         }
-        // Boxed, or every request would carry the room for a TLS handshake.
-        Box::pin(self.upstream.confirm_or_dial(rested, takes, company)).await
+        let upstream = self.upstream.clone();
+        Connect::Opening(Box::pin(async move { upstream.confirm_or_dial(rested, takes, &company).await }))
     }
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
@@ -371,11 +382,10 @@ impl Slot {
         }
     }
 
-    /// Returns how long the answer took.
-    pub(super) fn answered(&mut self, status: StatusCode) -> Duration {
+    pub(super) fn answered(&mut self, now: Instant, status: StatusCode) {
         self.set_waiting(false);
         self.upstream.unanswered.fetch_sub(mem::take(&mut self.is_unanswered).into(), Relaxed);
-        let waited = self.started.elapsed();
+        let waited = now - self.started;
         let Books { record, counts } = &mut *self.upstream.books.lock();
         counts.get_or_insert_with(|| self.upstream.backend.meter.counts()).record(status, waited);
         record.heard = true;
@@ -383,12 +393,11 @@ impl Slot {
             500 | 502..=504 => record.sample.add_error(),
             _ => record.sample.add_wait(waited),
         }
-        waited
     }
 
     /// Another backend has answered first. Returns the wait, which is the least that this one would have taken.
-    pub(super) fn overtaken(&self) -> Duration {
-        let waited = self.started.elapsed();
+    pub(super) fn overtaken(&self, now: Instant) -> Duration {
+        let waited = now - self.started;
         let record = &mut self.upstream.books.lock().record;
         if self.is_trial {
             record.sample.add_error()

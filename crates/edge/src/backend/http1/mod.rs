@@ -10,33 +10,33 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::mem::MaybeUninit;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::{Method, Response, StatusCode};
+use bytes::{BufMut, Bytes};
+use http::{Method, StatusCode};
 use http_body::Frame;
 use larkwire::net::unacknowledged;
 use larkwire::{Body, BoxError, semantics};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
 use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
 use super::expect::{Expect, Reaction};
+use super::response_head::ResponseHead;
 use super::reuse::Reuse;
-use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes};
+use super::transport::{Io, MOST_READ_BYTES, SendError, first_read_bytes};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
-use crate::headers;
 
 /// How often the end of an upload is looked for. No event tells of an acknowledgement.
 const ACK_LOOK: Duration = Duration::from_millis(10);
 
 thread_local! {
-    /// Every read of a thread lands here, and is copied to memory of exactly its size.
+    /// A read whose length is not known lands here, and is copied to memory of exactly its size.
     static LANDING: RefCell<Vec<u8>> = RefCell::new(vec![0; MOST_READ_BYTES]);
 }
 
@@ -105,30 +105,49 @@ impl Http1 {
         }
     }
 
-    /// Sends a request and waits for the final head. From the first attempt to write, the request may have run,
-    /// unless its body is held back.
+    /// Sends a request and waits for the final head.
     pub(super) async fn send(
         &mut self,
         head: &Head,
         body: Body,
         expect: Expect,
-    ) -> Result<Response<()>, SendError<Unread>> {
+    ) -> Result<ResponseHead, SendError<Unread>> {
         let mut unsent = Some(body);
-        let outcome = poll_fn(|cx| {
+        poll_fn(|cx| {
             if let Some(body) = unsent.take() {
-                if !self.is_quiet(cx) {
-                    return Poll::Ready(Err(SendError::NotProcessed(Unread(body))));
-                }
-                self.start(cx, head, body, expect).map_err(SendError::Failed)?;
+                self.start(cx, head, body, expect)?;
             }
-            self.poll_head(cx, head).map_err(SendError::Failed)
+            self.poll_head(cx, head)
         })
-        .await;
-        let Err(SendError::Failed(_)) = &outcome else { return outcome };
-        if let Some(body) = self.writer.take().and_then(|writer| writer.into_body()) {
+        .await
+    }
+
+    /// From the first attempt to write, the request may have run, unless its body is held back.
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        head: &Head,
+        body: Body,
+        expect: Expect,
+    ) -> Result<(), SendError<Unread>> {
+        if !self.is_quiet(cx) {
             return Err(SendError::NotProcessed(Unread(body)));
         }
-        outcome
+        self.begin_writing(cx, head, body, expect).map_err(SendError::Failed)
+    }
+
+    /// Sends on, and gives the final head of the response to the `request` that was started.
+    pub(super) fn poll_head(
+        &mut self,
+        cx: &mut Context<'_>,
+        request: &Head,
+    ) -> Poll<Result<ResponseHead, SendError<Unread>>> {
+        self.poll_final_head(cx, request).map_err(|error| {
+            match self.writer.take().and_then(|writer| writer.into_body()) {
+                Some(body) => SendError::NotProcessed(Unread(body)),
+                None => SendError::Failed(error),
+            }
+        })
     }
 
     /// What the backend made of the latest request's expectation, given the `status` of its response.
@@ -203,6 +222,20 @@ impl Http1 {
         }
     }
 
+    /// Reads what has come of a body with a length into the spare capacity of `block`. Says whether there was any.
+    pub(super) fn read_straight(
+        &mut self,
+        cx: &mut Context<'_>,
+        block: &mut Vec<u8>,
+    ) -> Result<bool, BoxError> {
+        let spare = block.capacity() - block.len();
+        let wanted @ 1.. = self.reader.plain_bytes_due().min(spare as u64) as usize else { return Ok(false) };
+        match pin!(self.io.read_buf(&mut block.limit(wanted))).poll(cx)? {
+            Poll::Ready(count) => self.reader.skip(count).map(|()| true),
+            Poll::Pending => Ok(false),
+        }
+    }
+
     /// How much of the response's body is still to come, if that is known.
     pub(super) fn remaining(&self) -> Option<u64> {
         self.reader.remaining()
@@ -252,7 +285,7 @@ impl Http1 {
         self.is_quiet(&mut Context::from_waker(Waker::noop())) && self.io.tcp().is_none_or(has_nothing)
     }
 
-    fn start(
+    fn begin_writing(
         &mut self,
         cx: &mut Context<'_>,
         head: &Head,
@@ -273,10 +306,14 @@ impl Http1 {
         Ok(())
     }
 
-    fn poll_head(&mut self, cx: &mut Context<'_>, request: &Head) -> Poll<Result<Response<()>, BoxError>> {
+    fn poll_final_head(
+        &mut self,
+        cx: &mut Context<'_>,
+        request: &Head,
+    ) -> Poll<Result<ResponseHead, BoxError>> {
         loop {
             self.write_on(cx)?;
-            if self.poll_read(cx, || piece_bytes(request.allowance.as_ref(), None))?.is_pending() {
+            if self.poll_read(cx, || first_read_bytes(request))?.is_pending() {
                 let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
@@ -291,7 +328,7 @@ impl Http1 {
             self.set_gentle(false);
             loop {
                 let response = self.reader.head();
-                let status = response.as_ref().ok().and_then(|it| Some(it.as_ref()?.status()));
+                let status = response.as_ref().ok().and_then(|it| Some(it.as_ref()?.status));
                 if status == Some(StatusCode::EXPECTATION_FAILED)
                     && matches!(self.invitation, Invitation::Awaited(_))
                 {
@@ -301,19 +338,19 @@ impl Http1 {
                 // Whatever else has come, the backend has read the head, and may read the body even after it has answered.
                 self.stop_waiting(Invitation::Asked);
                 let Some(response) = response? else { break };
-                match response.status() {
+                match response.status {
                     StatusCode::CONTINUE if !matches!(self.invitation, Invitation::Unasked) => {
                         self.invitation = Invitation::Given;
                     }
                     StatusCode::SWITCHING_PROTOCOLS => {
-                        if request.upgrade.is_none() || !headers::is_websocket(response.headers()) {
+                        if request.upgrade.is_none() || !response.is_websocket() {
                             return Poll::Ready(Err("the backend switched protocols unasked".into()));
                         }
                         return Poll::Ready(Ok(response));
                     }
-                    status if status.is_informational() => request.pass_on_interim(response),
+                    status if status.is_informational() => request.pass_on_interim(response.into_interim()),
                     _ => {
-                        if semantics::is_success(response.status()) {
+                        if semantics::is_success(response.status) {
                             self.check_written()?;
                         } else {
                             // Backends differ in whether they go on to read a body that they did not invite.

@@ -17,7 +17,7 @@ fn read_in_steps(text: &str, step: usize) -> Result<Outcome, BoxError> {
     while reader.next != Part::Nothing {
         if matches!(reader.next, Part::Head { .. }) {
             if let Some(head) = reader.head()? {
-                outcome.statuses.push(head.status().as_u16());
+                outcome.statuses.push(head.status.as_u16());
                 continue;
             }
         } else if let Some(frame) = reader.frame()? {

@@ -1,0 +1,178 @@
+//! A backend's response, cleaned for its client.
+//!
+//! A backend may answer before it has read the request. A success then waits until the request has been written
+//! (`early`). If that is a declared stream only the success's end waits, and the two directions run side by side.
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http::{Method, Response, StatusCode};
+use larkwire::server::Protocol;
+use larkwire::{Body, Field, Timeouts, semantics};
+
+use super::attempt::Answer;
+use super::call::Order;
+use super::connection::Connection;
+use super::delivery::Delivery;
+use super::download::{Download, Length, Plan, Rest};
+use super::response_head::{Audience, ResponseHead};
+use super::transport::{Ending, Reach};
+use super::upload::Content;
+use super::upstream::Afterwards;
+use super::{early, tunnel};
+use crate::headers::Removed;
+use crate::progress::Progress;
+use crate::refusal::Refusal;
+
+pub(crate) struct Reply {
+    pub(crate) status: StatusCode,
+    /// Cleaned, dated, and ready for HTTP/3: `:status` is first. They share no memory with the body.
+    pub(crate) fields: Vec<Field>,
+    pub(crate) body: ReplyBody,
+    pub(crate) ending: Ending,
+    /// An earlier copy of the request broke off, and may have run.
+    pub(crate) is_repeat: bool,
+}
+
+pub(crate) enum ReplyBody {
+    /// It came with the head, and is in memory of exactly its size.
+    Whole(Bytes),
+    /// It holds the connection and the slot until it ends.
+    Coming(Box<Download>),
+}
+
+/// A [`Reply`] in the types of the `http` crate.
+pub(crate) struct Relayed {
+    pub(crate) response: Response<Body>,
+    pub(crate) ending: Ending,
+    pub(crate) is_repeat: bool,
+}
+
+/// Marks a success whose upload may yet be lost. Nothing shows that an HTTP/2 handler has read a body, and its server
+/// discards what it has not when the stream is reset. Only the response's end rules that reset out.
+#[derive(Clone)]
+pub(crate) struct UploadAtRisk;
+
+/// A request that a backend has answered.
+pub(super) struct Answered<'a> {
+    pub(super) order: Order<'a>,
+    pub(super) content: Content,
+    pub(super) progress: Progress,
+    pub(super) is_repeat: bool,
+}
+
+pub(super) enum Relaying {
+    Now(Result<Reply, Refusal>),
+    Later(BoxFuture<'static, Result<Reply, Refusal>>),
+}
+
+impl Reply {
+    pub(crate) fn into_response(self) -> Response<Body> {
+        let mut head = ResponseHead { status: self.status, fields: self.fields }.to_response();
+        match self.body {
+            ReplyBody::Whole(bytes) => head.map(|()| bytes.into()),
+            ReplyBody::Coming(download) => {
+                head.extensions_mut().insert(download.timeouts());
+                if download.puts_upload_at_risk() {
+                    head.extensions_mut().insert(UploadAtRisk);
+                }
+                head.map(|()| download.into_body())
+            }
+        }
+    }
+
+    fn new(head: ResponseHead, body: ReplyBody, ending: Ending, is_repeat: bool) -> Self {
+        Self { status: head.status, fields: head.fields, body, ending, is_repeat }
+    }
+}
+
+impl From<Reply> for Relayed {
+    fn from(reply: Reply) -> Self {
+        Self { ending: reply.ending, is_repeat: reply.is_repeat, response: reply.into_response() }
+    }
+}
+
+impl Answered<'_> {
+    pub(super) fn relay(self, answer: Answer) -> Relaying {
+        let Order { head: request, route, delivery } = self.order;
+        let Answer { mut head, mut connection, slot } = answer;
+        let audience = if delivery == Delivery::Keyed { Audience::Payments } else { Audience::Client };
+        let removed = head.clean(audience);
+        // Before a payment's response is stored, so that each replay is the same.
+        head.date();
+        let mut plan = self.plan(&head, removed);
+        if head.status == StatusCode::SWITCHING_PROTOCOLS {
+            return Relaying::Now(self.tunnel(Answer { head, connection, slot }, plan));
+        }
+        if plan.length == Length::Withheld {
+            head.remove("content-length");
+        }
+        let ending = connection.ending();
+        let is_repeat = self.is_repeat;
+        // With no body to follow, the head is the response's end.
+        let head_is_success = self.content != Content::Stream
+            || semantics::is_bodiless(request.method == Method::HEAD, head.status);
+        if plan.rest != Rest::Awaited || !head_is_success || !connection.is_uploading() {
+            let body = Download::begin(connection, slot, Body::empty(), plan);
+            return Relaying::Now(Ok(Reply::new(head, body, ending, is_repeat)));
+        }
+        let share = route.share(request);
+        Relaying::Later(Box::pin(async move {
+            let mut early =
+                early::write_to_end(&mut connection, &plan.progress, share, plan.body_timeout).await?;
+            early.trailers.iter_mut().for_each(|trailers| plan.removed.clean_trailers(trailers));
+            let body = Download::begin(connection, slot, early.bytes.into_body(early.trailers), plan);
+            Ok(Reply::new(head, body, ending, is_repeat))
+        }))
+    }
+
+    fn plan(&self, response: &ResponseHead, removed: Removed) -> Plan {
+        let Order { head: request, route, delivery } = self.order;
+        let rest = self.rest(response.status);
+        let body_timeout = *route.rules.body_timeout;
+        let media_type = response.content_type();
+        let is_stream =
+            response.status == StatusCode::SWITCHING_PROTOCOLS || semantics::is_stream_type(media_type);
+        // A gRPC response ends with its handler's status, and some gRPC servers never close a connection themselves.
+        let afterwards =
+            if rest == Rest::Dropped || self.content == Content::Empty || semantics::is_grpc_type(media_type)
+            {
+                Afterwards::Nothing
+            } else {
+                Afterwards::MayReadBody(body_timeout)
+            };
+        let is_http1 = request.peer.is_some_and(|peer| peer.protocol == Protocol::Http1);
+        let is_withheld = is_http1 && self.content == Content::Stream && rest == Rest::Awaited;
+        Plan {
+            length: if is_withheld { Length::Withheld } else { Length::Stated },
+            removed,
+            rest,
+            afterwards,
+            progress: self.progress.clone(),
+            body_timeout,
+            timeouts: Timeouts {
+                head: route.rules.head_timeout(),
+                body_stall: if is_stream { *route.rules.stream_timeout } else { body_timeout },
+            },
+            reach: Reach::of(request, delivery),
+        }
+    }
+
+    fn rest(&self, status: StatusCode) -> Rest {
+        if !semantics::is_success(status) {
+            Rest::Dropped
+        } else if self.content == Content::Stream && semantics::is_grpc(&self.order.head.header_map()) {
+            Rest::Sent
+        } else {
+            Rest::Awaited
+        }
+    }
+
+    fn tunnel(&self, Answer { mut head, connection, slot }: Answer, plan: Plan) -> Result<Reply, Refusal> {
+        let (Connection::Http1(connection), Some(upgrade)) = (connection, &self.order.head.upgrade) else {
+            return Err(Refusal::BACKEND_FAILED);
+        };
+        head.fields.extend([Field::new("connection", "upgrade"), Field::new("upgrade", "websocket")]);
+        let body = tunnel::open(*connection, slot, upgrade.incoming(), &self.order.route.rules);
+        Ok(Reply::new(head, Download::of_tunnel(body, plan), Ending::ByClose, self.is_repeat))
+    }
+}
