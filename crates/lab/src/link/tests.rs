@@ -178,10 +178,18 @@ fn a_trace_passes_1500_bytes_at_each_time_and_loops() {
 #[test]
 fn an_idle_trace_saves_nothing_up() {
     let file = saved(b"10\n");
-    let (fates, _) =
-        send(&format!("--jitter-ms 0 --down-trace {}", file.path().display()), 2, 2999, 1000 * MS);
-    assert_near(fates[0].unwrap(), 75.0, 5.0);
-    assert_near(fates[1].unwrap() - fates[0].unwrap(), 1000.0, 0.01);
+    let spec = parse(&format!("--jitter-ms 0 --down-trace {}", file.path().display())).unwrap().spec();
+    let epoch = Instant::now();
+    let mut link = Link::new(Arc::new(spec), Direction::Down, 0, epoch);
+    // Each burst needs two of the trace's chances.
+    let [first, second] = [epoch, epoch + 1000 * MS].map(|now| {
+        let [.., Fate::Arrives(last)] = [1000, 1000, 999].map(|bytes| link.push(now, bytes, ())) else {
+            panic!("the burst was lost");
+        };
+        (last - epoch).as_secs_f64() * 1e3
+    });
+    assert_near(first, 75.0, 5.0);
+    assert_near(second - first, 1000.0, 0.01);
 }
 
 #[test]
