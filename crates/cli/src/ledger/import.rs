@@ -52,7 +52,8 @@ pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
 }
 
 impl Args {
-    /// A key with a backslash may be as it was sent, or as `list` prints it. Keeping both is safe.
+    /// A key with a backslash may be as it was sent, or as `list` prints it. The spaces round a user may be the
+    /// export's or the token's. Keeping each is safe.
     fn keys_of(&self, row: &Row<'_>) -> Result<Vec<Key>> {
         let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
         let host = row
@@ -64,12 +65,16 @@ impl Args {
             host.parse::<http::uri::Authority>().is_ok() && !host.contains('*'),
             "{host:?} is not a host; write its name alone"
         );
-        let user = row.word("user")?;
+        let mut users = Vec::from_iter(row.spellings("user")?.into_iter().map(Some));
+        if users.is_empty() {
+            users.push(None);
+        }
+        let spellings = Vec::from_iter(readings(&text));
         let mut keys = Vec::new();
-        for spelling in readings(&text) {
-            match Key::new(&host, user, &spelling) {
+        for (user, spelling) in users.iter().flat_map(|user| spellings.iter().map(|it| (*user, it))) {
+            match Key::new(&host, user, spelling) {
                 Ok(key) => keys.push(key),
-                Err(_) if spelling != text => {}
+                Err(_) if *spelling != text => {}
                 Err(KeyError::TooShort) => bail!(
                     "its key {} is under {} bytes, as only a user's can be; export `user` with it, or leave it out",
                     escaped(&text),

@@ -46,6 +46,11 @@ async fn a_key_of_a_per_user_host_stays_used_only_for_its_user() {
     import(&desk, "key,user\n17,ann\n", &format!("--host {USERS_HOST}")).await.unwrap();
     assert_eq!(desk.ledger.status(&of_user("ann", "17")).await, Ok(Status::Forgotten));
     assert_eq!(desk.ledger.status(&of_user("bob", "17")).await, Ok(Status::Absent));
+    // A token can name its user with spaces, as from a column of fixed width.
+    import(&desk, "key,user\n18,cy  \n", &format!("--host {USERS_HOST}")).await.unwrap();
+    for user in ["cy", "cy  "] {
+        assert_eq!(desk.ledger.status(&of_user(user, "18")).await, Ok(Status::Forgotten), "{user:?}");
+    }
 }
 
 #[tokio::test]

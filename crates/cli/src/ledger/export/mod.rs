@@ -88,6 +88,17 @@ impl<'a> Row<'a> {
         })
     }
 
+    /// The same, and also the field as it stands if it has such spaces, which may be part of it.
+    pub(super) fn spellings(&self, name: &str) -> Result<Vec<&'a [u8]>> {
+        let mut spellings = Vec::from_iter(self.word(name)?);
+        if let Some(Field::Text(text) | Field::Inexact(text, _)) = self.field(name)?
+            && spellings.first().is_some_and(|word| *word != text)
+        {
+            spellings.push(text);
+        }
+        Ok(spellings)
+    }
+
     pub(super) fn text(&self, name: &str) -> Result<Option<&'a str>> {
         self.word(name)?.map(|word| utf8(name, word)).transpose()
     }
