@@ -155,3 +155,23 @@ async fn a_payment_is_replayed_for_all_of_the_retention_and_never_runs_after_it(
     assert_eq!(gist(&late), (410, Some(Verdict::Unknown)));
     assert_eq!(world.executions(), 2);
 }
+
+/// A payment that may have run can take no other stamp, so its first must be one that the ledger accepts.
+#[tokio::test]
+async fn no_payment_starts_with_a_stamp_that_the_ledger_has_outlived() {
+    let world = World::start(seconds(0), "key_retention = '1m'", "").await;
+    let phone = world.phone().await;
+    // The first stamp comes with the handshake, and the second with an answer.
+    for _ in 0..2 {
+        for _ in 0..20 {
+            sleep(seconds(10)).await;
+            phone.send(Request::get(payment().uri()).body(()).unwrap()).await.unwrap();
+        }
+        let mut request = payment();
+        request.extensions_mut().insert(larkwire::client::Keyed);
+        let response = phone.send(request).await.unwrap();
+        assert_eq!(response.extensions().get(), Some(&larkwire::client::Attempts(1)));
+        assert_eq!(text(response).await, RECEIPT);
+    }
+    assert_eq!(phone.stats().connections, 1);
+}

@@ -67,6 +67,8 @@ pub(crate) struct Payments {
     filings: TaskTracker,
     advised_routes: Mutex<BTreeSet<String>>,
     turns: Turns,
+    /// In seconds, if phones must be told.
+    stamp_life: Option<u64>,
     metrics: Arc<Metrics>,
 }
 
@@ -80,6 +82,7 @@ impl Payments {
             filings: TaskTracker::new(),
             advised_routes: Mutex::default(),
             turns,
+            stamp_life: Stamp::stated_life(*settings.key_retention),
             metrics,
         }
     }
@@ -93,6 +96,7 @@ impl Payments {
     /// Gives a client the stamp and its reading, unless the ledger has yet to be reached.
     pub(crate) fn add_stamp(&self, response: &mut HeaderMap) -> Result<(), Refusal> {
         response.insert(payment::STAMP, self.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        response.extend(self.stamp_life.map(|life| (payment::STAMP_LIFE, life.into())));
         response.extend(self.reading().map(|reading| (payment::READING, (&reading).into())));
         Ok(())
     }
@@ -106,6 +110,7 @@ impl Payments {
         let mut settings = Stamp::to_settings(self.stamp());
         let shards = self.ledger.shards_available().len() as u64;
         settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
+        settings.extend(self.stamp_life.map(|life| (payment::SETTING_STAMP_LIFE, life)));
         settings.extend(self.slots().into_iter().flat_map(Slots::to_settings));
         settings.extend(others);
         if let Some(reading) = self.reading() {

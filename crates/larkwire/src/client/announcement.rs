@@ -7,7 +7,9 @@ use http::HeaderMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::moment::Moment;
 use crate::payment::{self, Reading, Slots, Stamp};
+use crate::semantics;
 
 /// The last reading that a link has heard. A call keeps it beyond the link's end.
 pub(super) type LastReading = Arc<Mutex<Option<Reading>>>;
@@ -16,7 +18,9 @@ pub(super) struct Announcement {
     /// `None` from a server that keeps no ledger.
     pub(super) stamp: Option<Stamp>,
     pub(super) reading: LastReading,
-    heard: Instant,
+    heard: Moment,
+    /// For how long after that a new payment may start with the stamp.
+    life: Duration,
     /// When it was last heard or asked for.
     asked: Instant,
     is_sharded: bool,
@@ -26,8 +30,15 @@ pub(super) struct Announcement {
 
 impl Announcement {
     pub(super) fn new(stamp: Option<Stamp>) -> Self {
-        let now = Instant::now();
-        Self { stamp, reading: Arc::default(), heard: now, asked: now, is_sharded: false, slots: None }
+        Self {
+            stamp,
+            reading: Arc::default(),
+            heard: Moment::now(),
+            life: Stamp::LIFE,
+            asked: Instant::now(),
+            is_sharded: false,
+            slots: None,
+        }
     }
 
     /// Returns `None` for an edge that has yet to reach its ledger or has too long a reading, and so must be asked.
@@ -40,6 +51,7 @@ impl Announcement {
         let slots = Slots::from_settings(&setting);
         (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none()).then(|| Self {
             reading: Arc::new(Mutex::new(Reading::from_settings(&setting))),
+            life: life(setting(payment::SETTING_STAMP_LIFE)),
             is_sharded: shards > 1,
             slots,
             ..Self::new(stamp)
@@ -49,6 +61,11 @@ impl Announcement {
     /// Whether asking could bring newer news than a slow round trip does.
     pub(super) fn may_be_outdated(&self) -> bool {
         self.is_sharded || self.stamp.is_some() && self.heard.elapsed() > Duration::from_secs(1)
+    }
+
+    /// Whether the ledger could forget the stamp's time while a payment that began now is still being sent.
+    pub(super) fn has_expired(&self) -> bool {
+        self.stamp.is_some() && self.heard.elapsed() > self.life
     }
 
     /// Says whether the caller should ask for a new stamp. The next callers are then told not to.
@@ -67,8 +84,9 @@ impl Announcement {
         if let Some(stamp) = Stamp::from_headers(headers) {
             self.stamp = Some(stamp);
             *self.reading.lock() = Reading::from_headers(headers);
-            self.heard = Instant::now();
-            self.asked = self.heard;
+            self.heard = Moment::now();
+            self.life = life(headers.get(payment::STAMP_LIFE).and_then(semantics::number));
+            self.asked = Instant::now();
         }
         if let Some(slots) = Slots::from_headers(headers) {
             (self.is_sharded, self.slots) = (true, Some(slots));
@@ -79,4 +97,8 @@ impl Announcement {
     pub(super) fn open_slots(&self) -> Option<Slots> {
         self.slots.filter(|slots| !slots.is_empty())
     }
+}
+
+fn life(stated_seconds: Option<u64>) -> Duration {
+    stated_seconds.map_or(Stamp::LIFE, Duration::from_secs).min(Stamp::LIFE)
 }

@@ -130,16 +130,27 @@ pub(super) struct Question {
     pub(super) timeouts: Timeouts,
 }
 
+/// How new the answer to a [`Question`] must be.
+#[derive(Clone, Copy)]
+pub(super) enum Freshness {
+    /// It only has to say whether there is a ledger.
+    Any,
+    /// A payment is to start with it.
+    Unexpired,
+    /// It is for a handle that can never take another stamp, nor another shard.
+    New,
+}
+
 impl Question {
-    /// For a handle that can never take another stamp: that is new, and so is the list of shards that work.
-    pub(super) async fn new_answer(self, link: &Link) -> Result<Option<Stamp>, Failure> {
-        if link.announcement.lock().as_ref().is_some_and(Announcement::may_be_outdated) {
+    pub(super) async fn answer(self, link: &Link, freshness: Freshness) -> Result<Option<Stamp>, Failure> {
+        let is_too_old = |known: &Announcement| match freshness {
+            Freshness::Any => false,
+            Freshness::Unexpired => known.has_expired(),
+            Freshness::New => known.may_be_outdated(),
+        };
+        if link.announcement.lock().as_ref().is_some_and(is_too_old) {
             return Box::pin(self.ask(link.clone())).await;
         }
-        self.answer(link).await
-    }
-
-    pub(super) async fn answer(self, link: &Link) -> Result<Option<Stamp>, Failure> {
         let known = link.announcement.lock().as_mut().map(|known| (known.stamp, known.take_turn_to_ask()));
         let Some((stamp, should_ask)) = known else {
             return Box::pin(self.ask(link.clone())).await;

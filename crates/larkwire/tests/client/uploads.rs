@@ -3,13 +3,14 @@
 use std::future::pending;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
 use http::{HeaderMap, Request, Response, Version};
 use http_body::{Frame, SizeHint};
 use http_body_util::{BodyExt, Full, StreamBody};
-use larkwire::{Body, Client, Server};
+use larkwire::{Body, Client, ErrorKind, Server, Timeouts};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -161,5 +162,20 @@ async fn a_source_that_gives_more_or_less_than_it_declared_never_arrives_whole()
                 assert_eq!(stored.try_recv().ok(), (pieces == declared).then_some(declared * 10_000));
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_the_client_gives_up_ends_with_the_reason_on_every_wire() {
+    for wire in [Version::HTTP_3, Version::HTTP_2] {
+        let (client, _server) = client_of(wire, async |_unread: Request<Body>| pending().await).await;
+        let damaged = Body::new(StreamBody::new(stream::iter([data(50), Err("damaged")])));
+        let error = client.send(post("/", damaged)).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Body, "{wire:?}: {error}");
+
+        let mut unread = post("/", vec![b'u'; 20_000_000]);
+        unread.extensions_mut().insert(Timeouts { head: PATIENCE, body_stall: Duration::from_millis(300) });
+        let error = client.send(unread).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Timeout, "{wire:?}: {error}");
     }
 }

@@ -41,6 +41,8 @@ pub const KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub const SECRET: HeaderName = HeaderName::from_static("larkwire-secret");
 /// A [`Stamp`]: on a request the handle's, and on a response the edge's current one.
 pub const STAMP: HeaderName = HeaderName::from_static("larkwire-stamp");
+/// Response header, beside a [`STAMP`]: for how many seconds new payments may start with it. See [`Stamp::LIFE`].
+pub const STAMP_LIFE: HeaderName = HeaderName::from_static("larkwire-stamp-life");
 /// A [`Reading`], beside a [`STAMP`].
 pub const READING: HeaderName = HeaderName::from_static("larkwire-reading");
 /// Request header: [`Drawn`].
@@ -67,6 +69,8 @@ pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
 pub const SETTING_LEDGER_TIME: u64 = 0x1a4c_1d02;
 /// The HTTP/3 setting that holds the number of the ledger's shards, if there are several.
 pub const SETTING_LEDGER_SHARDS: u64 = 0x1a4c_1d03;
+/// The HTTP/3 setting that holds what [`STAMP_LIFE`] does.
+pub const SETTING_STAMP_LIFE: u64 = 0x1a4c_1d04;
 /// The first of the consecutive HTTP/3 settings that hold the [`Slots`] to draw new keys from. Each is a range of
 /// slots to avoid: 1,024 times the first, plus the last.
 pub const SETTING_AVOIDED_SLOTS: u64 = 0x1a4c_1d10;
@@ -149,7 +153,7 @@ mod tests {
     #[test]
     fn the_settings_are_not_reserved_for_greasing() {
         // RFC 9114 section 7.2.4.1
-        let settings = [SETTING_LEDGER_ID, SETTING_LEDGER_TIME, SETTING_LEDGER_SHARDS];
+        let settings = [SETTING_LEDGER_ID, SETTING_LEDGER_TIME, SETTING_LEDGER_SHARDS, SETTING_STAMP_LIFE];
         let avoided = Slots::matching(|slot| slot % 2 == 0).to_settings().into_iter().map(|(id, _)| id);
         assert!(settings.into_iter().chain(avoided).all(|id| (id - 0x21) % 0x1f != 0));
     }

@@ -23,6 +23,15 @@ pub struct Stamp {
 impl Stamp {
     /// How long a client should start new payments with one stamp before it asks for another.
     pub const REFRESH_AFTER: Duration = Duration::from_secs(3600);
+    /// After this long a new payment waits for another stamp, unless the edge states a shorter time. A stamp that has outlived
+    /// the ledger's retention is refused, and a payment that may have run can take no other.
+    pub const LIFE: Duration = Duration::from_secs(6 * 3600);
+
+    /// The life, in seconds, that an edge with this retention must state, if it is shorter than [`LIFE`](Self::LIFE).
+    pub fn stated_life(retention: Duration) -> Option<u64> {
+        let life = retention / 4;
+        (life < Self::LIFE).then_some(life.as_secs())
+    }
 
     /// Reads the [`STAMP`] header, if it is there and well formed.
     pub fn from_headers(headers: &HeaderMap) -> Option<Self> {

@@ -6,7 +6,7 @@ use larkwire_runtime::payment::drawn_at;
 
 use super::{Call, before_sending};
 use crate::client::link::Link;
-use crate::client::payments::{self, Question};
+use crate::client::payments::{self, Freshness, Question};
 use crate::client::peer_kind::PeerKind;
 use crate::client::retry::{Failure, Remedy};
 use crate::payment::{Handle, Stamp};
@@ -18,7 +18,8 @@ impl Call {
         if self.prepared.is_some() {
             check_takes_handles(link).map_err(|error| Failure { error, remedy: Remedy::None })?;
         }
-        let stamp = self.ledger_of(link, false).await?;
+        let freshness = if self.may_restamp() { Freshness::Unexpired } else { Freshness::Any };
+        let stamp = self.ledger_of(link, freshness).await?;
         if self.should_redraw(link) || stamp.is_some_and(|stamp| self.should_date_key(stamp)) {
             self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
         } else if self.may_restamp() {
@@ -66,12 +67,10 @@ impl Call {
     pub(super) async fn ledger_of(
         &mut self,
         link: &Link,
-        must_be_new: bool,
+        freshness: Freshness,
     ) -> Result<Option<Stamp>, Failure> {
         let question = Question { uri: self.head.uri.clone(), timeouts: self.remaining() };
-        let answer =
-            async { if must_be_new { question.new_answer(link).await } else { question.answer(link).await } };
-        before_sending(link, answer).await
+        before_sending(link, question.answer(link, freshness)).await
     }
 }
 

@@ -27,7 +27,7 @@ use super::link::Link;
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::navigator::Hearing;
 use super::oversight::{self, Peer, SentHandle};
-use super::payments;
+use super::payments::{self, Freshness};
 use super::peer_kind::PeerKind;
 use super::prepared::{HandleUnused, Prepared};
 use super::read_ahead::read_ahead;
@@ -291,7 +291,7 @@ impl Call {
         loop {
             let link = self.link().await?;
             ledger::check_takes_handles(&link)?;
-            let stamp = match self.ledger_of(&link, true).await {
+            let stamp = match self.ledger_of(&link, Freshness::New).await {
                 Ok(stamp) => stamp,
                 Err(failure) => {
                     self.own_key_is_unchecked |= key.is_some() && failure.error.kind() == ErrorKind::Rejected;

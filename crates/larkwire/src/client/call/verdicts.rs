@@ -7,7 +7,7 @@ use http::{Response, StatusCode};
 use super::Call;
 use super::head::is_query;
 use crate::client::link::Link;
-use crate::client::payments;
+use crate::client::payments::{self, Freshness};
 use crate::client::repeat::Safeguard;
 use crate::client::retry::{Failure, Reason, Remedy, edge_error, retry_after};
 use crate::client::worth::{Terms, Worth};
@@ -89,7 +89,7 @@ impl Call {
             || is_query(&self.head)
             // It says so even before it has reached its ledger.
             || link.quic().is_some_and(|it| it.peer_setting(payment::SETTING_LEDGER_ID).is_some())
-            || matches!(self.ledger_of(link, false).await, Ok(Some(_)))
+            || matches!(self.ledger_of(link, Freshness::Any).await, Ok(Some(_)))
     }
 
     async fn stale(&self, refusal: Response<Body>) -> Failure {

@@ -31,7 +31,8 @@ use super::{Answer, Dialer, Stream};
 use crate::delivery::Delivery;
 use crate::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use crate::http2::sections::observe_http2;
-use crate::http2::{has_declined, mark_never_indexed, receive, send_http2_body};
+use crate::http2::send::{STALLED, send_in_turn};
+use crate::http2::{has_declined, mark_never_indexed, receive};
 use crate::sick_notice::SickNotice;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -233,17 +234,16 @@ impl Sender {
                 true => unsent(ErrorKind::ConnectionLost, error),
                 false => unsent(ErrorKind::InvalidRequest, error),
             })?;
-        let faults = Faults { source: Arc::default(), shared: place.shared.clone() };
+        let faults = Faults { given_up: Arc::default(), shared: place.shared.clone() };
         let (report, mut sent) = oneshot::channel();
         let written = Arc::<Written>::default();
         // Once it has answered, a server may close before it can be asked. An edge's answer says that it has the body.
         let asks_at_once = !is_edge && !is_grpc && Delivery::is_owed_for(&body);
         let upload = (!body.is_end_stream()).then(|| {
-            let (source, place, written) = (faults.source.clone(), place.clone(), written.clone());
-            let body = body.map_err(move |error| source.get_or_init(|| Error::from_source(error)).clone());
+            let (reason, place, written) = (faults.given_up.clone(), place.clone(), written.clone());
             // A failure resets the stream, so the response tells of it.
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let is_written = send_http2_body(&mut sending, body, Some(stall)).await.is_ok();
+                let is_written = send_body(&mut sending, body, stall, &reason).await;
                 *written.stream.lock() = Some(sending);
                 _ = report.send(is_written);
                 let shared = place.shared.clone();
@@ -294,6 +294,23 @@ impl Sender {
     }
 }
 
+/// Says whether `body` was written. If the client has to give it up, `reason` has why before the stream is reset.
+async fn send_body(
+    stream: &mut SendStream<Bytes>,
+    body: Body,
+    stall: Duration,
+    reason: &OnceLock<Error>,
+) -> bool {
+    let body = body.map_err(|error| reason.get_or_init(|| Error::from_source(error)).clone());
+    let Err(error) = send_in_turn(stream, body, stall, || 0).await else { return true };
+    if error.to_string() == STALLED {
+        let cause = format!("the server took none of the request's body for {stall:?}");
+        _ = reason.set(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause));
+    }
+    stream.send_reset(h2::Reason::INTERNAL_ERROR);
+    false
+}
+
 async fn final_response(
     mut response: ResponseFuture,
     sick_notice: Option<SickNotice>,
@@ -318,13 +335,14 @@ struct Written {
 
 /// What the client knows of a stream's failure, and h2 does not.
 struct Faults {
-    source: Arc<OnceLock<Error>>,
+    /// Why the client has reset it.
+    given_up: Arc<OnceLock<Error>>,
     shared: Arc<Shared>,
 }
 
 impl Faults {
     fn explain(&self, error: Error) -> Error {
-        self.source.get().cloned().unwrap_or_else(|| self.shared.explain(error))
+        self.given_up.get().cloned().unwrap_or_else(|| self.shared.explain(error))
     }
 }
 
