@@ -132,14 +132,10 @@ class Rig:
         self.perf: Path | None = args.perf
         self.scratch = scratch
         self.cpus = Cpus.ours()
-        self.self_signed = Identity(scratch / "cert.pem", scratch / "key.pem", scratch / "cert.pem")
+        self.self_signed = self_signed(scratch)
         self.long_chain = Identity(*(scratch / "chain" / f"{name}.pem" for name in ("cert", "key", "root")))
         subprocess.run([self.compare, "write-chain", scratch / "chain"], check=True)
         self.numbers = itertools.count(1)
-        subject = ["-subj", f"/CN={SERVER_NAME}", "-addext", f"subjectAltName=DNS:{SERVER_NAME}"]
-        key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(self.self_signed.key)]
-        leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(self.self_signed.cert)]
-        subprocess.run(["openssl", "req", "-x509", *subject, *key, *leaf], check=True, capture_output=True)
 
     def can_run(self, kind: str) -> bool:
         """False for the cache of a build that has none."""
@@ -265,6 +261,15 @@ class Site:
             process.kill if command[0] in (self.rig.lab, *self.rig.edges.values()) else process.terminate
         )
         return process
+
+
+def self_signed(folder: Path) -> Identity:
+    identity = Identity(folder / "cert.pem", folder / "key.pem", folder / "cert.pem")
+    subject = ["-subj", f"/CN={SERVER_NAME}", "-addext", f"subjectAltName=DNS:{SERVER_NAME}"]
+    key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(identity.key)]
+    leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(identity.cert)]
+    subprocess.run(["openssl", "req", "-x509", *subject, *key, *leaf], check=True, capture_output=True)
+    return identity
 
 
 def edge_flags(program: str) -> set[str]:

@@ -65,6 +65,9 @@ pub(crate) struct Args {
     /// answered, and the phone's edge at its start and at its end
     #[arg(long, value_name = "FILE")]
     waits: Option<PathBuf>,
+    /// Record the tiles and all other requests there too
+    #[arg(long, requires = "waits")]
+    all_waits: bool,
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
@@ -146,7 +149,7 @@ impl Args {
             },
             map: self.map.as_deref().map(Map::read).transpose()?.map(Arc::new),
             history: history.transpose()?.map(Arc::new),
-            observer: self.waits.as_deref().map(record_waits).transpose()?,
+            observer: self.waits.as_deref().map(|path| record_waits(path, self.all_waits)).transpose()?,
             threads,
             sockets: files.min(self.sockets),
             ..Options::new(target, workload)
@@ -154,11 +157,11 @@ impl Args {
     }
 }
 
-fn record_waits(path: &Path) -> anyhow::Result<Arc<Observer>> {
+fn record_waits(path: &Path, records_all: bool) -> anyhow::Result<Arc<Observer>> {
     let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
     Ok(Arc::new(move |seen: &Observation<'_>| {
         let (class, wait) = (seen.request.class, seen.due.elapsed());
-        if class.is_interactive() {
+        if records_all || class.is_interactive() {
             let due = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(wait).as_millis();
             let [first, last] = [seen.first_edge, seen.last_edge]
                 .map(|edge| edge.map(|at| at.to_string()).unwrap_or_default());

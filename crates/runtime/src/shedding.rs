@@ -2,7 +2,11 @@
 
 use http::HeaderName;
 
-/// The header that a server adds to its responses while it turns most bursts away for want of time.
+/// The header by which a server asks a client to send less.
 ///
-/// Its value is `?1`, or a *ration*: the percentage of interactive requests that the server takes, while it takes no bulk ones.
+/// Its value is a *ration*: the client is to send no bulk request, and this percentage of its interactive ones, until a
+/// response comes without it. `?1` says only that bulk requests are likely to be turned away.
 pub const SHEDDING: HeaderName = HeaderName::from_static("larkwire-shedding");
+
+/// The header by which a server says that requests wait for its time, so that another with room would do better.
+pub const FULL: HeaderName = HeaderName::from_static("larkwire-full");

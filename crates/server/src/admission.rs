@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use futures_util::task::AtomicWaker;
 use larkwire_h3::{Field, Profile, ShedOrder};
 use larkwire_runtime::driver;
-use larkwire_runtime::shedding::SHEDDING;
+use larkwire_runtime::probe::Load;
+use larkwire_runtime::shedding::{FULL, SHEDDING};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::admitted::Exchange;
+use super::controller::{Class, Controller, Pan, Warning};
 use super::memory::{Account, Hold, Level, MemoryBudget, Transport};
-use super::request_queue::{Class, Part, RequestQueue};
 use super::roster::Roster;
 use super::stats::Tally;
 use super::{ResponseHead, Stats};
@@ -21,19 +22,17 @@ use super::{ResponseHead, Stats};
 const CANCEL_BURST: u32 = 1000;
 /// ...and then one in each of these.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(5);
-/// Long enough for a burst's first request to be answered, and for a client that awaits that to send the rest.
-const BURST: Duration = Duration::from_secs(2);
-/// Long enough for a burst to arrive.
-const REFUSED_BURST: Duration = Duration::from_millis(250);
-/// With requests waiting this long, a worker has no time for handshakes from addresses that may be forged.
-const OVERLOADED: Duration = Duration::from_millis(250);
+/// The bulk requests that wait for their turn may hold this part of a worker's memory.
+const WAITING_PART: usize = 4;
+/// But no more than this. It is some 50,000 requests, and more could not start by their deadline.
+const MOST_WAITING_BYTES: usize = 256 << 20;
 
 /// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike. All workers' are made
 /// one after another, and must not share cache lines.
 #[repr(align(128))]
 pub(super) struct Resources {
     pub(super) budget: Arc<MemoryBudget>,
-    pub(super) queue: Mutex<RequestQueue<Waiter>>,
+    pub(super) controller: Mutex<Controller<Waiter>>,
     /// Asks the worker for a round.
     pub(super) round_wanted: AtomicWaker,
     pub(super) tally: Tally,
@@ -56,17 +55,18 @@ pub(super) struct Quota {
     pub(super) account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
-    /// Until when its bulk requests belong to one burst.
-    burst_ends: Instant,
-    burst_is_let_in: bool,
+    /// Until when its bulk requests belong to one pan.
+    pan_ends: Instant,
+    /// `None` if that was turned away.
+    pan: Option<Pan>,
 }
 
 impl Resources {
     pub(super) fn new(budget: MemoryBudget, census: Arc<Mutex<crate::Census>>) -> Self {
         Self {
             census,
+            controller: Mutex::new(Controller::new(MOST_WAITING_BYTES.min(budget.limit() / WAITING_PART))),
             budget: Arc::new(budget),
-            queue: Mutex::new(RequestQueue::new()),
             round_wanted: AtomicWaker::new(),
             tally: Tally::default(),
             roster: Roster::default(),
@@ -94,34 +94,48 @@ impl Resources {
 
     /// Finds the time for a request over TCP that has been [admitted](Quota::admit).
     pub(super) async fn take_turn(&self, class: Class) -> bool {
-        if self.queue.lock().try_start(class) {
+        if self.controller.lock().try_start(class) {
             self.tally.count(|stats| stats.requests += 1);
             return true;
         }
         let (start, started) = oneshot::channel();
-        self.queue.lock().join(driver::now(), class, Waiter::Tcp(start));
+        self.controller.lock().join(driver::now(), class, Waiter::Tcp(start));
         self.round_wanted.wake();
         started.await.is_ok()
     }
 
-    /// Tells the client, with a response that it gets anyway, what is likely to be turned away.
-    pub(super) fn warn_if_shedding(&self, head: &mut ResponseHead) {
-        let queue = self.queue.lock();
-        if queue.is_overwhelmed(driver::now()) {
-            let value = queue.ration().map_or("?1".into(), |percent| percent.to_string());
-            head.push(Field::new(SHEDDING.to_string(), value));
+    /// Tells the client of this `account`, with a response that it gets anyway, if the worker is short of time.
+    pub(super) fn warn_if_full(&self, account: &Account, head: &mut ResponseHead) {
+        let warning = self.controller.lock().warning(driver::now(), account.turn_to_move);
+        match warning {
+            Some(Warning::Full) => head.push(Field::new(FULL.to_string(), "?1")),
+            Some(Warning::Ration(percent)) => {
+                head.push(Field::new(SHEDDING.to_string(), percent.to_string()))
+            }
+            None => {}
         }
     }
 
+    /// What the worker tells a probe: the greater of the shares of its time and of its memory that it uses.
+    pub(super) fn load(&self, now: Instant) -> Load {
+        let memory = self.budget.used() as f32 / self.budget.limit() as f32;
+        Load((self.controller.lock().load(now).max(memory).min(1.0) * 100.0) as u8)
+    }
+
+    /// Whether the worker has no time for handshakes from addresses that may be forged.
     pub(super) fn is_overloaded(&self) -> bool {
-        self.queue.lock().lag() > OVERLOADED
+        self.controller.lock().is_strained()
     }
 
     pub(super) fn add_to(&self, stats: &mut Stats) {
         self.tally.add_to(stats);
-        stats.lag = stats.lag.max(self.queue.lock().lag());
-        let held_back = self.queue.lock().ration().map_or(0, |percent| 100 - percent);
-        stats.held_back_percent = stats.held_back_percent.max(held_back);
+        let now = driver::now();
+        let controller = self.controller.lock();
+        stats.lag = stats.lag.max(controller.lag(now));
+        stats.held_back_percent = stats.held_back_percent.max(controller.held_back_percent(now));
+        stats.bulk_held_back_percent =
+            stats.bulk_held_back_percent.max(controller.bulk_held_back_percent(now));
+        drop(controller);
         stats.memory_budget += self.budget.limit() as u64;
         // Read once, so that the two parts add up to what was used at one moment.
         let used = self.budget.used();
@@ -140,7 +154,7 @@ impl Resources {
 
 impl Quota {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
+        Self { account, cancels_paid_at: now, pan_ends: now, pan: None }
     }
 
     /// Finds `bytes` of memory for a request, which holds them until it ends.
@@ -158,7 +172,7 @@ impl Quota {
             return None;
         }
         let class = match profile.shed_order() {
-            ShedOrder::First => self.find_room(resources, now),
+            ShedOrder::First => self.pan(resources, now).map(|pan| Class::Bulk { pan, bytes }),
             ShedOrder::Later => Some(Class::Interactive),
             ShedOrder::Last => Some(Class::Payment),
         };
@@ -169,9 +183,9 @@ impl Quota {
         admitted
     }
 
-    /// The end of the last burst, if that was turned away.
+    /// The end of the last pan, if that was turned away.
     pub(super) fn refuses_bulk_until(&self) -> Option<Instant> {
-        (!self.burst_is_let_in).then_some(self.burst_ends)
+        self.pan.is_none().then_some(self.pan_ends)
     }
 
     /// A request that was still running has been cancelled.
@@ -179,14 +193,12 @@ impl Quota {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
     }
 
-    /// A burst is let in or turned away whole, since its answers or its rejections then share packets.
-    fn find_room(&mut self, resources: &Resources, now: Instant) -> Option<Class> {
-        if now < self.burst_ends {
-            return (self.burst_is_let_in && resources.queue.lock().lets_in(now, Part::Rest))
-                .then_some(Class::Bulk);
+    /// A pan is let in or turned away whole, since its answers or its rejections then share packets.
+    fn pan(&mut self, resources: &Resources, now: Instant) -> Option<Pan> {
+        if now >= self.pan_ends {
+            self.pan = resources.controller.lock().begin_pan(now, self.account.turn_to_move);
+            self.pan_ends = Pan::ends(now);
         }
-        self.burst_is_let_in = resources.queue.lock().lets_in(now, Part::First);
-        self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
-        self.burst_is_let_in.then_some(Class::Probe)
+        self.pan
     }
 }

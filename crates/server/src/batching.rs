@@ -2,7 +2,8 @@
 //!
 //! A worker that wakes for each packet spends most of its time waking: on system calls, on interrupts to the
 //! cores of its backends, and on caches that have gone cold. So, like a network card that moderates its
-//! interrupts, a worker that has run out of work stays away until a beat has passed since it last began.
+//! interrupts, a worker that has run out of work stays away until a beat has passed since it last began. Its
+//! [controller](super::controller::Controller::beat) says how long that is.
 
 use std::sync::Arc;
 use std::thread;
@@ -17,31 +18,37 @@ use rustc_hash::FxHashSet;
 const MANY: usize = 100;
 /// An active client can be silent for seconds between its bursts.
 const WINDOW: Duration = Duration::from_secs(4);
-/// A request waits for up to two of these: once as it arrives, and once as its backend answers.
-const BEAT: Duration = Duration::from_millis(2);
 
 /// Counts active connections, from inside the worker.
 pub(super) struct Batching {
     since: Instant,
     active: FxHashSet<ConnectionHandle>,
-    batches_until: Arc<Mutex<Instant>>,
+    crowded_until: Instant,
+    beat: Arc<Mutex<Duration>>,
 }
 
 impl Batching {
     pub(super) fn new(now: Instant) -> Self {
-        Self { since: now, active: FxHashSet::default(), batches_until: Arc::new(Mutex::new(now)) }
+        Self { since: now, active: FxHashSet::default(), crowded_until: now, beat: Arc::default() }
     }
 
     /// What the worker's runtime calls when it has nothing left to run.
     pub(super) fn rest(&self) -> impl Fn() + Send + Sync + use<> {
-        let (batches_until, began) = (self.batches_until.clone(), Mutex::new(self.since));
+        let beat = self.beat.clone();
+        let began = Mutex::new(self.since);
         move || {
-            let (mut began, now) = (began.lock(), Instant::now());
-            if now < *batches_until.lock() {
-                thread::sleep(BEAT.saturating_sub(now - *began));
+            let mut began = began.lock();
+            let beat = *beat.lock();
+            if !beat.is_zero() {
+                thread::sleep(beat.saturating_sub(began.elapsed()));
             }
             *began = Instant::now();
         }
+    }
+
+    /// Has the worker keep to `beat`, if it has a crowd.
+    pub(super) fn set_beat(&self, now: Instant, beat: Duration) {
+        *self.beat.lock() = if now < self.crowded_until { beat } else { Duration::ZERO };
     }
 
     pub(super) fn on_visit(&mut self, now: Instant, connection: ConnectionHandle) {
@@ -51,7 +58,7 @@ impl Batching {
         }
         if self.active.len() < MANY && self.active.insert(connection) && self.active.len() == MANY {
             // That lasts until the next window has been counted.
-            *self.batches_until.lock() = self.since + 2 * WINDOW;
+            self.crowded_until = self.since + 2 * WINDOW;
         }
     }
 }
@@ -65,7 +72,7 @@ mod tests {
         let visit = |count| {
             *now += Duration::from_millis(1);
             batching.on_visit(*now, ConnectionHandle(count % connections));
-            *now < *batching.batches_until.lock()
+            *now < batching.crowded_until
         };
         (0..1000 * seconds).map(visit).collect()
     }
@@ -76,7 +83,7 @@ mod tests {
         let mut batching = Batching::new(now);
         assert!(!run(&mut batching, &mut now, MANY - 1, 12).contains(&true));
         assert!(!run(&mut batching, &mut now, MANY, 12)[MANY..].contains(&false));
-        assert!(now + 2 * WINDOW >= *batching.batches_until.lock());
+        assert!(now + 2 * WINDOW >= batching.crowded_until);
         assert!(!run(&mut batching, &mut now, 1, 12)[8000..].contains(&true));
     }
 }

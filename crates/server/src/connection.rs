@@ -8,8 +8,8 @@ use larkwire_runtime::driver::{Head, Receiver, Sender, Session, State};
 
 use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
+use super::controller::Class;
 use super::memory::Account;
-use super::request_queue::Class;
 use super::{EarlyData, Peer, Protocol, Software};
 
 /// What a running request holds beside its head: its future, the service's, and a socket's registration.

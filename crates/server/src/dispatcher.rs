@@ -11,8 +11,8 @@ use super::admission::{Resources, Waiter};
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
+use super::controller::{Backlog, Class, Controller, Turn};
 use super::idlers::Idlers;
-use super::request_queue::{Class, RequestQueue, Turn};
 use super::tasks::Tasks;
 
 pub(super) struct Dispatcher<S, F> {
@@ -75,15 +75,18 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         self.handshaking
     }
 
-    /// Runs the requests that have been woken and starts some that wait, given how many datagrams have come
-    /// without a pause. Says whether the worker is strained.
-    pub(super) fn begin_round(&mut self, now: Instant, backlog: usize) -> bool {
+    /// Runs the requests that have been woken and starts some that wait. Says whether the worker is strained.
+    pub(super) fn begin_round(&mut self, now: Instant) -> bool {
         self.tasks.poll_woken();
-        let mut queue = self.resources.queue.lock();
-        queue.begin_round(now, backlog);
-        (self.now, self.strained) = (now, queue.is_strained(now));
-        drop(queue);
-        while let Some(turn) = { self.resources.queue.lock().next(now) } {
+        let mut controller = self.resources.controller.lock();
+        controller.begin_round(now);
+        self.now = now;
+        self.strained = controller.is_strained();
+        if let Some(batching) = &self.batching {
+            batching.set_beat(now, controller.beat(now));
+        }
+        drop(controller);
+        while let Some(turn) = { self.resources.controller.lock().next(now) } {
             match turn {
                 Turn::Start(Waiter::Http3(exchange)) => self.start(exchange),
                 Turn::Start(Waiter::Tcp(start)) => {
@@ -121,11 +124,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
     }
 
     /// Has `worker` woken when there is more to do, and says `false` if there is already.
-    pub(super) fn park(&self, worker: &Waker) -> bool {
+    pub(super) fn park(&self, worker: &Waker, backlog: Backlog) -> bool {
         self.resources.round_wanted.register(worker);
-        let mut queue = self.resources.queue.lock();
-        queue.end_round(driver::now());
-        self.tasks.park(worker) && !queue.is_busy()
+        let mut controller = self.resources.controller.lock();
+        controller.end_round(driver::now(), backlog);
+        self.tasks.park(worker) && !controller.is_busy()
     }
 
     /// A request that has been cancelled by now never reaches the service.
@@ -181,19 +184,19 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
 
     fn after_request(&mut self) {
         let Some((exchange, class)) = self.admitted.take() else { return };
-        let mut queue = self.resources.queue.lock();
-        if queue.try_start(class) {
-            drop(queue);
+        let mut controller = self.resources.controller.lock();
+        if controller.try_start(class) {
+            drop(controller);
             self.start(exchange);
         } else {
-            queue.join(self.now, class, Waiter::Http3(exchange));
+            controller.join(self.now, class, Waiter::Http3(exchange));
         }
     }
 }
 
 impl<S, F> Drop for Dispatcher<S, F> {
-    /// The queue outlives the worker, for its statistics.
+    /// The controller outlives the worker, for its statistics.
     fn drop(&mut self) {
-        let _waiting = std::mem::replace(&mut *self.resources.queue.lock(), RequestQueue::new());
+        let _waiting = std::mem::replace(&mut *self.resources.controller.lock(), Controller::new(0));
     }
 }

@@ -1,35 +1,29 @@
-//! The load that a worker reports in its answers to [probes](larkwire_runtime::probe).
+//! Measures the processor time of a worker's thread.
 
 use std::time::{Duration, Instant};
 
-use larkwire_runtime::probe::Load;
-
-use super::memory::MemoryBudget;
-
-/// The least time over which processor time is averaged.
+/// The least time over which it is averaged.
 const PERIOD: Duration = Duration::from_secs(1);
 
-pub(super) struct LoadGauge {
+pub(super) struct ProcessorGauge {
     /// When the thread's processor time was last read, and what it was. `None` on a thread that others share.
     reading: Option<(Instant, Duration)>,
-    busy: f64,
 }
 
-impl LoadGauge {
+impl ProcessorGauge {
     pub(super) fn new(now: Instant, has_own_thread: bool) -> Self {
-        Self { reading: thread_time().filter(|_| has_own_thread).map(|used| (now, used)), busy: 0.0 }
+        Self { reading: thread_time().filter(|_| has_own_thread).map(|used| (now, used)) }
     }
 
-    /// The greater of the shares of its time and of its memory that the worker uses.
-    pub(super) fn read(&mut self, now: Instant, budget: &MemoryBudget) -> Load {
-        if let Some((then, used_then)) = self.reading.filter(|(then, _)| now >= *then + PERIOD)
-            && let Some(used) = thread_time()
-        {
-            self.busy = used.saturating_sub(used_then).div_duration_f64(now - then);
-            self.reading = Some((now, used));
+    /// The share of a processor that the thread has used since the last reading, if another is due.
+    pub(super) fn read(&mut self, now: Instant) -> Option<f32> {
+        let (then, used_then) = self.reading?;
+        if now < then + PERIOD {
+            return None;
         }
-        let share = self.busy.max(budget.used() as f64 / budget.limit() as f64);
-        Load((share.min(1.0) * 100.0) as u8)
+        let used = thread_time()?;
+        self.reading = Some((now, used));
+        Some(used.saturating_sub(used_then).div_duration_f32(now - then))
     }
 }
 

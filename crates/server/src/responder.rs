@@ -65,7 +65,7 @@ impl Responder {
             tracing::warn!(status = %head.status(), "a service's final response cannot be a 1xx");
             return false;
         }
-        self.resources.warn_if_shedding(&mut head);
+        self.resources.warn_if_full(self.hold.account(), &mut head);
         let timeouts = head.timeouts;
         let sent = match self.try_to_respond(head, content) {
             Err(SendError::TooLarge) => {

@@ -48,10 +48,12 @@ pub struct Stats {
     pub panics: u64,
     /// Packets that reached the wrong worker and were passed on.
     pub stray_packets: u64,
-    /// How long requests now wait for their turn on the most loaded worker.
+    /// How long the oldest request now has waited for its turn.
     pub lag: Duration,
     /// The percentage of interactive requests that the most loaded worker now has its clients hold back.
     pub held_back_percent: u16,
+    /// The percentage of its clients that it has hold back their bulk requests.
+    pub bulk_held_back_percent: u16,
 
     /// The memory budget.
     pub memory_budget: u64,

@@ -23,17 +23,18 @@ use super::admission::Resources;
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
+use super::controller::Backlog;
 use super::dispatcher::Dispatcher;
 use super::handover::inlet::Inlet;
 use super::handover::tenure::{Farewell, Tenure};
 use super::handshake_queue::{Decision, HandshakeQueue};
-use super::load::LoadGauge;
+use super::load::ProcessorGauge;
 use super::memory::{self, Account, Holder, Level, Transport};
 use super::roster::{self, Member};
 use super::steering::Steering;
 
 /// How much of a turn may go to handshakes before the connections already here are served again.
-const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
+const HANDSHAKE_SLICE: Duration = Duration::from_millis(4);
 /// A strained worker runs a connection's timers no more often. An acknowledgement then waits for the response, and
 /// a pacer sends fewer and longer bursts. It is less than a client allows before it suspects the edge.
 const STRAINED_TIMER_GAP: Duration = Duration::from_millis(80);
@@ -81,9 +82,7 @@ pub(super) struct Worker<S, F> {
     tls: Arc<rustls::ServerConfig>,
     handshakes: HandshakeQueue,
     arrivals: Vec<Incoming>,
-    load: LoadGauge,
-    /// How many datagrams have been taken in since the socket was last found empty.
-    backlog: usize,
+    processor: ProcessorGauge,
     /// When silent connections may next be looked for, for a newcomer of each [`Transport`].
     next_sweep: [Instant; 2],
 }
@@ -96,7 +95,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         Self {
             index,
             driver: Driver::new(endpoint, socket),
-            load: LoadGauge::new(driver::now(), batching.is_some()),
+            processor: ProcessorGauge::new(driver::now(), batching.is_some()),
             dispatcher: Dispatcher::new(resources.clone(), batching, start),
             handshakes: HandshakeQueue::new(resources.budget.limit()),
             tenure: Some(common.tenure.subscribe()),
@@ -110,7 +109,6 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             draining: false,
             tls,
             arrivals: Vec::new(),
-            backlog: 0,
             next_sweep: [driver::now(); 2],
         }
     }
@@ -253,10 +251,13 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     /// Each stage runs for all requests before the next begins, so that system calls of one kind come together.
     fn turn(&mut self, cx: &mut Context<'_>) {
         let now = driver::now();
-        let strained = self.dispatcher.begin_round(now, self.backlog);
+        if let Some(share) = self.processor.read(now) {
+            self.resources.controller.lock().set_processor_share(share);
+        }
+        let strained = self.dispatcher.begin_round(now);
         self.driver.timer_gap = if strained { STRAINED_TIMER_GAP } else { Duration::ZERO };
         self.driver.begin(cx, now);
-        self.receive(cx);
+        let has_packets = self.receive(cx);
         if let Some(farewell) = &mut self.farewell {
             farewell.outlet.flush(cx);
         }
@@ -269,12 +270,14 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         if !newcomers.is_empty() {
             self.make_room(cx, Some(Transport::Tcp), newcomers.iter().map(|(bytes, _)| bytes).sum());
         }
-        if !self.dispatcher.park(cx.waker()) {
+        let backlog = Backlog { has_packets, has_handshakes: !self.handshakes.is_empty() };
+        if !self.dispatcher.park(cx.waker(), backlog) {
             driver::yield_turn(cx);
         }
     }
 
-    fn receive(&mut self, cx: &mut Context<'_>) {
+    /// Takes in a turn's worth of datagrams, and says whether there may be more.
+    fn receive(&mut self, cx: &mut Context<'_>) -> bool {
         let mut received = 0;
         while received < driver::DATAGRAMS_PER_TURN {
             let now = driver::now();
@@ -288,9 +291,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                     let load = if self.draining {
                         Load::DRAINING
                     } else if self.common.ailments.any() {
-                        self.load.read(now, &self.resources.budget).with_sickness()
+                        self.resources.load(now).with_sickness()
                     } else {
-                        self.load.read(now, &self.resources.budget)
+                        self.resources.load(now)
                     };
                     return router.reply(origin, &probe::answer(ids, load));
                 }
@@ -331,13 +334,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             }
             self.end_batch(cx);
             if count == 0 {
-                self.backlog = 0;
-                return;
+                return false;
             }
             received += count;
         }
-        self.backlog += received;
         driver::yield_turn(cx);
+        true
     }
 
     /// Charges connections for the datagrams that they have taken in, and closes some if that is a breach.

@@ -34,6 +34,11 @@ impl Snapshot {
             "The share of interactive requests that the most loaded worker has phones hold back",
             f64::from(stats.held_back_percent) / 100.0,
         );
+        self.gauge(
+            "larkwire_bulk_held_back_ratio",
+            "The share of its phones that the most loaded worker has hold back their bulk requests",
+            f64::from(stats.bulk_held_back_percent) / 100.0,
+        );
 
         let received = stats.received_header_bytes;
         let counters = [

@@ -16,7 +16,7 @@ use super::link::Link;
 use super::upload::REPLAY_LIMIT;
 use crate::payment::VERDICT;
 use crate::semantics;
-use crate::shedding::SHEDDING;
+use crate::shedding::{FULL, SHEDDING};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 pub(super) struct Sources {
@@ -64,7 +64,7 @@ pub(super) struct Identity {
 impl Identity {
     pub(super) fn of(response: &Response<Body>) -> Self {
         let mut headers = response.headers().clone();
-        for name in [DATE, AGE, ALT_SVC, CACHE_STATUS, SHEDDING, VERDICT] {
+        for name in [DATE, AGE, ALT_SVC, CACHE_STATUS, FULL, SHEDDING, VERDICT] {
             headers.remove(name);
         }
         let length = headers.remove(CONTENT_LENGTH).as_ref().and_then(semantics::number);

@@ -24,9 +24,9 @@ use super::last_word::{BodyGuard, Debt};
 use super::rewrite;
 use super::socket::Limits;
 use crate::admission::Quota;
+use crate::controller::Class;
 use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
-use crate::request_queue::Class;
 use crate::roster::Member;
 use crate::{Allowance, Peer, Software, heads, own_answers};
 

@@ -1,0 +1,121 @@
+//! What a worker asks its clients to hold back, once it is late although it starts no bulk request.
+//!
+//! Taking a request in and turning it away costs much of what answering it does, so the clients have to keep it. First
+//! fewer and fewer of them may send bulk requests, in turns. Only when hardly any may do interactive requests get a share too.
+//! The way back is the same in reverse, so the worker is never left idle by one step, nor swamped by the next.
+
+use std::time::{Duration, Instant};
+
+/// Each connection has one turn in this time, whose length is its share of it.
+const CYCLE: Duration = Duration::from_secs(4);
+const FIRST_BULK_SHARE: f32 = 0.5;
+/// Bulk requests never stop altogether.
+const LEAST_BULK_SHARE: f32 = 0.02;
+/// How the logarithm of the bulk share moves each second, by the [`Verdict`].
+const LATE_GAIN: f32 = -2.0;
+const CROWDED_GAIN: f32 = -0.3;
+const ROOM_GAIN: f32 = 0.6;
+/// The logarithm of either share also rises each second by this much of the square of the worker's idle share, so the
+/// ration soon ends with the overload.
+const IDLE_GAIN: f32 = 2.0;
+
+/// The share of interactive requests is steered to this delay, which climbs steeply as the worker nears its limit.
+const TARGET: Duration = Duration::from_millis(40);
+/// Rounds are averaged over this time.
+const MEMORY: Duration = Duration::from_millis(200);
+/// The most that the logarithm of the delay over the target counts for, either way.
+const MOST_EXCESS: f32 = 3.0;
+/// The share's logarithm is lower by this much of an excess while that lasts...
+const PROPORTIONAL_GAIN: f32 = 0.15;
+/// ...and moves by this much of it each second. Clients hear of a change only with their next answer, so more would make it swing.
+const INTEGRAL_GAIN: f32 = 0.08;
+/// Clients that hold nothing back may keep the worker late however little the others send.
+const LEAST_SMALL_SHARE: f32 = 0.15;
+
+pub(super) struct Ration {
+    began: Instant,
+    /// The share of connections that may send bulk requests.
+    bulk: f32,
+    /// The share of interactive requests while the delay is not over its target. Below 1, `bulk` is at its least.
+    small: f32,
+    excess: f32,
+    idle: f32,
+}
+
+/// What a worker's round was like.
+#[derive(Clone, Copy)]
+pub(super) struct Round {
+    pub(super) verdict: Verdict,
+    pub(super) delay: Duration,
+    pub(super) worked: Duration,
+    pub(super) rested: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Verdict {
+    Late,
+    /// It is on time, but takes in more bulk requests than it can start.
+    Crowded,
+    HasRoom,
+}
+
+impl Ration {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { began: now, bulk: FIRST_BULK_SHARE, small: 1.0, excess: 0.0, idle: 0.0 }
+    }
+
+    pub(super) fn on_round(&mut self, round: Round) {
+        let time = round.worked + round.rested;
+        if time.is_zero() {
+            return;
+        }
+        let weight = time.div_duration_f32(MEMORY).min(1.0);
+        let excess = round.delay.div_duration_f32(TARGET).ln().clamp(-MOST_EXCESS, MOST_EXCESS);
+        self.excess += weight * (excess - self.excess);
+        self.idle += weight * (round.rested.div_duration_f32(time) - self.idle);
+
+        // A rest says that there was room, whatever the round before it was like.
+        let (worked, rested) = (round.worked.as_secs_f32(), round.rested.as_secs_f32());
+        let idle_rise = IDLE_GAIN * self.idle.powi(2) * time.as_secs_f32();
+        let is_out_of_bulk = self.bulk <= LEAST_BULK_SHARE && matches!(round.verdict, Verdict::Late);
+        if self.small < 1.0 || is_out_of_bulk {
+            let rise = idle_rise - INTEGRAL_GAIN * self.excess * worked;
+            self.small = (self.small * rise.exp()).clamp(LEAST_SMALL_SHARE, 1.0);
+        } else {
+            let gain = match round.verdict {
+                Verdict::Late => LATE_GAIN,
+                Verdict::Crowded => CROWDED_GAIN,
+                Verdict::HasRoom => ROOM_GAIN,
+            };
+            let rise = idle_rise + gain * worked + ROOM_GAIN * rested;
+            self.bulk = (self.bulk * rise.exp()).clamp(LEAST_BULK_SHARE, 1.0);
+        }
+        debug_assert!(self.small == 1.0 || self.bulk == LEAST_BULK_SHARE);
+    }
+
+    /// Whether the connection with this `phase` may send bulk requests now.
+    pub(super) fn is_turn_of(&self, now: Instant, phase: f32) -> bool {
+        let cycles = now.saturating_duration_since(self.began).div_duration_f64(CYCLE);
+        (cycles + f64::from(phase)).fract() < f64::from(self.bulk)
+    }
+
+    pub(super) fn bulk_percent(&self) -> u16 {
+        percent(self.bulk)
+    }
+
+    pub(super) fn small_percent(&self) -> u16 {
+        if self.small == 1.0 {
+            return 100;
+        }
+        // Sooner than the share itself, since a full socket leaves several times its length of repeats to work off.
+        percent(self.small * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp())
+    }
+
+    pub(super) fn is_needed(&self) -> bool {
+        self.bulk < 1.0
+    }
+}
+
+fn percent(share: f32) -> u16 {
+    (100.0 * share).round() as u16
+}
