@@ -87,7 +87,7 @@ STAGES = [
         own_cores=4,
     ),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=8),
-    Stage("simulation", f"{TARGET}/debug/larkwire-simulation 0..1000", ("build",), own_cores=8),
+    Stage("simulation", f"{TARGET}/debug/larkwire-simulation 0..1120", ("build",), own_cores=8),
     Stage("settling", f"LARKWIRE={TARGET}/debug/larkwire examples/settling/test.sh", ("install", "build"), own_cores=3),
     Stage("examples", f"crates/larkwire/examples/run.sh {WORKSPACE}", ("build",), own_cores=1),
     Stage("qlog", QLOG, ("build-qlog",), own_cores=1),

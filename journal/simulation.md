@@ -21,6 +21,7 @@ A kill or a pause must take in every task that an edge has spawned. Stable tokio
 - **Chosen:** replace `epoll_wait` too. A runtime that would wait there has run out of work, and the timeout says when its next timer is due. The clock then jumps to the earliest. A wake-up from another process shows in the runtime's queue, with no system call.
 
 Real Unix sockets deliver at once, so they repeat too. That is why the real take-over runs here, descriptors and all, with no seam of its own. Loopback UDP and TCP were ruled out by reasoning: the kernel may defer their delivery, and TCP has timers.
+So the edge's TCP front runs on Unix sockets too, by replacing `socket`, `bind`, `connect` and `accept4`.
 
 `spawn_blocking` starts a thread that waits at a gate until all else is idle. Holding it there longer is the slow disk, and `RLIMIT_FSIZE` is the full one.
 
@@ -42,6 +43,7 @@ The checker's own mistakes, each of which looked like a bug at first:
 | An own key with a fresh token got `taken` | Without a handle, the credentials must be the same. |
 | A payment reached the backend under two keys | The client draws again after a void. |
 | A buyer got the receipt of a payment that another login had resumed with her handle | On a route with no `user`, the handle's holder stands for her. |
+| A forged token passed | The forger's key was a slice of the same noise as the issuer's, and one seed drew the same slice. |
 | A healthy h2c backend "closed the connection" | hyper's detection of the protocol answered in HTTP/1.1, it seems when the preface came in two parts. Naming the protocol ended it. |
 
 ## What it found
@@ -52,6 +54,7 @@ The checker's own mistakes, each of which looked like a bug at first:
 | [F2201](bugs/bug-F2201-taken-over-doubt-never-ends.md) | 1 of 100 | Nobody could end a doubt that had been taken over. |
 | F2202 | 1 of 200 | An own key's error carried a handle that `resume` refused. |
 | [F2203](bugs/bug-F2203-failed-redial-panics.md) | 1 of 200 | The client panicked when its dial to a new edge failed. |
+| F2204 | 1 of 200 | A rider got the 409 of an attempt that another edge had voided, as `invalid`. |
 
 ## Ten old bugs, put back
 
@@ -77,4 +80,4 @@ A seed has a minute of faults and one or two of calm. Alone, seeds took 0.4 to 1
 
 ## What it does not replace
 
-The edges serve no TCP here, since that front is written against the kernel's socket. So the lab's client tests, which run on both wires, stay. So do the tests of exact deadlines on real SQLite.
+The lab's client tests stay, since they hold the client to limits of time that nothing checks here. So do the tests of exact deadlines on real SQLite.

@@ -130,9 +130,3 @@ those, one key ran at most once in 13 million states. The prototype has no takeo
 
 **PostgreSQL stays.** That design would remove failover and about 11,000 lines. But it is a database of our own, untested past 2 million keys. No known bug is in a plain
 three-node shard, and drawn keys already steer round a failover in 0.2 s. Look again if a plain shard ever loses a payment.
-
-## Work that has not landed
-
-Each patch applies to the commit that added it.
-
-- [wider-simulation.patch](wider-simulation.patch) gives the simulation TCP, replaced shards, forged tokens and tighter checks of what a payer is told. It also corrects a check that fails about one seed in 800 wrongly. It passed 998 of 1,000 seeds, and waits for F2205.

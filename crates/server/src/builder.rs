@@ -156,12 +156,13 @@ impl Builder {
         Self { edge_id: Some(id), ..self }
     }
 
-    /// Serves HTTP/3 alone, at `addr` of a simulated `network`, on which each worker opens a socket for that address.
+    /// Serves HTTP/3 at `addr` of a simulated `network`, on which each worker opens a socket for that address.
     ///
-    /// The server then takes no port and starts no thread. Its workers are local tasks of the current runtime.
+    /// The server then takes no UDP port and starts no thread. Its workers are local tasks of the current runtime, and
+    /// share one TCP listener.
     #[doc(hidden)]
     pub fn on_network(self, network: Arc<dyn Network>, addr: SocketAddr) -> Self {
-        Self { network: Some((network, addr)), tcp: false, ..self }
+        Self { network: Some((network, addr)), ..self }
     }
 
     /// Takes the port. With port 0 the system picks one that is free for both UDP and TCP.
@@ -171,7 +172,8 @@ impl Builder {
             if network.is_taken(addr) {
                 return Err(sockets::cannot_listen(addr, &io::ErrorKind::AddrInUse.into()));
             }
-            let ports = Ports { steering_key: steering.key(), ..Ports::default() };
+            let tcp = if self.tcp { sockets::tcp_listeners(addr, 1)? } else { Vec::new() };
+            let ports = Ports { tcp, steering_key: steering.key(), ..Ports::default() };
             return Ok(Listener { builder: self, steering, addr, ports });
         }
         let ports = sockets::bind(addr, self.tcp, &steering)?;
@@ -349,7 +351,8 @@ impl Listener {
                 let batch_bytes = parts.resources.budget.batch_bytes();
                 let inlet = Inlet::new(&parts.common.ports.lock(), &old, parts.index, batch_bytes)?;
                 let inlet = inlet.on_socket(network.open(addr)?);
-                let handler = make(parts.index).0;
+                let (handler, service) = make(parts.index);
+                accept_tcp(&parts, &service)?;
                 let resources = parts.resources.clone();
                 let start = move |exchange: Exchange| exchange.start(&handler, &resources);
                 tokio::task::spawn_local(Worker::new(parts, Box::new(inlet), None, start).run());
@@ -391,15 +394,9 @@ where
         .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let (handler, service) = make(parts.index);
-        let (inlet, listeners) = {
-            let ports = parts.common.ports.lock();
-            let inlet = Inlet::new(&ports, old, parts.index, parts.resources.budget.batch_bytes())?;
-            (inlet, listeners_of(&ports, &parts)?)
-        };
-        for listener in listeners {
-            let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
-            tokio::task::spawn_local(front.accept(listener));
-        }
+        let batch_bytes = parts.resources.budget.batch_bytes();
+        let inlet = Inlet::new(&parts.common.ports.lock(), old, parts.index, batch_bytes)?;
+        accept_tcp(&parts, &service)?;
         let resources = parts.resources.clone();
         let start = move |exchange: Exchange| exchange.start(&handler, &resources);
         let worker = Worker::new(parts, Box::new(inlet), Some(batching), start);
@@ -417,14 +414,20 @@ where
 }
 
 /// Every listener has a worker and every worker a listener, whichever there are more of.
-fn listeners_of(ports: &Ports, parts: &Parts) -> io::Result<Vec<tokio::net::TcpListener>> {
+fn accept_tcp<S, B>(parts: &Parts, service: &S) -> io::Result<()>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+{
+    let ports = parts.common.ports.lock();
     let workers = parts.steering.workers();
     let turns = ports.tcp.iter().cycle().take(workers.max(ports.tcp.len()));
-    turns
-        .skip(parts.index)
-        .step_by(workers)
-        .map(|it| tokio::net::TcpListener::from_std(it.try_clone()?))
-        .collect()
+    for listener in turns.skip(parts.index).step_by(workers) {
+        let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+        let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
+        tokio::task::spawn_local(front.accept(listener));
+    }
+    Ok(())
 }
 
 fn host_name() -> String {

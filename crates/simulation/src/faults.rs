@@ -39,6 +39,8 @@ enum Fault {
     Store(ledger::Ailment),
     GrowLedger,
     RestoreShard,
+    /// A store is lost for good.
+    ReplaceShard,
     KillCommand,
     KillApp,
     SuspendApp,
@@ -47,6 +49,7 @@ enum Fault {
     SwitchNetwork,
     /// One of a phone's radios loses everything, and its system does not notice.
     DeadRadio,
+    BlockUdp,
     JoinOrLeaveWifi,
     /// The wall clock of a phone is set, by up to a day.
     SetPhoneClock,
@@ -79,6 +82,7 @@ const ALL: &[Fault] = &[
     Fault::Store(ledger::Ailment::Flaky),
     Fault::GrowLedger,
     Fault::RestoreShard,
+    Fault::ReplaceShard,
     Fault::KillCommand,
     Fault::KillApp,
     Fault::SuspendApp,
@@ -86,6 +90,7 @@ const ALL: &[Fault] = &[
     Fault::NatForgets,
     Fault::SwitchNetwork,
     Fault::DeadRadio,
+    Fault::BlockUdp,
     Fault::JoinOrLeaveWifi,
     Fault::SetPhoneClock,
 ];
@@ -95,6 +100,9 @@ pub(crate) async fn play() {
     let mut kinds = draw::some_of(ALL);
     while one_in(2) {
         kinds = draw::some_of(&kinds);
+    }
+    if world().settings.is_gentle {
+        kinds = vec![Fault::ReloadEdge, Fault::TakeOver];
     }
     let longest_gap = pick(&[1000, 3000, 10_000]);
     let mut faults = JoinSet::new();
@@ -122,9 +130,8 @@ impl Fault {
         let world = world();
         let length =
             pick(&[spell(2000), up_to(8000), up_to(25_000)]).min(CALM_AT.saturating_sub(kernel::elapsed()));
-        let [e, b, s, p] =
-            [world.edges.len(), world.backends.len(), world.ledger.shards.get(), world.phones.len()]
-                .map(below);
+        let [e, b, p] = [world.edges.len(), world.backends.len(), world.phones.len()].map(below);
+        let s = pick(&world.ledger.shards.borrow());
         let Scene { phone: p, edge: e, backend: b } =
             scene.unwrap_or(Scene { phone: p, edge: e, backend: b });
         let edge = &world.edges[e];
@@ -158,6 +165,8 @@ impl Fault {
                 at(Node::Edge(e));
                 edge.signal(Signal::Reload);
             }
+            // A further one ends the oldest edge as a stop would.
+            Self::TakeOver if world.settings.is_gentle && !edge.is_at_rest() => {}
             Self::TakeOver => edge.take_over(),
             Self::TroubledTakeOver => {
                 edge.take_over();
@@ -206,6 +215,7 @@ impl Fault {
             }
             Self::GrowLedger => world.operator.grow().await,
             Self::RestoreShard => world.operator.restore().await,
+            Self::ReplaceShard => world.operator.replace().await,
             Self::NatForgets => {
                 at(Node::Phone(p));
                 radio.expire_mappings();
@@ -220,6 +230,10 @@ impl Fault {
             Self::DeadRadio => {
                 lasts(Node::Phone(p));
                 radio.dead_until.set(kernel::elapsed() + length);
+            }
+            Self::BlockUdp => {
+                lasts(Node::Phone(p));
+                radio.blocks_udp_until.update(|until| until.max(kernel::elapsed() + length));
             }
             Self::JoinOrLeaveWifi => {
                 at(Node::Phone(p));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkwire_ledger::operator::State;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -10,10 +11,13 @@ use crate::faults;
 use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
 use crate::world::requests::payment;
+use crate::world::settings::Settling;
 use crate::world::{CALM_AT, World, requests, world};
 
 /// How long the calm may last. An edge's longest wait is a minute, and a call's is 75 s.
 const PATIENCE: Duration = Duration::from_secs(400);
+/// A sweep asks about an old claim every 30 s, once the edges and the backends have started again.
+const SETTLING: Duration = Duration::from_secs(45);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A backend that was sick is tried again within this time, and so is an edge that was dead.
 const RECOVERY: Duration = Duration::from_secs(30);
@@ -27,6 +31,9 @@ pub(crate) fn play(seed: u64) {
         start().await;
         faults::play().await;
         note!(WORLD, "the faults have ended");
+        if world().settings.settling == Settling::Always {
+            doubts_settle_in_time().await;
+        }
         wait_for_all().await;
         sleep(RECOVERY).await;
         requests::call_last_round().await;
@@ -49,7 +56,7 @@ async fn start() {
         spawn_local(phone.supervise(requests::run_app));
     }
     // With `settle_path`, nobody has to.
-    if !world.settings.settles {
+    if world.settings.settling != Settling::Always {
         spawn_local(async {
             loop {
                 sleep(up_to(20_000)).await;
@@ -70,6 +77,20 @@ async fn wait_for_all() {
         note!(subject, "its claim is {:?}", doubt.state);
         let _open = world.open(&subject);
         sleep(10 * LOOK_EVERY).await;
+    }
+}
+
+async fn doubts_settle_in_time() {
+    let claims = world().operator.list().await;
+    sleep(SETTLING).await;
+    for claim in world().operator.list().await {
+        let is_old = claims.iter().any(|earlier| earlier.id() == claim.id());
+        let subject = payment::subject_of(&claim.key);
+        check!(
+            subject,
+            !is_old || claim.state == State::Running,
+            "its doubt is open, {SETTLING:?} after the last fault"
+        );
     }
 }
 

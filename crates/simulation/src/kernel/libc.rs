@@ -6,12 +6,12 @@
 #![expect(unsafe_code, reason = "it stands in for functions of the C library")]
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicPtr, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
-use std::{mem, ptr, slice};
+use std::{ptr, slice};
 
 use nix::errno::Errno;
-use nix::libc::{self, c_int, c_long, c_uint, c_void, clockid_t, epoll_event, sockaddr, socklen_t, timespec};
+use nix::libc::{self, c_int, c_long, c_uint, clockid_t, epoll_event, timespec};
 use nix::sys::time::TimeSpec;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 const MONOTONIC_START: Duration = Duration::from_secs(1_000_000);
 pub(crate) const WALL_START: Duration = Duration::from_secs(1_800_000_000);
 
-static IS_ON: AtomicBool = AtomicBool::new(false);
+pub(super) static IS_ON: AtomicBool = AtomicBool::new(false);
 static RANDOM: Mutex<Option<Xoshiro256PlusPlus>> = Mutex::new(None);
 /// Nanoseconds since the start.
 pub(super) static ELAPSED: AtomicU64 = AtomicU64::new(0);
@@ -51,16 +51,19 @@ pub(super) fn have_events(descriptors: impl Iterator<Item = c_int>) -> Vec<bool>
     polls.iter().map(|poll| poll.revents != 0).collect()
 }
 
-/// Calls the C library's own function of that name and type. A lock here would need the very `syscall` that is looked up.
+/// Gives the C library's own function of that name and type. A lock here would need the very `syscall` that is looked up.
 macro_rules! real {
     ($name:literal: $type:ty) => {{
-        static FOUND: AtomicPtr<c_void> = AtomicPtr::new(ptr::null_mut());
+        use std::ffi::c_void;
+        use std::sync::atomic::AtomicPtr;
+        static FOUND: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
         if FOUND.load(Relaxed).is_null() {
             FOUND.store(libc::dlsym(libc::RTLD_NEXT, $name.as_ptr()), Relaxed);
         }
-        mem::transmute::<*mut c_void, $type>(FOUND.load(Relaxed))
+        std::mem::transmute::<*mut c_void, $type>(FOUND.load(Relaxed))
     }};
 }
+pub(super) use real;
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
@@ -133,30 +136,4 @@ unsafe extern "C" fn epoll_wait(epoll: c_int, events: *mut epoll_event, room: c_
         super::end_turn(epoll, u64::try_from(millis).ok().map(Duration::from_millis));
     }
     count
-}
-
-type Addressed = unsafe extern "C" fn(c_int, *const sockaddr, socklen_t) -> c_int;
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn bind(socket: c_int, address: *const sockaddr, length: socklen_t) -> c_int {
-    // SAFETY: that is the function's type, and these are the caller's arguments.
-    unsafe { in_this_run(real!(c"bind": Addressed), socket, address, length) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn connect(socket: c_int, address: *const sockaddr, length: socklen_t) -> c_int {
-    // SAFETY: that is the function's type, and these are the caller's arguments.
-    unsafe { in_this_run(real!(c"connect": Addressed), socket, address, length) }
-}
-
-/// Edges find each other by the abstract names of Unix sockets. This adds the run's process ID to those, so that a run
-/// meets no edge but its own.
-unsafe fn in_this_run(call: Addressed, socket: c_int, address: *const sockaddr, length: socklen_t) -> c_int {
-    // SAFETY: the caller lends `length` bytes.
-    let mut bytes = unsafe { slice::from_raw_parts(address.cast::<u8>(), length as usize) }.to_vec();
-    if bytes.starts_with(&(libc::AF_UNIX as u16).to_ne_bytes()) && bytes.get(2) == Some(&0) {
-        bytes.extend(std::process::id().to_ne_bytes());
-    }
-    // SAFETY: the kernel copies that many bytes, however they are aligned.
-    unsafe { call(socket, bytes.as_ptr().cast(), bytes.len() as socklen_t) }
 }

@@ -5,6 +5,7 @@
 
 mod blocking;
 mod libc;
+mod sockets;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;

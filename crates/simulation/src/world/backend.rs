@@ -26,7 +26,7 @@ use crate::kernel::{self, Machine};
 use crate::story::WORLD;
 use crate::world::call::{Call, Visit, trickle};
 use crate::world::net::Node;
-use crate::world::net::streams::{Stream, Watch};
+use crate::world::net::streams::{Path, Stream, Watch};
 use crate::world::{Open, Scene, world};
 
 const GRACE: Duration = Duration::from_secs(5);
@@ -132,7 +132,7 @@ impl Backend {
         mut stopping: watch::Receiver<()>,
         others: Others,
     ) {
-        let Node::Edge(edge) = stream.peer else { unreachable!("only edges call backends") };
+        let Path::ToBackend { edge, .. } = stream.path else { unreachable!("only edges call backends") };
         // A handler goes on when its connection has gone.
         let service = service_fn(move |request| {
             let handling = spawn_local(self.handle(edge, request, others));

@@ -21,6 +21,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use crate::draw::{self, below, one_in, spell};
+use crate::world::edge::MOST_SKEW;
 use crate::world::phone::App;
 use crate::world::users::Login;
 use crate::world::{is_stormy, world};
@@ -138,6 +139,12 @@ impl Call {
         Some(call)
     }
 
+    /// For one that has passed a route's `user`.
+    pub(crate) fn check_token(&self) {
+        let is_valid = self.began < self.login.expires_at + MOST_SKEW + Duration::from_secs(1);
+        check!(self.subject, is_valid, "call {} has passed under a token that had expired", self.id);
+    }
+
     /// Notes that a backend has acted on it.
     pub(crate) fn run(&self) {
         let Self { id, subject, .. } = self;
@@ -179,6 +186,7 @@ impl Call {
         let Self { id, subject, .. } = self;
         let response = result.map_err(|error| self.fail(&error))?;
         let status = response.status();
+        story::count(format_args!("a response comes over {:?}", response.version()));
         let answer =
             number(response.headers(), ANSWER).map(|number| world().answers.borrow()[number].clone());
         if let Some(answer) = &answer {
@@ -222,6 +230,13 @@ impl Call {
             self.subject,
             error.kind() != ErrorKind::InvalidRequest,
             "call {} follows the manual, and is refused as invalid",
+            self.id
+        );
+        let is_cut = matches!(error.kind(), ErrorKind::ConnectionLost | ErrorKind::Reset);
+        check!(
+            self.subject,
+            !is_cut || !world().settings.is_gentle,
+            "call {} was cut by a reload or a take-over",
             self.id
         );
         if error.outcome() == Outcome::NotProcessed {

@@ -116,6 +116,7 @@ impl Edge {
             Ok(edge) => edge,
             Err(error) => {
                 story::count(format_args!("an edge fails to start ({start:?})"));
+                check!(WORLD, !world().settings.is_gentle, "it fails to start, with no fault: {error:?}");
                 return note!(WORLD, "fails to start: {error:?}");
             }
         };

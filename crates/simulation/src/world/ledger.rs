@@ -13,21 +13,23 @@ use crate::kernel;
 use crate::world::net::Node;
 use crate::world::world;
 
-/// Those that are not shards at first are there to grow into.
-pub(crate) const STORES: usize = 4;
+/// Those that are not shards at first are there to grow into, or to replace a shard.
+const STORES: usize = 6;
 /// No batch arrives later than this after it was sent.
 pub(crate) const LATEST_ARRIVAL: Duration = Duration::from_secs(4);
 
 pub(crate) struct Ledger {
     pub(crate) stores: Simulated,
-    /// So many of the stores are listed in the settings.
-    pub(crate) shards: Cell<usize>,
+    /// The stores that the settings list.
+    pub(crate) shards: RefCell<Vec<usize>>,
     /// The same stores, as each node reaches them.
     ways: RefCell<BTreeMap<Node, Simulated>>,
     /// Of each store, and until when.
     ailments: [Cell<Option<(Ailment, Duration)>>; STORES],
-    /// Whether a restore has been begun. Some payments can then never be answered.
-    pub(crate) has_lost: Cell<bool>,
+    /// A payment from before this time may have been lost with some commits, and can then never be answered.
+    pub(crate) lost_until: Cell<Duration>,
+    /// Until a loss has been accepted, nor can a new one with a key of the app's own.
+    pub(crate) has_open_loss: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,20 +46,36 @@ impl Ledger {
         stores.stay_on_this_runtime();
         Self {
             stores,
-            shards: shards.into(),
+            shards: Vec::from_iter(0..shards).into(),
             ways: RefCell::default(),
             ailments: Default::default(),
-            has_lost: false.into(),
+            lost_until: Cell::default(),
+            has_open_loss: false.into(),
         }
     }
 
     pub(crate) fn location_from(&self, node: Node) -> String {
-        self.location_of(node, self.shards.get())
+        self.location_of(node, &self.shards.borrow())
     }
 
-    pub(crate) fn location_of(&self, node: Node, shards: usize) -> String {
+    pub(crate) fn location_of(&self, node: Node, shards: &[usize]) -> String {
         let reach = || self.stores.by_way_of(move |store| world().ledger.next_trip(node, store));
-        self.ways.borrow_mut().entry(node).or_insert_with(reach).location_of(0..shards)
+        self.ways.borrow_mut().entry(node).or_insert_with(reach).location_of(shards.iter().copied())
+    }
+
+    /// One that has never been listed.
+    pub(crate) fn spare_store(&self) -> Option<usize> {
+        Some(self.shards.borrow().iter().max()? + 1).filter(|store| *store < STORES)
+    }
+
+    pub(crate) fn begin_loss(&self) {
+        self.lost_until.set(Duration::MAX);
+        self.has_open_loss.set(true);
+    }
+
+    /// A client that has rested for longer than this hears from an edge before it stamps a new payment.
+    pub(crate) fn end_loss(&self) {
+        self.lost_until.set(kernel::elapsed() + Duration::from_secs(10));
     }
 
     pub(crate) fn afflict(&self, store: usize, ailment: Ailment, length: Duration) {
@@ -73,7 +91,6 @@ impl Ledger {
     }
 
     pub(crate) fn restore(&self, store: usize, backup: Connection) {
-        self.has_lost.set(true);
         backup.set_prepared_statement_cache_capacity(64);
         self.stores.with_database(store, |db| *db = backup);
     }

@@ -19,6 +19,7 @@ use std::fs;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::sync::broadcast;
 
 use self::backend::Backend;
@@ -43,6 +44,8 @@ pub(crate) struct World {
     pub(crate) certificate: String,
     pub(crate) issuer: Issuer,
     pub(crate) cuts: Cuts,
+    /// That of the process which no fault strikes.
+    pub(crate) runtime: Handle,
     pub(crate) phones: Vec<Phone>,
     pub(crate) edges: Vec<Edge>,
     pub(crate) backends: Vec<Backend>,
@@ -101,6 +104,7 @@ impl World {
             certificate: made.cert.pem(),
             issuer,
             cuts: Cuts::default(),
+            runtime: Handle::current(),
             phones: (0..settings.phones).map(Phone::new).collect(),
             edges: (0..EDGES).map(Edge::new).collect(),
             backends: (0..settings.backends).map(Backend::new).collect(),

@@ -13,7 +13,7 @@ use crate::draw::{below, one_in, spell, up_to};
 use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
 use crate::world::edge::{MOST_SKEW, Signal};
-use crate::world::ledger::{LATEST_ARRIVAL, STORES};
+use crate::world::ledger::LATEST_ARRIVAL;
 use crate::world::net::Node;
 use crate::world::requests::payment;
 use crate::world::settings::PER_USER_HOST;
@@ -37,7 +37,7 @@ impl Operator {
 
     pub(crate) async fn init(&self) {
         let hosts = || [(PER_USER_HOST.to_owned(), "sub".to_owned())];
-        let shards = world().ledger.shards.get();
+        let shards = &listed();
         self.insist("init", shards, async move |location| larkwire_ledger::init(&location, &hosts()).await)
             .await;
     }
@@ -45,7 +45,7 @@ impl Operator {
     /// The claims that have no outcome.
     pub(crate) async fn list(&self) -> Vec<Unsettled> {
         let list = async |location: String| operator::Operator::open(&location).await?.list().await;
-        self.insist("list", world().ledger.shards.get(), list).await
+        self.insist("list", &listed(), list).await
     }
 
     /// Settles each doubt by the backends' records, where those are sure to stay as they are.
@@ -78,41 +78,49 @@ impl Operator {
             Ok(())
         };
         if !self.is_restoring.get() {
-            self.command(world().ledger.shards.get(), resolve).await;
+            self.command(&listed(), resolve).await;
         }
     }
 
     /// Adds a shard, restarts the edges with the longer list, and spreads the keys.
     pub(crate) async fn grow(&self) {
-        let world = world();
+        let ledger = &world().ledger;
         let Ok(_alone) = self.change.try_lock() else { return };
-        let shards = world.ledger.shards.get() + 1;
-        if shards > STORES || world.ledger.has_lost.get() {
-            return;
-        }
+        let Some(spare) = ledger.spare_store().filter(|_| !ledger.has_open_loss.get()) else { return };
+        let shards = &[listed(), vec![spare]].concat();
         self.insist("join", shards, async |location| Growth::open(&location).await?.join(None).await).await;
-        world.ledger.shards.set(shards);
-        for edge in &world.edges {
-            for process in edge.machine.processes() {
-                while process.is_alive() {
-                    edge.signal(Signal::Stop);
-                    sleep(Duration::from_millis(500)).await;
-                }
-            }
-        }
+        restart_edges_with(shards).await;
         let spread = async |location: String| Growth::open_joined(&location).await?.spread().await;
         // A doubt holds its slot where it is, so this may have to be run again another day.
         let spread = self.command(shards, spread).await;
         note!(WORLD, "`spread` has given {spread:?}");
     }
 
+    /// Loses a shard's store, and lists an empty one in its place.
+    pub(crate) async fn replace(&self) {
+        let world = world();
+        let Ok(_alone) = self.change.try_lock() else { return };
+        let mut shards = listed();
+        let Some(spare) = world.ledger.spare_store().filter(|_| shards.len() > 1) else { return };
+        let shard = below(shards.len());
+        note!(WORLD, "store-{} is lost, which is shard {shard}", shards[shard]);
+        world.cuts.add_both_ways(Node::Store(shards[shard]), None, Duration::from_secs(86_400));
+        world.ledger.begin_loss();
+        sleep(up_to(10_000)).await;
+        shards[shard] = spare;
+        let join = async move |location: String| Growth::open(&location).await?.join([shard]).await;
+        self.insist("join --replace", &shards, join).await;
+        restart_edges_with(&shards).await;
+        self.end_loss().await;
+    }
+
     /// Puts a shard back to a backup, with every edge stopped, and announces that.
     pub(crate) async fn restore(&self) {
         let world = world();
         let Ok(_alone) = self.change.try_lock() else { return };
-        let shards = world.ledger.shards.get();
-        let shard = below(shards);
-        let backup = world.ledger.back_up(shard);
+        let shards = &listed();
+        let shard = below(shards.len());
+        let backup = world.ledger.back_up(shards[shard]);
         sleep(up_to(10_000)).await;
         note!(WORLD, "kills the edges, to restore shard {shard}");
         for edge in &world.edges {
@@ -122,22 +130,29 @@ impl Operator {
         self.is_restoring.set(true);
         self.machine.processes().iter().for_each(|process| process.kill());
         sleep(LATEST_ARRIVAL).await;
-        world.ledger.restore(shard, backup);
+        world.ledger.begin_loss();
+        world.ledger.restore(shards[shard], backup);
         let announce = async move |location: String| {
             operator::Operator::after_restore(&location, &[shard]).await.map(drop)
         };
         self.insist("identity --change", shards, announce).await;
         self.is_restoring.set(false);
         world.edges.iter().for_each(|edge| edge.is_held.set(false));
+        self.end_loss().await;
+    }
+
+    async fn end_loss(&self) {
         if one_in(2) {
             sleep(up_to(10_000)).await;
             self.accept_loss().await;
+            world().ledger.has_open_loss.set(false);
         }
+        world().ledger.end_loss();
     }
 
     /// Imports the keys that may have been paid, and lets other undated keys run again.
     async fn accept_loss(&self) {
-        let shards = world().ledger.shards.get();
+        let shards = &listed();
         let import = async |location: String| {
             let mut operator = operator::Operator::open(&location).await?;
             let mut paid = operator.paid_keys()?;
@@ -152,7 +167,7 @@ impl Operator {
     /// Runs a command in a process of its own, on so many stores. It gives nothing if that is killed.
     async fn command<T: 'static>(
         &self,
-        shards: usize,
+        shards: &[usize],
         command: impl AsyncFnOnce(String) -> Result<T, Error> + 'static,
     ) -> Option<Result<T, Error>> {
         let location = world().ledger.location_of(Node::Operator, shards);
@@ -165,7 +180,7 @@ impl Operator {
     async fn insist<T: 'static>(
         &self,
         name: &str,
-        shards: usize,
+        shards: &[usize],
         command: impl AsyncFnOnce(String) -> Result<T, Error> + Clone + 'static,
     ) -> T {
         loop {
@@ -195,4 +210,20 @@ fn have_all_ended(doubt: &Unsettled) -> bool {
         }
     }
     have_ended
+}
+
+fn listed() -> Vec<usize> {
+    world().ledger.shards.borrow().clone()
+}
+
+/// One at a time, until every process that has the old list has ended.
+async fn restart_edges_with(shards: &[usize]) {
+    world().ledger.shards.replace(shards.to_vec());
+    let changed = kernel::elapsed();
+    for edge in &world().edges {
+        while edge.machine.processes().iter().any(|process| process.started <= changed) {
+            edge.signal(Signal::Stop);
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
 }

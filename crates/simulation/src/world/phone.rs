@@ -69,11 +69,16 @@ impl Phone {
         let radio = |preset: Preset| {
             Radio::new(LinkSpec { seed: rand::random(), duplicate: pick(&[0.0, 0.05]), ..preset() })
         };
+        let radios = links.map(|(_, preset)| radio(preset));
+        if one_in(6) {
+            note!(WORLD, "phone-{index} has no UDP");
+            radios.iter().for_each(|radio| radio.blocks_udp_until.set(Duration::MAX));
+        }
         let tag = |tag| (field_name(format!("x-device-{tag}")), field_value(draw::text(draw::size(150))));
         Self {
             index,
             machine: Machine::named(Node::Phone(index).to_string()),
-            radios: links.map(|(_, preset)| radio(preset)),
+            radios,
             has_wifi,
             is_on_wifi: has_wifi.into(),
             downtime: Cell::default(),
@@ -99,13 +104,14 @@ impl Phone {
     async fn run<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {
         let world = world();
         let is_standard = one_in(5);
+        let needs_tcp = self.radios[CELLULAR].blocks_udp_until.get() == Duration::MAX;
         note!(WORLD, "the app starts{}", if is_standard { ", with standard HTTP/3" } else { "" });
         let mut builder = Client::builder()
             .server_name(SHARED_HOST)
             .root_pem(&world.certificate)
             .network(Arc::new(Way { phone: self.index, radio: CELLULAR }))
             .standard(is_standard)
-            .tcp_fallback(one_in(2));
+            .tcp_fallback(needs_tcp || !one_in(4));
         for edge in 0..world.edges.len() {
             builder = builder.edge(Node::Edge(edge).address());
         }

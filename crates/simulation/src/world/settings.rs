@@ -24,7 +24,19 @@ pub(crate) struct Settings {
     pub(crate) checks_users: bool,
     pub(crate) backend_is_direct: bool,
     pub(crate) backend_deduplicates: bool,
-    pub(crate) settles: bool,
+    pub(crate) settling: Settling,
+    /// Its only faults are reloads and take-overs, which must fail nothing.
+    pub(crate) is_gentle: bool,
+}
+
+/// Which edges have `settle_path`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Settling {
+    /// The backends know nothing of it.
+    Never,
+    /// The backends keep the contract, and each start or reload turns the setting on or off.
+    Sometimes,
+    Always,
 }
 
 /// What one process of an edge keeps from its start to its end.
@@ -44,6 +56,7 @@ pub(crate) struct Build {
 pub(crate) struct Rules {
     backends: Vec<usize>,
     has_health_path: bool,
+    settles: bool,
     hedges: bool,
     reads_body_first: bool,
     head_seconds: u64,
@@ -66,7 +79,14 @@ impl Settings {
             checks_users: one_in(2),
             backend_is_direct: one_in(3),
             backend_deduplicates: one_in(4),
-            settles: one_in(2),
+            settling: pick(&[
+                Settling::Never,
+                Settling::Never,
+                Settling::Sometimes,
+                Settling::Always,
+                Settling::Always,
+            ]),
+            is_gentle: one_in(10),
         }
     }
 
@@ -101,7 +121,7 @@ impl Settings {
         let backends = Vec::from_iter(rules.backends.iter().map(url));
         let line_if = |is_on: bool, line: &str| if is_on { line.to_owned() } else { String::new() };
         let health_path = line_if(rules.has_health_path, "health_path = '/health'");
-        let settle_path = line_if(self.settles, &format!("settle_path = '{SETTLE_PATH}'"));
+        let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
         let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
         let canary = url(&rules.canary.0);
         let every_route = format!(
@@ -203,6 +223,11 @@ impl Rules {
         Self {
             backends: (0..settings.backends).filter(|backend| *backend == surely || !one_in(4)).collect(),
             has_health_path: one_in(2),
+            settles: match settings.settling {
+                Settling::Never => false,
+                Settling::Sometimes => one_in(2),
+                Settling::Always => true,
+            },
             hedges: one_in(2),
             reads_body_first: one_in(2),
             head_seconds: pick(&[3, 10, 60]),

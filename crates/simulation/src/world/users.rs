@@ -23,7 +23,10 @@ pub(crate) struct Login {
 
 impl Issuer {
     pub(crate) fn new() -> Self {
-        Self(Ed25519KeyPair::from_seed_unchecked(&draw::bytes(32)).expect("any 32 bytes are a seed"))
+        Self(
+            Ed25519KeyPair::from_seed_unchecked(&rand::random::<[u8; 32]>())
+                .expect("any 32 bytes are a seed"),
+        )
     }
 
     pub(crate) fn key_set(&self) -> String {

@@ -8,8 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use futures_util::future::BoxFuture;
-use larkwire::net::{Datagram, Network, Socket, Stream, Transmit};
+use larkwire::net::{Datagram, Socket, Transmit};
 use larkwire_lab::link::{Direction, Fate, Link, LinkSpec};
 use parking_lot::Mutex;
 
@@ -32,7 +31,7 @@ struct Unread {
     readers: Vec<Waker>,
 }
 
-/// Names a radio. It is also the [`Network`] that the client has by that radio.
+/// Names a radio. It is also the network that the client has by that radio.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Way {
     pub(crate) phone: usize,
@@ -52,9 +51,12 @@ pub(crate) struct Radio {
     pub(crate) network: Cell<u32>,
     /// Until then it loses everything, and nobody is told.
     pub(crate) dead_until: Cell<Duration>,
+    /// Until then it loses all UDP.
+    pub(crate) blocks_udp_until: Cell<Duration>,
+    pub(super) round_trip: Duration,
 }
 
-struct PhoneSocket {
+pub(super) struct PhoneSocket {
     way: Way,
     network: u32,
     public: Option<SocketAddr>,
@@ -100,6 +102,8 @@ impl Radio {
             mappings_made: 0.into(),
             network: 0.into(),
             dead_until: Cell::default(),
+            blocks_udp_until: Cell::default(),
+            round_trip: spec.rtt,
         }
     }
 
@@ -140,7 +144,7 @@ fn send(way: Way, direction: Direction, from: SocketAddr, transmit: &Transmit<'_
 fn arrive(way: Way, direction: Direction, to: SocketAddr, datagram: Datagram) {
     let world = world();
     let phone = way.phone;
-    if kernel::elapsed() < way.get().dead_until.get() {
+    if kernel::elapsed() < way.get().dead_until.get().max(way.get().blocks_udp_until.get()) {
         return;
     }
     let inbox = if direction == Direction::Up {
@@ -161,7 +165,7 @@ impl Way {
         &world().phones[self.phone].radios[self.radio]
     }
 
-    fn address(self) -> Ipv4Addr {
+    pub(super) fn address(self) -> Ipv4Addr {
         Ipv4Addr::new(100, 64 + self.radio as u8, self.get().network.get() as u8, 1 + self.phone as u8)
     }
 
@@ -172,19 +176,9 @@ impl Way {
     }
 }
 
-impl Network for Way {
-    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
-        Ok(Box::new(PhoneSocket {
-            way: *self,
-            network: self.get().network.get(),
-            public: None,
-            inbox: Arc::default(),
-        }))
-    }
-
-    /// The edges serve no TCP here.
-    fn connect(&self, _: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        Box::pin(std::future::pending())
+impl PhoneSocket {
+    pub(super) fn open(way: Way) -> Self {
+        Self { way, network: way.get().network.get(), public: None, inbox: Arc::default() }
     }
 }
 

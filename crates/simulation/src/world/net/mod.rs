@@ -1,4 +1,4 @@
-//! The network: [`datagrams`] over each phone's radio, [`streams`] from edges to backends, and cuts in either.
+//! The network: [`datagrams`] over each phone's radio, [`streams`] to the edges and the backends, and cuts in either.
 
 pub(crate) mod datagrams;
 pub(crate) mod streams;
@@ -11,6 +11,8 @@ use std::{fmt, io};
 use futures_util::future::BoxFuture;
 use larkwire::net::{Network, Socket, Stream};
 
+use self::datagrams::Way;
+use self::streams::Path;
 use crate::kernel;
 use crate::world::world;
 
@@ -75,9 +77,26 @@ impl Network for EdgeNetwork {
     }
 
     fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let from = Node::Edge(self.0);
-        Box::pin(async move { Ok(Box::new(streams::connect(from, Node::index_at(remote)).await?) as _) })
+        connect(Path::ToBackend { edge: self.0, backend: Node::index_at(remote) })
     }
+}
+
+impl Network for Way {
+    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        Ok(Box::new(datagrams::PhoneSocket::open(*self)))
+    }
+
+    fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        connect(Path::FromPhone {
+            way: *self,
+            network: self.get().network.get(),
+            edge: Node::index_at(remote),
+        })
+    }
+}
+
+fn connect(path: Path) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+    Box::pin(async move { Ok(Box::new(streams::connect(path).await?) as _) })
 }
 
 impl Cuts {

@@ -1,4 +1,6 @@
-//! TCP from edges to backends. What a cut holds up arrives once the cut has ended, even after its sender has died.
+//! TCP from phones to edges, and from edges to backends. It has delay and no loss.
+//!
+//! What a cut holds up arrives once the cut has ended, even after its sender has died.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,10 +11,13 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy_bidirectional};
+use tokio::net::TcpSocket;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Node;
+use super::datagrams::Way;
 use crate::world::world;
 use crate::{draw, kernel, story};
 
@@ -21,9 +26,24 @@ const RESEND_AFTER: Duration = Duration::from_millis(200);
 
 /// One end of a connection.
 pub(crate) struct Stream {
-    pub(crate) peer: Node,
+    pub(crate) path: Path,
+    has_dialled: bool,
     incoming: Arc<Mutex<Pipe>>,
     outgoing: Arc<Mutex<Pipe>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Path {
+    /// By a radio, for as long as that is on this one of its networks.
+    FromPhone {
+        way: Way,
+        network: u32,
+        edge: usize,
+    },
+    ToBackend {
+        edge: usize,
+        backend: usize,
+    },
 }
 
 /// Looks at what comes to one end, without keeping it open.
@@ -31,8 +51,7 @@ pub(crate) struct Watch(Weak<Mutex<Pipe>>);
 
 /// One direction of a connection.
 struct Pipe {
-    from: Node,
-    to: Node,
+    path: Path,
     flying: VecDeque<Segment>,
     arrived: VecDeque<Segment>,
     /// The bytes in both.
@@ -50,17 +69,15 @@ enum Segment {
     Closed(Arc<Mutex<Pipe>>),
 }
 
-pub(super) async fn connect(from: Node, backend: usize) -> io::Result<Stream> {
-    let to = Node::Backend(backend);
-    sleep(latency()).await;
-    while !world().cuts.joins(from, to) {
+pub(super) async fn connect(path: Path) -> io::Result<Stream> {
+    sleep(path.latency()).await;
+    while !path.is_open() {
         sleep(Duration::from_secs(1)).await;
     }
-    let [there, back] = [(from, to), (to, from)].map(|(from, to)| {
+    let [there, back] = [(); 2].map(|()| {
         let (flying, arrived) = Default::default();
         Arc::new(Mutex::new(Pipe {
-            from,
-            to,
+            path,
             flying,
             arrived,
             unread: 0,
@@ -69,14 +86,60 @@ pub(super) async fn connect(from: Node, backend: usize) -> io::Result<Stream> {
             is_broken: false,
         }))
     });
-    let near = Stream { peer: to, incoming: back.clone(), outgoing: there.clone() };
-    let far = Stream { peer: from, incoming: there, outgoing: back };
-    world().backends[backend].accept(far)?;
-    Ok(near)
+    let near = Stream { path, has_dialled: true, incoming: back.clone(), outgoing: there.clone() };
+    let far = Stream { path, has_dialled: false, incoming: there, outgoing: back };
+    let accepted = match path {
+        Path::FromPhone { way, edge, .. } => join_to_edge(far, way, edge).await,
+        Path::ToBackend { backend, .. } => world().backends[backend].accept(far),
+    };
+    sleep(path.latency()).await;
+    accepted.map(|()| near)
 }
 
-fn latency() -> Duration {
-    Duration::from_micros(100) + world().settings.backend_distance.mul_f64(rand::random())
+/// An edge listens on a socket of the [kernel]'s.
+async fn join_to_edge(mut far: Stream, way: Way, edge: usize) -> io::Result<()> {
+    let (report, connected) = oneshot::channel();
+    world().runtime.spawn(async move {
+        let connect = async {
+            let socket = TcpSocket::new_v4()?;
+            socket.bind((way.address(), 0).into())?;
+            socket.connect(Node::Edge(edge).address()).await
+        };
+        match connect.await {
+            Ok(mut socket) => {
+                _ = report.send(Ok(()));
+                _ = copy_bidirectional(&mut far, &mut socket).await;
+            }
+            Err(error) => _ = report.send(Err(error)),
+        }
+    });
+    connected.await.expect("the world goes on")
+}
+
+impl Path {
+    fn is_open(self) -> bool {
+        match self {
+            Self::FromPhone { way, edge, .. } => {
+                let is_dead = self.is_gone() || kernel::elapsed() < way.get().dead_until.get();
+                !is_dead && world().cuts.joins(Node::Phone(way.phone), Node::Edge(edge))
+            }
+            Self::ToBackend { edge, backend } => world().cuts.joins(Node::Edge(edge), Node::Backend(backend)),
+        }
+    }
+
+    /// It will never open again.
+    fn is_gone(self) -> bool {
+        matches!(self, Self::FromPhone { way, network, .. } if way.get().network.get() != network)
+    }
+
+    fn latency(self) -> Duration {
+        match self {
+            Self::FromPhone { way, .. } => way.get().round_trip / 2 + draw::up_to(10),
+            Self::ToBackend { .. } => {
+                Duration::from_micros(100) + world().settings.backend_distance.mul_f64(rand::random())
+            }
+        }
+    }
 }
 
 impl Stream {
@@ -87,7 +150,7 @@ impl Stream {
     fn send(&self, segment: Segment) {
         self.outgoing.lock().flying.push_back(segment);
         let pipe = self.outgoing.clone();
-        kernel::after(latency(), || deliver(pipe));
+        kernel::after(self.path.latency(), || deliver(pipe));
     }
 }
 
@@ -100,7 +163,10 @@ impl Watch {
 
 fn deliver(shared: Arc<Mutex<Pipe>>) {
     let mut pipe = shared.lock();
-    if !world().cuts.joins(pipe.from, pipe.to) {
+    if pipe.path.is_gone() {
+        return;
+    }
+    if !pipe.path.is_open() {
         drop(pipe);
         return kernel::after(RESEND_AFTER, || deliver(shared));
     }
@@ -177,7 +243,10 @@ impl AsyncWrite for Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         // What has yet to leave a kernel is lost in a reset.
-        if draw::one_in(2) && (matches!(self.peer, Node::Backend(_)) || !kernel::current().is_alive()) {
+        if draw::one_in(2)
+            && (self.has_dialled && matches!(self.path, Path::ToBackend { .. })
+                || !kernel::current().is_alive())
+        {
             let mut pipe = self.outgoing.lock();
             let kept = draw::below(pipe.flying.len() + 1);
             pipe.flying.truncate(kept);

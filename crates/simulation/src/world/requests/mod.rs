@@ -4,6 +4,7 @@ mod events;
 mod latest;
 pub(crate) mod payment;
 mod plain;
+mod strangers;
 mod tiles;
 
 use futures_util::FutureExt;
@@ -33,6 +34,7 @@ pub(crate) const ALL: &[Kind] = &[
     |app| plain::read(app).boxed_local(),
     |app| plain::write(app).boxed_local(),
     |app| plain::upload(app).boxed_local(),
+    |app| strangers::intrude(app).boxed_local(),
     |app| tiles::load(app).boxed_local(),
     |app| tiles::edit(app).boxed_local(),
     |app| latest::report(app).boxed_local(),

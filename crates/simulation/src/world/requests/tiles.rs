@@ -55,8 +55,7 @@ async fn load_one(app: App, tile: usize) {
         return check!(subject, !is_shared, "call {} has got the error of another", call.id);
     };
     if world().settings.checks_users {
-        let is_valid = call.began < call.login.expires_at + MOST_SKEW + Duration::from_secs(1);
-        check!(subject, is_valid, "call {} was served under a token that had expired", call.id);
+        call.check_token();
     }
     if !is_shared {
         return;

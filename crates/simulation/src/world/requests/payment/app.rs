@@ -1,6 +1,6 @@
 //! The app's half of a payment. It keeps asking until it knows the outcome, and each thing that it is told is checked.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -105,8 +105,12 @@ impl Purchase {
             own_key,
             prepares,
             handle: None.into(),
+            calls_with_handle: BTreeSet::new().into(),
+            logins: RefCell::default(),
             first_login: OnceCell::new(),
             has_two_callers: false.into(),
+            has_other_result: false.into(),
+            given_up_at: None.into(),
             charge: None.into(),
         });
         purchases.push(purchase.clone());
@@ -142,8 +146,9 @@ impl Purchase {
     /// Why the app need not, or cannot, ask again.
     fn outcome_of(&self, ending: &Ending) -> Option<&'static str> {
         let world = world();
-        let may_be_forgotten =
-            world.ledger.has_lost.get() || kernel::elapsed() - self.made > world.settings.key_retention / 2;
+        let is_lost = self.made < world.ledger.lost_until.get()
+            || self.own_key.is_some() && world.ledger.has_open_loss.get();
+        let may_be_forgotten = is_lost || kernel::elapsed() - self.made > world.settings.key_retention / 2;
         match ending {
             Ending::Answered(answer)
                 if answer.response.status() == StatusCode::UNAUTHORIZED && self.can_be_repeated() =>
@@ -193,6 +198,9 @@ impl Purchase {
         let handle = self.handle.borrow().clone();
         // An app that has a key of its own may ignore the handle that an error gives it.
         let handle = if self.own_key.is_some() && !self.prepares && one_in(2) { None } else { handle };
+        if handle.is_some() || self.prepares {
+            self.calls_with_handle.borrow_mut().insert(call.id);
+        }
         let result = match &handle {
             Some(handle) => app.client.resume(handle, request).await,
             None => {
@@ -213,11 +221,18 @@ impl Purchase {
         }
         let ending = call.end(result).await;
         match &ending {
-            Ending::Answered(answer) => self.check_answer(&call, answer, handle.is_some() || self.prepares),
+            Ending::NotProcessed if self.own_key.is_none() && self.phone == app.phone.index => {
+                self.given_up_at.set(Some(kernel::elapsed()));
+            }
+            Ending::Answered(answer) => self.check_answer(&call, answer),
             Ending::Refused(StatusCode::UNAUTHORIZED, _) => app.log_in(),
             Ending::Refused(status, Verdict::Completed) if *status == StatusCode::GONE => {
                 self.check_has_run(&call)
             }
+            Ending::Refused(status, Verdict::Invalid) => story::fail(
+                &self.subject,
+                format_args!("call {} is told {status}, and that it has to change", call.id),
+            ),
             Ending::Refused(_, Verdict::Mismatch) => {
                 story::fail(&self.subject, "the same request counts as another")
             }
@@ -230,6 +245,7 @@ impl Purchase {
         let call = self.call(app);
         // A question runs nothing.
         call.is_disowned.set(true);
+        self.calls_with_handle.borrow_mut().insert(call.id);
         let had_run = self.charge.borrow().is_some();
         let status = app.client.status(handle, call.to_send()).await;
         note!(
@@ -241,8 +257,13 @@ impl Purchase {
         match status {
             Ok(Status::Answered(response)) => {
                 if let Ending::Answered(answer) = call.end(Ok(response)).await {
-                    self.check_answer(&call, &answer, true);
+                    self.check_answer(&call, &answer);
                 }
+            }
+            Ok(Status::Completed) => self.check_has_run(&call),
+            Ok(Status::Taken) => {
+                let may_be_anothers = self.has_two_callers.get() || self.own_key.is_some();
+                check!(self.subject, may_be_anothers, "its only caller is told that its key is taken");
             }
             Ok(Status::Absent) => check!(self.subject, !had_run, "it has run, and is reported as absent"),
             _ => {}
@@ -256,9 +277,11 @@ impl Purchase {
             None => request.extension(Keyed),
         };
         let purchase = self.clone();
-        Call::new(app, &self.subject, request, self.body.clone(), move |visit| {
+        let call = Call::new(app, &self.subject, request, self.body.clone(), move |visit| {
             till::serve(purchase.clone(), visit)
-        })
+        });
+        self.logins.borrow_mut().push((call.id, call.login.clone()));
+        call
     }
 
     fn keep(&self, handle: Handle) {
@@ -266,13 +289,22 @@ impl Purchase {
         self.handle.replace(Some(String::from(handle).parse().expect("a handle can be read back")));
     }
 
-    fn check_answer(&self, call: &Call, answer: &Answer, has_handle: bool) {
+    fn check_answer(&self, call: &Call, answer: &Answer) {
         let Self { subject, .. } = self;
-        // Where the edge knows no users, a handle is the proof of ownership.
+        // Where the edge knows no users, whoever has the handle stands for the buyer.
+        let with_handle = self.calls_with_handle.borrow();
+        // The key's first token still opens it, whichever login's resume then ran it.
+        let has_earlier_token = call.phone == self.phone
+            && with_handle.contains(&answer.call.id)
+            && self.logins.borrow().iter().any(|(id, login)| *id < call.id && *login == call.login);
+        let has_handle = with_handle.contains(&call.id) || has_earlier_token;
         let is_owner = answer.call.login.user == call.login.user
             || has_handle && !world().settings.checks_user_at(self.host);
         check!(subject, is_owner, "call {} has got the receipt of {}", call.id, answer.call.login.user);
         let is_refusal = answer.response.status() == StatusCode::UNAUTHORIZED;
+        if !is_refusal && self.charge.borrow().is_none() {
+            self.has_other_result.set(true);
+        }
         let is_charge = self.charge.borrow().as_ref().is_none_or(|charge| charge.id == answer.id);
         check!(
             subject,
@@ -284,12 +316,13 @@ impl Purchase {
     }
 
     fn check_has_run(&self, call: &Call) {
-        let has_result = world().answers.borrow().iter().any(|answer| answer.call.subject == self.subject);
-        check!(
-            self.subject,
-            has_result,
-            "call {} is told that it has run, and no backend has answered it",
-            call.id
-        );
+        // A backend that is stated to have no proxy before it has its own 503 taken for a result.
+        let is_own_error = |answer: &Rc<Answer>| {
+            answer.call.subject == self.subject && answer.response.status() == StatusCode::SERVICE_UNAVAILABLE
+        };
+        let has_error =
+            world().settings.backend_is_direct && world().answers.borrow().iter().any(is_own_error);
+        let has_result = self.charge.borrow().is_some() || has_error;
+        check!(self.subject, has_result, "call {} is told that it has run, and it has not", call.id);
     }
 }

@@ -41,9 +41,16 @@ struct Purchase {
     handle: RefCell<Option<Handle>>,
     /// Until the app has its outcome, or has lost its only way to ask.
     open: RefCell<Option<Open>>,
+    calls_with_handle: RefCell<BTreeSet<usize>>,
+    /// That of each call, by its ID.
+    logins: RefCell<Vec<(usize, Login)>>,
     first_login: OnceCell<Login>,
     /// Whether it has been sent under credentials that an edge cannot know to be of one caller.
     has_two_callers: Cell<bool>,
+    /// Whether an app has had a result that was no charge.
+    has_other_result: Cell<bool>,
+    /// When the buyer was told that it was not processed, and so that its handle can be forgotten.
+    given_up_at: Cell<Option<Duration>>,
     /// All that it is known by. A client may draw another key once it knows that the last has not run.
     keys: RefCell<BTreeSet<Bytes>>,
     /// The backends' record that it ran.

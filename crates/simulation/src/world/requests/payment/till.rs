@@ -16,7 +16,7 @@ use super::{Purchase, purchase_with};
 use crate::draw::{self, one_in, pick, spell, up_to};
 use crate::story::WORLD;
 use crate::world::call::{Answer, Call, Visit};
-use crate::world::settings::PER_USER_HOST;
+use crate::world::settings::{PER_USER_HOST, Settling};
 use crate::world::{is_stormy, world};
 use crate::{kernel, story};
 
@@ -57,13 +57,15 @@ pub(super) async fn serve(purchase: Rc<Purchase>, visit: Visit) -> Response<Body
         "call {} has the key {key:?}, which the app does not know",
         visit.call.id
     );
-    if !settings.checks_user_at(purchase.host) && visit.call.login.has_expired() {
+    if settings.checks_user_at(purchase.host) {
+        visit.call.check_token();
+    } else if visit.call.login.has_expired() {
         return visit.answer(Response::builder().status(401), Bytes::new());
     }
     // Whatever a handler does before its insert, such as calling a fraud check.
     sleep(spell(if one_in(6) && is_stormy() { 6000 } else { 100 })).await;
 
-    let attempt = settings.settles.then(|| field(&visit.headers, ATTEMPT).clone());
+    let attempt = (settings.settling != Settling::Never).then(|| field(&visit.headers, ATTEMPT).clone());
     let attempts = &world().records.payments.attempts.0;
     if attempt.as_ref().is_some_and(|attempt| attempts.borrow().contains_key(attempt)) {
         story::count("a voided attempt arrives late");
@@ -94,6 +96,19 @@ pub(super) async fn serve(purchase: Rc<Purchase>, visit: Visit) -> Response<Body
         return visit.answer(Response::builder().status(409), Bytes::new());
     }
 
+    let Call { id, phone, began, .. } = *visit.call;
+    let may_be_lost = purchase.made < world().ledger.lost_until.get();
+    check!(
+        subject,
+        !purchase.has_other_result.get() || may_be_lost,
+        "call {id} runs, after an app has had another result"
+    );
+    let was_given_up = phone == purchase.phone && purchase.given_up_at.get().is_some_and(|at| began < at);
+    check!(
+        subject,
+        !was_given_up,
+        "call {id} runs, after its app was told that the payment was not processed"
+    );
     visit.call.run();
     let receipt = draw::bytes(draw::size(if one_in(15) { 150_000 } else { 2000 }));
     let answer = Answer::new(&visit, Response::builder().status(pick(&[201, 201, 201, 402])), receipt);
