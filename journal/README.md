@@ -200,6 +200,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 
 | Entry | Question |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | On 400 machines, what do the edges spend their time on, and why are the last ones last? |
 | [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |

@@ -218,7 +218,9 @@ class Bench:
 
     def side_by_side(self, trial: Callable[[Cpus, Build], tuple[list[object], Run | None]]) -> None:
         builds, cpus = self.args.build, Cpus.ours()
-        for build, (cells, run) in zip(builds, cpus.side_by_side(len(cpus.cores) // len(builds), trial, builds), strict=True):
+        for build, (cells, run) in zip(
+            builds, cpus.side_by_side(len(cpus.cores) // len(builds), trial, builds), strict=True
+        ):
             row(build.name, *cells, *(["the phones were short of CPU"] if run and run.report["notes"] else []))
             if run and self.args.seconds_to:
                 with self.args.seconds_to.open("a") as file:
@@ -280,14 +282,33 @@ def loss(bench: Bench) -> None:
             run = site.watch(phones, after.stop, site.edges[1:], start)
             striker.join()
         cpu = [f"{statistics.mean(run.cpu[it.start : it.stop]):.0%}" for it in (before, away[2:])]
-        p99s = ["/".join(f"{run.p99(kinds, it):.2f}" for it in (away[:2], away[2:], after)) for kinds in (SMALL, ("tile",))]
+        p99s = [
+            "/".join(f"{run.p99(kinds, it):.2f}" for it in (away[:2], away[2:], after)) for kinds in (SMALL, ("tile",))
+        ]
         answered = f"{run.answers(away[2:]) / run.answers(before):.0%}"
         calm = run.calm_after(away), run.calm_after(after)
         retries = run.report["counters"].get("retries")
-        return [f"{fault} at {cpu[0]}", count, *p99s, cpu[1], answered, *calm, run.report["failed"], retries, run.resident_mib], run
+        return [
+            f"{fault} at {cpu[0]}",
+            count,
+            *p99s,
+            cpu[1],
+            answered,
+            *calm,
+            run.report["failed"],
+            retries,
+            run.resident_mib,
+        ], run
 
     periods = "first 2 s/rest/after its return"
-    names = f"small p99: {periods}", "tiles' p99", "CPU meanwhile", "answers", "calm after the loss, s", "after the return"
+    names = (
+        f"small p99: {periods}",
+        "tiles' p99",
+        "CPU meanwhile",
+        "answers",
+        "calm after the loss, s",
+        "after the return",
+    )
     row("build", "fault", "phones", *names, "failed", "retries", "MiB")
     for percent in args.cpu:
         counts = bench.each_build(lambda cpus, build: args.phones or phones_at(bench, cpus, build, percent / 100))  # noqa: B023
@@ -377,11 +398,17 @@ def main() -> None:
     parser.add_argument("--no-priority", action="store_true", help="the app marks no request")
     parser.add_argument("--phones", type=int, help="loss, storm: in place of the measured or usual number")
     faults = ["kill", "freeze", "kill+stall", "freeze+stall"]
-    parser.add_argument("--faults", nargs="+", choices=faults, default=faults, help="a stall stops the survivors for 1.5 s")
-    parser.add_argument("--cpu", type=int, nargs="+", default=[70, 85], metavar="PERCENT", help="loss: before the fault")
+    parser.add_argument(
+        "--faults", nargs="+", choices=faults, default=faults, help="a stall stops the survivors for 1.5 s"
+    )
+    parser.add_argument(
+        "--cpu", type=int, nargs="+", default=[70, 85], metavar="PERCENT", help="loss: before the fault"
+    )
     parser.add_argument("--away", type=int, default=14, metavar="S", help="loss: until the edge returns")
     parser.add_argument("--workers", type=int, default=4, help="storm: 1,875 phones come for each")
-    parser.add_argument("--stock", type=Path, metavar="PROGRAM", help="storm: bench's `compare`, for a third party's phones")
+    parser.add_argument(
+        "--stock", type=Path, metavar="PROGRAM", help="storm: bench's `compare`, for a third party's phones"
+    )
     parser.add_argument("--times", type=float, nargs="+", default=[3, 10], help="flood: multiples of the peak")
     parser.add_argument("--peak", type=float, help="flood: answers a second, in place of the measured peak")
     args = parser.parse_args()
