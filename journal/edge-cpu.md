@@ -163,7 +163,7 @@ With 7,500 phones on 10 workers the cache changes nothing that shows: 8.2 to 8.5
 **The cache of blocks** lost twice before, for its unsafe code and because each kept block holds its page. The worker now empties it every second and then has mimalloc
 collect on its own thread, which the sweeper's thread could not do for it. An idle phone went from 48 KiB to 46, and a busy one from 85 to 86. The unsafe code is one file of the command, and the libraries have none.
 
-**Huge pages stay off.** With 2,000 phones on 6 workers a phone takes 99 KiB busy and 55 idle with them, against 86 and 46, and a lone worker takes 12 MB more. With 7,500 phones
+**Huge pages are off in the program, and on in the package's unit.** On whole trips with a cache of 256 MiB, side by side, they saved 4.7, 4.6 and 4.0%, and took 347, 362 and 345 MB against 308 to 310. With 2,000 phones on 6 workers a phone takes 99 KiB busy and 55 idle with them, against 86 and 46, and a lone worker takes 12 MB more. With 7,500 phones
 on 10 workers one noisy pair of runs showed no gain.
 
 **Memory is not the allocator's to give.** An idle phone holds 33 KiB of live blocks: 4.6 for the session, 3.5 for keys, about 2 for control streams, and most of the rest in sizes that fit QPACK's tables. mimalloc's
