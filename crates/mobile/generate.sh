@@ -21,4 +21,4 @@ done
 # Java has no default arguments, so without this a new field of a request or a header would break its callers.
 perl -pi -e 's/^data class (Request|Header) \(/data class $1 \@JvmOverloads constructor(/' "$out/kotlin/larkwire/larkwire.kt"
 cp -R kotlin swift "$out/"
-{ echo && cat python/extras.py; } >>"$out/python/larkwire.py"
+for extras in python/*.py; do echo && cat "$extras"; done >>"$out/python/larkwire.py"

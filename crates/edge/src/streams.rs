@@ -1,6 +1,7 @@
 //! Tells event streams and WebSockets to move when their edge is leaving, since they would never end by themselves.
+//! It also ends those whose client has gone, where the route asks for that.
 //!
-//! Each ends between two of its messages, and after its connection has been told to go, so its client comes back elsewhere.
+//! Each that moves ends between two of its messages, and after its connection has been told to go, so its client comes back elsewhere.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -111,6 +112,15 @@ impl Streams {
         };
         response
             .map(|body| Body::new(Movable { body, framing, turn: Some(Box::pin(turn)), has_moved: false }))
+    }
+}
+
+/// Has a request that asks for a stream end once its client has been unheard for `limit`.
+pub(crate) fn limit_silence(request: &Head, limit: Duration) {
+    if let Some(allowance) = &request.allowance
+        && request.is_open_ended()
+    {
+        allowance.limit_silence(limit);
     }
 }
 

@@ -19,6 +19,7 @@ mod python;
 mod reach;
 mod request_body;
 mod runtime;
+mod subscription;
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -42,6 +43,7 @@ use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 use self::reach::Lookout;
 pub use self::runtime::wake_directly;
+pub use self::subscription::{Event, EventFeed, SubscriptionNews};
 
 uniffi::setup_scaffolding!("larkwire");
 
@@ -128,6 +130,8 @@ pub struct Client {
     edges: Mutex<Vec<String>>,
     networks: Mutex<NetworkSettings>,
     lookout: PerProcess<Lookout>,
+    /// That of every subscription which states none.
+    max_silence: PerProcess<larkwire::MaxSilence>,
 }
 
 #[uniffi::export]
@@ -140,6 +144,7 @@ impl Client {
             edges: Mutex::new(config.edges.clone()),
             networks: Mutex::default(),
             lookout: PerProcess::new(),
+            max_silence: PerProcess::new(),
             config,
         })
     }

@@ -7,7 +7,7 @@ use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
 use larkwire::client::{EdgeHost, HandleUnused, Keyed, NoIndexing, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, Timeouts};
 
-use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
+use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics, subscription};
 
 /// The longest body that is handed over in one piece.
 pub(crate) const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -64,6 +64,10 @@ pub struct Request {
     /// confirm a guess at what other requests have carried.
     #[uniffi(default = false)]
     pub no_indexing: bool,
+    /// The client pings, so as to notice a silence this long. A subscription then looks for another edge, and any other
+    /// request fails.
+    #[uniffi(default = None)]
+    pub max_silence_ms: Option<i64>,
 }
 
 /// For the bindings' own use: a request's place in the order of its name, for one that is started some time later.
@@ -208,16 +212,9 @@ impl Request {
         if let Some(host) = request.uri().host() {
             proxy.check(&format!("{host}:{}", request.uri().port_u16().unwrap_or(443)))?;
         }
-        for Header { name, value, is_latin1 } in self.headers {
-            let invalid =
-                || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
-            let bytes = match is_latin1 {
-                true => value.chars().map(u8::try_from).collect::<Result<_, _>>().map_err(|_| invalid())?,
-                false => value.into_bytes(),
-            };
-            let value = HeaderValue::try_from(bytes).map_err(|_| invalid())?;
-            let name = HeaderName::try_from(&name).map_err(|_| invalid())?;
-            request.headers_mut().try_append(name, value).map_err(RequestError::invalid)?;
+        *request.headers_mut() = header_map(self.headers)?;
+        if let Some(limit) = self.max_silence_ms {
+            request.extensions_mut().insert(subscription::silence(limit).map_err(RequestError::invalid)?);
         }
         if let Some(urgency) = self.urgency {
             let urgency = check_urgency(urgency).map_err(RequestError::invalid)?;
@@ -293,6 +290,22 @@ pub(crate) fn check_urgency(urgency: i32) -> Result<u8, String> {
         Ok(urgency @ 0..=7) => Ok(urgency),
         _ => Err(format!("the urgency is {urgency}, but must be from 0 to 7")),
     }
+}
+
+pub(crate) fn header_map(headers: Vec<Header>) -> Result<HeaderMap, RequestError> {
+    let mut map = HeaderMap::new();
+    for Header { name, value, is_latin1 } in headers {
+        let invalid =
+            || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
+        let bytes = match is_latin1 {
+            true => value.chars().map(u8::try_from).collect::<Result<_, _>>().map_err(|_| invalid())?,
+            false => value.into_bytes(),
+        };
+        let value = HeaderValue::try_from(bytes).map_err(|_| invalid())?;
+        let name = HeaderName::try_from(&name).map_err(|_| invalid())?;
+        map.try_append(name, value).map_err(RequestError::invalid)?;
+    }
+    Ok(map)
 }
 
 pub(crate) fn headers(map: &HeaderMap) -> Vec<Header> {

@@ -59,6 +59,7 @@ fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().b
 private val suites = listOf(
     ::beforeAnyPayment,
     ::binding,
+    ::subscriptions,
     ::interceptor,
     ::besidePlainOkHttp,
     ::paymentsThroughOkHttp,

@@ -27,6 +27,7 @@ struct SwiftTest {
         try await testBesideStock()
         try await testCookies()
         try await testSources()
+        try await testSubscriptions()
         try await test("a file is uploaded with its progress") { client, name in
             let call = client.upload(request: Request(url: "\(url)/open/upload/\(name)", method: "POST"))
             let file = FileManager.default.temporaryDirectory.appendingPathComponent(name)

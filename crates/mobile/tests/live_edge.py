@@ -265,6 +265,8 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(str(self.counts[name]).encode())
         elif action.startswith("pay") or action in ("crash", "guarded", "moved"):
             self.do_POST()
+        elif action == "offers":
+            self.send_offers()
         elif action == "records":
             self.answer("\n".join(self.records[name]).encode())
         elif action == "answered":
@@ -360,6 +362,14 @@ class Backend(BaseHTTPRequestHandler):
             self.rfile.read()
         else:
             self.stream_events(name, {"events": "text/event-stream", "lines": "text/plain"}[action])
+
+    def send_offers(self) -> None:
+        """Sends the last offer again and three more, of nine in all, and breaks off within the next."""
+        last = int(self.headers["last-event-id"] or 0)
+        if self.headers["authorization"] != "fresh" or last == 9:
+            return self.answer(b"", 204 if last == 9 else 401)
+        offers = (f"id: {it}\nevent: offer\ndata: café\ndata: {it}\n\n" for it in range(max(last, 1), last + 5))
+        return self.answer("".join(offers).encode()[:-1], **{"content-type": "text/event-stream"})
 
     def suspend_reader(self, process: int) -> None:
         """Stops the test's own process for 4 s, during which its response ends."""

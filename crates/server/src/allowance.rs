@@ -3,8 +3,9 @@
 use std::hash::{Hash, Hasher};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use larkwire_h3::{Profile, StreamId};
+use larkwire_h3::{OnSilence, Profile, StreamId};
 use larkwire_runtime::driver::Session;
 
 use super::memory::{Account, Hold};
@@ -67,6 +68,20 @@ impl Allowance {
     /// connection away. A service that ends its streams in the same order gets none of them back.
     pub fn turn_to_move(&self) -> f32 {
         self.account.turn_to_move
+    }
+
+    /// Pings the client once it has been quiet for half of `limit`, and fails the request once it has been for all of it.
+    ///
+    /// Over TCP the kernel does that, in whole seconds, and to the whole connection from the response's head on.
+    pub fn limit_silence(&self, limit: Duration) {
+        match &self.stream {
+            Some((session, id)) => {
+                if let Some(session) = session.upgrade() {
+                    session.update(|state, _| state.h3.set_max_silence(*id, limit, OnSilence::Fail));
+                }
+            }
+            None => _ = self.account.max_silence.fetch_min(limit.as_secs_f64().ceil() as u32, Relaxed),
+        }
     }
 
     /// How many more bytes of the response the connection would take now. A service that reads no more than

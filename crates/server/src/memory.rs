@@ -12,7 +12,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use larkwire_h3::Connection;
@@ -82,6 +82,8 @@ pub(super) struct Account {
     pub(super) is_cut_off: AtomicBool,
     /// See [`Allowance::turn_to_move`](crate::Allowance::turn_to_move).
     pub(super) turn_to_move: f32,
+    /// Over TCP, the least [`Allowance::limit_silence`](crate::Allowance::limit_silence) so far, in seconds.
+    pub(super) max_silence: AtomicU32,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -121,6 +123,7 @@ impl MemoryBudget {
                 requests: Default::default(),
                 is_cut_off: false.into(),
                 turn_to_move: rand::random(),
+                max_silence: u32::MAX.into(),
             })
         })
     }

@@ -157,6 +157,10 @@ pub(crate) struct RouteSettings {
     head_timeout: Option<Span>,
     pub(crate) body_timeout: Span,
     pub(crate) stream_timeout: Span,
+    /// Closes a stream once its client has been unheard for this long, so that the backend learns that a phone has gone in
+    /// seconds and not in 80. It is off because a tunnel then ends the stream too, and a phone in the background is woken by
+    /// the edge's pings. Turn it on where an open stream means "available". See `journal/subscriptions.md`.
+    pub(crate) client_silence: Option<Span>,
     pub(crate) max_body: Option<ByteSize>,
     /// Passes request bodies on as they come, and lets a close cancel at once. It is off because a backend may then get
     /// chunks, which some take for an empty body, and a response's head no longer says that the body arrived. Turn it on
@@ -263,6 +267,7 @@ impl Default for RouteSettings {
             head_timeout: None,
             body_timeout: Span::secs(60),
             stream_timeout: Span::secs(3600),
+            client_silence: None,
             max_body: None,
             streaming: false,
             cache: false,

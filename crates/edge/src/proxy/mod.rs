@@ -120,6 +120,11 @@ impl Proxy {
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
         }
+        if let Ok(Job::Forward(head, route)) = &job
+            && let Some(limit) = &route.rules.client_silence
+        {
+            crate::streams::limit_silence(head, **limit);
+        }
         match job {
             Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
             Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),

@@ -18,6 +18,7 @@ mod early_responses;
 mod forwarding;
 mod framing;
 mod front_door;
+mod gone_clients;
 mod hedging;
 mod held_bodies;
 mod http1;

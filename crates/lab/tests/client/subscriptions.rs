@@ -210,25 +210,27 @@ async fn pings_follow_the_stated_silence_and_end_with_the_subscription() {
 
 #[tokio::test(start_paused = true)]
 async fn few_waiting_phones_move_on_a_lossy_link_and_none_leaves_its_stream_behind() {
-    for position_gap_ms in [None, Some(4000)] {
+    for position_gap_ms in [None, Some(4000), Some(1000)] {
         let mailbox = Mailbox::empty();
         let mut world = mailbox.world(3);
         world.link = LinkSpec::city();
         let phones = join_all((0..100).map(async |driver| {
             let phone = world.phone();
             let subscription = opened(&phone, offers(driver)).await;
-            pass(10_000).await;
-            let before = (phone.client.stats().connections, phone.radio.packets());
+            let before = phone.radio.packets();
             for _ in 0..120_000 / position_gap_ms.unwrap_or(120_000) {
                 let _position = position_gap_ms.map(|_| phone.fetch(get()));
                 pass(position_gap_ms.unwrap_or(120_000)).await;
             }
-            let moves = phone.client.stats().connections - before.0;
-            let packets = phone.radio.packets() - before.1;
+            let moves = phone.client.stats().connections - 1;
+            let packets = phone.radio.packets() - before;
             let mut state = subscription.state();
             let is_there =
                 state.wait_for(|it| matches!(it, StreamState::Open(edge) if *edge == address(phone.edge())));
             timeout(Duration::from_secs(10), is_there).await.unwrap().unwrap();
+            if moves > 0 {
+                println!("DBG {:?}", phone.client.stats());
+            }
             (moves, packets)
         }))
         .await;

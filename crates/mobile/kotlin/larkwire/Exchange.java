@@ -257,7 +257,7 @@ final class Exchange {
         return new Request(url.toString(), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
                 isDuplex ? 0L : chain.readTimeoutMillis(), attempt.handle, attempt.isPayment(), attempt.isRepeatable(),
                 owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()),
-                false, request.header(NO_INDEXING) != null);
+                false, request.header(NO_INDEXING) != null, MaxSilence.of(request));
     }
 
     private okhttp3.Response head(Chain chain, Head received, Metrics metrics) throws IOException {

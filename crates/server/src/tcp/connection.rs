@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -168,6 +169,9 @@ impl<S> TcpConnection<S> {
         } else {
             self.refusal(&request).map(|text| Either::Right(Full::new(text)))
         };
+        self.limits
+            .max_silence
+            .set(Duration::from_secs(self.member.account.max_silence.load(Relaxed).into()));
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
     }

@@ -20,10 +20,15 @@ use tokio::time::{Sleep, sleep};
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const MAX_UNSENT_BYTES: u32 = 32 * 1024;
 
+const NO_MAX_SILENCE: Duration = Duration::from_secs(u32::MAX as u64);
+/// The least and the most that Linux takes for the quiet before a keep-alive.
+const KEEP_ALIVE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(32_767)];
+
 pub(super) struct Socket {
     stream: TcpStream,
     limits: Rc<Limits>,
     silence_limit: Duration,
+    max_silence: Duration,
     is_lifted: bool,
     resets: bool,
     stalled: Option<Pin<Box<Sleep>>>,
@@ -38,6 +43,8 @@ pub(super) struct Limits {
     pub(super) linger: Cell<Option<Duration>>,
     /// Whether any end but a shutdown is a reset, since a close would pass for the end of the response.
     pub(super) resets: Cell<bool>,
+    /// How long the client may be unheard, although it is owed nothing.
+    pub(super) max_silence: Cell<Duration>,
 }
 
 impl Socket {
@@ -51,12 +58,14 @@ impl Socket {
             stall: config.silence_limit.into(),
             linger: Some(config.handshake_limit).into(),
             resets: false.into(),
+            max_silence: NO_MAX_SILENCE.into(),
         };
         let silence_limit = config.silence_limit;
         let socket = Self {
             stream,
             limits: Rc::new(limits),
             silence_limit,
+            max_silence: NO_MAX_SILENCE,
             is_lifted: false,
             resets: false,
             stalled: None,
@@ -76,6 +85,20 @@ impl Socket {
             return Ok(());
         }
         socket2::SockRef::from(&self.stream).set_linger(resets.then_some(Duration::ZERO))
+    }
+
+    /// Has the kernel ask a quiet client for a sign of life, so that the silence limit holds with nothing to send.
+    fn keep_asking(&mut self, limit: Duration) -> io::Result<()> {
+        if std::mem::replace(&mut self.max_silence, limit) == limit {
+            return Ok(());
+        }
+        let [shortest, longest] = KEEP_ALIVE;
+        let asking = socket2::TcpKeepalive::new().with_time((limit / 2).clamp(shortest, longest));
+        let asking = asking.with_interval((limit / 10).clamp(shortest, longest));
+        socket2::SockRef::from(&self.stream).set_tcp_keepalive(&asking)?;
+        self.silence_limit = self.silence_limit.min(limit);
+        self.is_lifted = false;
+        self.limit_silence(self.silence_limit)
     }
 
     /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel would
@@ -106,6 +129,8 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let (stall, resets) = (self.limits.stall.get(), self.limits.resets.get());
         self.reset_on_close(resets)?;
+        let max_silence = self.limits.max_silence.get();
+        self.keep_asking(max_silence)?;
         // Linux applies the silence limit to a live client's closed window too. So it is raised while a write waits,
         // if the response allows a longer pause.
         let allows_more = self.silence_limit < stall;

@@ -65,6 +65,7 @@ pub(crate) struct Rules {
     canary: (usize, u32),
     requests_a_second: u32,
     max_waiting: usize,
+    has_client_silence: bool,
 }
 
 impl Settings {
@@ -123,10 +124,12 @@ impl Settings {
         let health_path = line_if(rules.has_health_path, "health_path = '/health'");
         let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
         let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
+        let client_silence = line_if(rules.has_client_silence, "client_silence = '4s'");
         let canary = url(&rules.canary.0);
         let every_route = format!(
             "pool = 'main'
             head_timeout = '{head_seconds}s'
+            {client_silence}
             rate_limit = {{ requests = {requests_a_second}, per = '1s', by = 'connection' }}
             canary = [{{ pool = 'canary', percent = {}, shares_keys = true }}]",
             rules.canary.1
@@ -234,6 +237,7 @@ impl Rules {
             running_wait_millis: pick(&[100, 5000]),
             canary: (below(settings.backends), pick(&[0, 0, 30])),
             requests_a_second: pick(&[2, 1000, 1000, 1000]),
+            has_client_silence: one_in(3),
             max_waiting: pick(&[4, 1024, 1024]),
         }
     }

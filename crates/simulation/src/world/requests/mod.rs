@@ -5,6 +5,7 @@ mod latest;
 pub(crate) mod payment;
 mod plain;
 mod strangers;
+mod subscription;
 mod tiles;
 
 use futures_util::FutureExt;
@@ -39,6 +40,7 @@ pub(crate) const ALL: &[Kind] = &[
     |app| tiles::edit(app).boxed_local(),
     |app| latest::report(app).boxed_local(),
     |app| events::follow(app).boxed_local(),
+    |app| subscription::subscribe(app).boxed_local(),
 ];
 
 /// What the backends and the phones keep on their disks.

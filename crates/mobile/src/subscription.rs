@@ -1,0 +1,198 @@
+//! Server-sent events, for each language to wrap in its own kind of sequence.
+//!
+//! Rust never calls the app. It leaves news, which the app waits for and then takes, so a cancelled wait loses none.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use http::HeaderMap;
+use larkwire::client::{FreshHeaders, Reopening, StreamState};
+use larkwire::{BoxError, MaxSilence};
+use tokio::sync::{oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::message::header_map;
+use crate::per_process::PerProcess;
+use crate::{Client, Header, InvalidInput, Request, RequestError, runtime};
+
+/// Events are gathered up to about this size, since each batch costs two calls across the boundary.
+const BATCH_BYTES: usize = 64 * 1024;
+
+/// One server-sent event.
+#[derive(uniffi::Record)]
+pub struct Event {
+    /// Its own ID, or else the last one before it, or else empty. As `last-event-id`, it asks for the events after it.
+    pub id: String,
+    /// Its type, which is `message` if it names none.
+    pub event: String,
+    /// Its lines of data, joined by line feeds.
+    pub data: String,
+}
+
+/// For the bindings' own use: what has happened since the last `take`.
+#[derive(Default, uniffi::Record)]
+pub struct SubscriptionNews {
+    /// They come before all the rest.
+    pub events: Vec<Event>,
+    /// Why a stream has ended or has not opened.
+    pub trouble: Option<String>,
+    /// It is there if `give_headers` must be called, and true if the last ones got 401.
+    pub wants_headers: Option<bool>,
+    /// Nothing more will come.
+    pub has_ended: bool,
+}
+
+/// For the bindings' own use: the source of `subscribe`. Releasing it closes its stream.
+#[derive(uniffi::Object)]
+pub struct EventFeed {
+    inbox: watch::Sender<Inbox>,
+    /// Where the headers go that the app was last asked for.
+    asker: Mutex<Option<HeaderReply>>,
+    task: PerProcess<AbortOnDropHandle<()>>,
+}
+
+type HeaderReply = oneshot::Sender<Result<HeaderMap, BoxError>>;
+
+#[derive(Default)]
+struct Inbox {
+    events: Vec<Event>,
+    bytes: usize,
+    trouble: Option<String>,
+    ask: Option<(Reopening, HeaderReply)>,
+    end: Option<Result<(), RequestError>>,
+}
+
+#[uniffi::export]
+impl Client {
+    /// For the bindings' own use: starts what `subscribe` reads.
+    pub fn event_feed(&self, request: Request, has_fresh_headers: bool) -> Result<EventFeed, RequestError> {
+        let client = self.for_request()?;
+        let mut request = request.into_http(self.config.bypass_proxy)?;
+        let inbox = watch::Sender::default();
+        request.extensions_mut().get_or_insert_with(|| self.max_silence.get_or_default().clone());
+        if has_fresh_headers {
+            request.extensions_mut().insert(ask_through(inbox.clone()));
+        }
+        let filled = inbox.clone();
+        let task = runtime::spawn(async move { fill(&filled, client.subscribe(request)).await });
+        Ok(EventFeed { inbox, asker: Mutex::default(), task: PerProcess::of(task) })
+    }
+
+    /// How soon subscriptions notice that their edge has fallen silent, unless their request says. It is 3 s at first.
+    ///
+    /// Each ping wakes the radio, so lengthen it while the app is in the background.
+    pub fn set_max_silence(&self, milliseconds: i64) -> Result<(), InvalidInput> {
+        self.max_silence.get_or_default().set(silence(milliseconds).map_err(InvalidInput::new)?.get());
+        Ok(())
+    }
+}
+
+#[uniffi::export]
+impl EventFeed {
+    /// Waits until there is something to take.
+    pub async fn until_news(&self) {
+        if self.task.get().is_some() {
+            runtime::for_app(async { _ = self.inbox.subscribe().wait_for(Inbox::has_news).await }).await;
+        }
+    }
+
+    /// It fails only once the events before the failure have been taken.
+    pub fn take(&self) -> Result<SubscriptionNews, RequestError> {
+        if self.task.get().is_none() {
+            return Err(RequestError::invalid("the subscription began before a fork: make another"));
+        }
+        let mut taken = Ok(SubscriptionNews::default());
+        self.inbox.send_modify(|inbox| {
+            let (reopening, reply) = inbox.ask.take().unzip();
+            if reply.is_some() {
+                *self.asker.lock().unwrap_or_else(PoisonError::into_inner) = reply;
+            }
+            inbox.bytes = 0;
+            taken = match &inbox.end {
+                Some(Err(error)) if inbox.events.is_empty() => Err(error.clone()),
+                end => Ok(SubscriptionNews {
+                    events: std::mem::take(&mut inbox.events),
+                    trouble: inbox.trouble.take(),
+                    wants_headers: reopening.map(|reopening| reopening.was_unauthorized),
+                    has_ended: matches!(end, Some(Ok(()))),
+                }),
+            };
+        });
+        taken
+    }
+
+    /// Answers `wants_headers`.
+    pub fn give_headers(&self, headers: Vec<Header>) -> Result<(), RequestError> {
+        self.reply(Ok(header_map(headers)?));
+        Ok(())
+    }
+
+    /// The same for an app that has failed to make them. It is asked again after a pause.
+    pub fn lack_headers(&self, reason: String) {
+        self.reply(Err(reason.into()));
+    }
+
+    /// Closes the stream, and ends any wait.
+    pub fn cancel(&self) {
+        if let Some(task) = self.task.get() {
+            task.abort();
+            self.inbox.send_modify(|inbox| {
+                *inbox = Inbox { end: Some(Err(RequestError::Cancelled)), ..Inbox::default() };
+            });
+        }
+    }
+}
+
+impl EventFeed {
+    fn reply(&self, headers: Result<HeaderMap, BoxError>) {
+        if let Some(asker) = self.asker.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            _ = asker.send(headers);
+        }
+    }
+}
+
+impl Inbox {
+    fn has_news(&self) -> bool {
+        !self.events.is_empty() || self.trouble.is_some() || self.ask.is_some() || self.end.is_some()
+    }
+}
+
+pub(crate) fn silence(milliseconds: i64) -> Result<MaxSilence, &'static str> {
+    match u64::try_from(milliseconds) {
+        Ok(limit @ 1..) => Ok(MaxSilence::new(Duration::from_millis(limit))),
+        _ => Err("the longest silence must be above 0 ms"),
+    }
+}
+
+fn ask_through(inbox: watch::Sender<Inbox>) -> FreshHeaders {
+    FreshHeaders::new(move |reopening| {
+        let (reply, answer) = oneshot::channel();
+        inbox.send_modify(|inbox| inbox.ask = Some((reopening, reply)));
+        async move { answer.await? }
+    })
+}
+
+async fn fill(inbox: &watch::Sender<Inbox>, mut subscription: larkwire::client::Subscription) {
+    let mut state = subscription.state();
+    let mut taken = inbox.subscribe();
+    let end = loop {
+        _ = taken.wait_for(|inbox| inbox.bytes < BATCH_BYTES).await;
+        tokio::select! {
+            biased;
+            next = subscription.next() => match next {
+                Some(Ok(larkwire::client::Event { id, event, data, .. })) => inbox.send_modify(|inbox| {
+                    inbox.bytes += size_of::<Event>() + id.len() + event.len() + data.len();
+                    inbox.events.push(Event { id, event, data });
+                }),
+                Some(Err(error)) => break Err(error.into()),
+                None => break Ok(()),
+            },
+            Ok(()) = state.changed() => {
+                if let StreamState::Opening(Some(error)) = &*state.borrow_and_update() {
+                    inbox.send_modify(|inbox| inbox.trouble = Some(error.cause().to_string()));
+                }
+            }
+        }
+    };
+    inbox.send_modify(|inbox| _ = inbox.end.get_or_insert(end));
+}
