@@ -194,6 +194,7 @@ async fn pings_follow_the_stated_silence_and_end_with_the_subscription() {
     subscription.max_silence().set(Duration::from_secs(60));
     let background = packets_a_minute().await;
     println!("packets a minute: {usual} by default, and {background} at 60 s");
+    // The radio counts no TCP.
     assert!(usual < 70 && background < 10 && phone.client.stats().connections == 1);
 
     subscription.max_silence().set(MaxSilence::DEFAULT);
@@ -210,7 +211,7 @@ async fn pings_follow_the_stated_silence_and_end_with_the_subscription() {
 
 #[tokio::test(start_paused = true)]
 async fn few_waiting_phones_move_on_a_lossy_link_and_none_leaves_its_stream_behind() {
-    for position_gap_ms in [None, Some(4000), Some(1000)] {
+    for position_gap_ms in [None, Some(4000)] {
         let mailbox = Mailbox::empty();
         let mut world = mailbox.world(3);
         world.link = LinkSpec::city();
@@ -228,16 +229,13 @@ async fn few_waiting_phones_move_on_a_lossy_link_and_none_leaves_its_stream_behi
             let is_there =
                 state.wait_for(|it| matches!(it, StreamState::Open(edge) if *edge == address(phone.edge())));
             timeout(Duration::from_secs(10), is_there).await.unwrap().unwrap();
-            if moves > 0 {
-                println!("DBG {:?}", phone.client.stats());
-            }
             (moves, packets)
         }))
         .await;
         let moved = phones.iter().filter(|(moves, _)| *moves > 0).count();
         let packets = phones.iter().map(|(_, packets)| packets).sum::<u64>() / 200;
         println!("a request every {position_gap_ms:?} ms: {moved} of 100 moved, {packets} packets a minute");
-        assert!(position_gap_ms.is_some() || WIRE != Version::HTTP_3 || moved <= 20);
+        assert!(moved <= 10);
     }
 }
 

@@ -18,7 +18,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4
 /// A try that has lasted this long is no part of a busy loop, whatever came of it.
 const LONG_TRY: Duration = Duration::from_secs(5);
 /// The least and the most that a backend's `retry` or `Retry-After` can make the pause.
-const STATED_PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_secs(86_400)];
+const STATED_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(86_400)];
 
 pub(super) struct Follower {
     last_id: String,
@@ -144,7 +144,7 @@ impl Follower {
                 Item::Retry(retry) => self.retry = Some(retry.clamp(STATED_PAUSES[0], STATED_PAUSES[1])),
                 Item::Block(block) if self.repeats.admit(&block) => {
                     if let Some(id) = block.id {
-                        if !id.is_empty() {
+                        if !id.is_empty() && id != self.last_id {
                             self.fruitless = 0;
                         }
                         self.last_id = id;

@@ -125,6 +125,20 @@ fn an_id_that_is_used_again_hides_no_new_event() {
 }
 
 #[test]
+fn only_the_start_of_a_new_stream_can_repeat_an_event() {
+    let [online, offline] = ["id: 7\ndata: on\n\n", "id: 7\ndata: off\n\n"];
+    let mut run = Run::opened();
+    assert_eq!(run.read(&[online, offline, online, online].concat()), ["7=on", "7=off", "7=on", "7=on"]);
+
+    let mut run = Run::opened();
+    run.read(&[online, offline].concat());
+    run.reopen(Ending::Broken);
+    assert_eq!(run.read(&[online, offline, online].concat()), ["7=on"]);
+    run.reopen(Ending::Broken);
+    assert_eq!(run.read(&[online, offline].concat()), ["7=off"]);
+}
+
+#[test]
 fn what_the_old_stream_gives_during_a_move_is_not_given_again_although_its_data_differs() {
     let mut run = Run::opened();
     run.read("id: 1\ndata: a\n\n");
@@ -167,6 +181,8 @@ fn streams_that_bring_nothing_are_asked_for_ever_less_often() {
         );
         run.read("id: 1\n\n");
         assert!(run.reopen(ending).0.as_millis() < 320);
+        let pauses = (0..5).map(|_| (run.read("id: 1\n\n"), run.reopen(ending).0).1);
+        assert!(pauses.max().unwrap().as_secs() >= 3, "the same place is no news");
     }
 }
 
