@@ -60,6 +60,9 @@ pub(crate) struct Args {
     /// Keep what is learned of the edges here, so that the next run starts at the nearest
     #[arg(long, value_name = "FILE", requires = "edge")]
     state: Option<PathBuf>,
+    /// Keep TLS tickets in this private folder, so that the next run's read is answered in one round trip
+    #[arg(long, value_name = "FOLDER")]
+    tickets: Option<PathBuf>,
     /// The name that the certificate must be valid for [default: the host being dialled]
     #[arg(long, value_name = "NAME")]
     server_name: Option<String>,
@@ -171,6 +174,9 @@ impl Args {
         }
         if let Some(path) = &self.state {
             builder = builder.restore(load_state(path).context("cannot use --state")?);
+        }
+        if let Some(folder) = &self.tickets {
+            builder = builder.ticket_folder(folder);
         }
         if let Some(limit) = self.silence_limit {
             builder = builder.silence_limit(limit);

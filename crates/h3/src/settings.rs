@@ -31,6 +31,31 @@ pub struct EarlySettings {
     pub(crate) takes_wide_table: bool,
 }
 
+impl EarlySettings {
+    /// Those of a server with `config`.
+    pub fn of(config: &Config) -> Self {
+        Settings::ours(config, false).for_early_data()
+    }
+
+    /// The payload of a SETTINGS frame that says as much.
+    pub fn encode(&self) -> Vec<u8> {
+        let size = |bytes: usize| (bytes as u64).min((1 << 62) - 1);
+        let mut pairs = vec![
+            (QPACK_MAX_TABLE_CAPACITY, size(self.limits.table_bytes)),
+            (MAX_FIELD_SECTION_SIZE, size(self.limits.section_bytes)),
+            (QPACK_BLOCKED_STREAMS, size(self.limits.blocked_streams)),
+        ];
+        pairs.extend(self.limits.compact.then_some((COMPACT_BLOCKS, VERSION)));
+        pairs.extend(self.takes_wide_table.then_some((WIDE_TABLE, VERSION)));
+        Settings(pairs).encode()
+    }
+
+    /// Reads what [`encode`](Self::encode) has written.
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        Some(Settings::decode(payload).ok()?.for_early_data())
+    }
+}
+
 impl Settings {
     pub(crate) fn ours(config: &Config, takes_parity: bool) -> Self {
         let limits = &config.headers;

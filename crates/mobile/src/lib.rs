@@ -85,6 +85,10 @@ pub struct Config {
     /// When the second network of `set_networks` is used. By default, when the first is late.
     #[uniffi(default = None)]
     pub second_path: Option<SecondPath>,
+    /// A folder for TLS tickets, with which the app's next launch has its first answer in one round trip. They are
+    /// credentials, so it must be private and left out of backups, as the app's cache folder is.
+    #[uniffi(default = None)]
+    pub ticket_folder: Option<String>,
 }
 
 impl Config {
@@ -107,6 +111,14 @@ impl Config {
         }
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
+        }
+        match self.ticket_folder.as_deref() {
+            None => {}
+            Some("") => return Err(InvalidInput::new("the ticket folder must be a path, or be left out")),
+            #[cfg(feature = "saved-tickets")]
+            Some(folder) => builder = builder.ticket_folder(folder),
+            #[cfg(not(feature = "saved-tickets"))]
+            Some(_) => return Err(InvalidInput::new("this library was built without `saved-tickets`")),
         }
         match &self.root_pem {
             Some(pem) => builder = builder.root_pem(pem),

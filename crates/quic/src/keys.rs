@@ -1,6 +1,6 @@
-//! Packet protection and key updates (RFC 9001 sections 5 and 6). The keys themselves are rustls's.
+//! Packet protection and key updates (RFC 9001 sections 5 and 6). The keys themselves come from TLS.
 
-use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Suite, Version};
+use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Suite, Version};
 
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::packet::{self, KEY_PHASE, LONG_FORM, TAG_BYTES};
@@ -8,6 +8,7 @@ use crate::path_id::PathId;
 use crate::prefetch::prefetch;
 use crate::stream_id::Side;
 use crate::time::Time;
+use crate::tls::KeyUpdates;
 
 /// Packet numbers end at 2^62 (RFC 9000 section 12.3).
 const LAST_NUMBER: u64 = 1 << 61;
@@ -140,13 +141,12 @@ pub(crate) struct OneRttKeys {
     /// The peer's next key. It is made before any packet is looked at, so that the time taken to reject one says
     /// nothing of its phase (section 6.3).
     next: Option<Box<dyn PacketKey>>,
-    /// Those of the next keys.
-    secrets: Box<Secrets>,
+    successors: Box<dyn KeyUpdates>,
     forgeries: u64,
 }
 
 impl OneRttKeys {
-    pub(crate) fn new(Keys { local, remote }: Keys, secrets: Secrets) -> Self {
+    pub(crate) fn new(Keys { local, remote }: Keys, successors: Box<dyn KeyUpdates>) -> Self {
         let mut keys = Self {
             header: [local.header, remote.header],
             current: PacketKeySet { local: local.packet, remote: remote.packet },
@@ -156,7 +156,7 @@ impl OneRttKeys {
             spent_at: 0,
             previous: None,
             next: None,
-            secrets: Box::new(secrets),
+            successors,
             forgeries: 0,
         };
         keys.set_limits();
@@ -193,7 +193,7 @@ impl OneRttKeys {
         Numbering { path, marks, expected, next_sent }: Numbering<'_>,
     ) -> Result<Option<Opened<'a>>, TransportError> {
         let phase = self.phase();
-        let next = &*self.next.get_or_insert_with(|| Secrets::clone(&self.secrets).next_packet_keys().remote);
+        let next = &*self.next.get_or_insert_with(|| self.successors.next_keys().remote);
         let Some(sealed) = Sealed::new(&*self.header[1], packet, number_at, expected) else {
             return Ok(None);
         };
@@ -260,7 +260,8 @@ impl OneRttKeys {
     }
 
     fn update(&mut self) {
-        let next = self.secrets.next_packet_keys();
+        let next = self.successors.next_keys();
+        self.successors.advance();
         self.next = None;
         self.previous = Some((std::mem::replace(&mut self.current, next).remote, None));
         self.updates += 1;

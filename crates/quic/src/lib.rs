@@ -42,6 +42,7 @@ mod testing;
 mod third_party;
 mod tickets;
 mod time;
+pub mod tls;
 mod transport_parameters;
 
 pub use cid::{ConnectionIdGenerator, LocalId};

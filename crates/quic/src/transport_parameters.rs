@@ -91,6 +91,9 @@ parameters! {
     plain_larkwire = 0x4c57_0030, 0;
     /// Larkwire's own: a client's [`Release`](crate::Release).
     release = 0x4c57_0040, 0;
+    /// Larkwire's own. With 1 a server's ticket for early data, with the address token of the same connection, is good
+    /// at every server that shares its secret.
+    portable_tickets = 0x4c57_0150, 0;
 }
 
 impl TransportParameters {

@@ -38,7 +38,7 @@ use super::{Common, Handler, Server, Settings, tcp};
 
 /// How many packets may be on their way from other workers to one worker.
 const STRAY_PACKETS: usize = 1024;
-/// The tickets for early data may take this part of the memory budget, up to enough for 600,000 phones.
+/// The tickets for early data may take this part of the memory budget, up to enough to keep 300,000.
 const TICKET_SHARE: usize = 64;
 const MAX_TICKET_BYTES: usize = 256 << 20;
 
@@ -241,8 +241,9 @@ impl Builder {
 
         let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget);
         let ticket_bytes = MAX_TICKET_BYTES.min(budget / TICKET_SHARE);
-        // A server's limits and QPACK settings never change, and no ticket of the store outlives the server.
-        let tickets = Arc::new(TicketStore::new(ticket_bytes));
+        // A server's QPACK settings never change.
+        let early_settings = larkwire_h3::EarlySettings::of(&self.protocol).encode();
+        let tickets = Arc::new(TicketStore::new(ticket_bytes, &early_settings));
 
         let settings = Settings::new(&self.tls, self.protocol);
         let common = Arc::new(Common {

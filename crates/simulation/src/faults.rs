@@ -53,6 +53,8 @@ enum Fault {
     JoinOrLeaveWifi,
     /// The wall clock of a phone is set, by up to a day.
     SetPhoneClock,
+    /// A phone's latest hellos and early data arrive again, at every edge.
+    CopyFirstFlights,
 }
 
 const ALL: &[Fault] = &[
@@ -93,6 +95,7 @@ const ALL: &[Fault] = &[
     Fault::BlockUdp,
     Fault::JoinOrLeaveWifi,
     Fault::SetPhoneClock,
+    Fault::CopyFirstFlights,
 ];
 
 /// Returns once the last has ended.
@@ -240,6 +243,10 @@ impl Fault {
                 phone.is_on_wifi.set(!phone.is_on_wifi.get());
                 phone.radios[WIFI].switch_network();
                 phone.network_changed.notify_one();
+            }
+            Self::CopyFirstFlights => {
+                at(Node::Phone(p));
+                radio.copies.deliver();
             }
             Self::SetPhoneClock => {
                 let skew = draw::size(86_400_000) as i64 * pick(&[-1, 1]);

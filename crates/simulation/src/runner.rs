@@ -123,6 +123,8 @@ impl Args {
         child
             .env_clear()
             .env("LARKWIRE_WITNESS", "witness")
+            // Otherwise BoringSSL mixes the processor's random numbers (RDRAND) into the C library's.
+            .env("OPENSSL_ia32cap", "~0x4000000000000000")
             .current_dir(&folder)
             .stdin(Stdio::null())
             .kill_on_drop(true);

@@ -12,6 +12,7 @@ mod faults;
 mod fleet;
 mod freeing;
 mod import;
+mod launches;
 mod ledger;
 mod logging;
 mod migration;

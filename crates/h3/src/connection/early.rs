@@ -42,12 +42,12 @@ impl Early {
 impl Connection {
     /// What a client must keep with this connection's tickets, to [`send_early`](Self::send_early) on the next.
     ///
-    /// There is nothing before SETTINGS, or once an edge has stopped or restarted, since it then forgets its tickets.
+    /// There is nothing before SETTINGS, or once a 0.5.0 edge has stopped or restarted, since it then forgets its tickets.
     pub fn early_settings(&self) -> Option<EarlySettings> {
         let settings = self.peer_settings.as_ref()?;
         let is_reset = self.closed == Some(ConnectionError::Transport(quic::ConnectionError::Reset));
-        let is_edge = settings.decoder_limits().compact;
-        if is_edge && (is_reset || self.control.has_goaway() || self.is_asked_to_redial()) {
+        let forgets = settings.decoder_limits().compact && !self.quic.has_portable_tickets();
+        if forgets && (is_reset || self.control.has_goaway() || self.is_asked_to_redial()) {
             return None;
         }
         Some(settings.for_early_data())

@@ -7,6 +7,7 @@ use futures_util::{StreamExt, stream};
 use larkwire::client::{DeviceNetwork, SavedState};
 use larkwire::net::Network;
 use larkwire::payment::Handle;
+use larkwire::tls::TicketFolder;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout_at};
 use tokio_util::task::TaskTracker;
@@ -32,6 +33,7 @@ pub(super) struct Rider {
     /// What the app hands its client.
     networks: Vec<DeviceNetwork>,
     process: Mutex<Process>,
+    tickets: Mutex<TicketFolder>,
 }
 
 /// A phone that is away holds no client unless it is to return to one, so that 100,000 fit.
@@ -56,6 +58,7 @@ impl Rider {
             network,
             networks,
             process,
+            tickets: Mutex::new(TicketFolder::in_memory()),
         }
     }
 
@@ -69,6 +72,7 @@ impl Rider {
         let Options { target, standard, history, second_link, .. } = &*self.options;
         let client =
             self.options.client(self.number).standard(*standard).network(self.network.clone()).restore(saved);
+        let client = client.tls(target.tls.fresh_sessions().with_tickets_in(self.tickets.lock().clone()));
         let second_path = second_link.and_then(SecondLinkUse::second_path).unwrap_or_default();
         let phone = target.phone(self.number, client.second_path(second_path), history.clone());
         let phone = phone.expect("the fleet has built a client from this target before it started");
@@ -101,7 +105,10 @@ impl Rider {
         *self.process.lock() = Process::Ended(match next {
             Start::Return => return None,
             Start::Restart => phone.client.save(),
-            Start::Launch => SavedState::default(),
+            Start::Launch => {
+                *self.tickets.lock() = TicketFolder::in_memory();
+                SavedState::default()
+            }
         });
         Some(phone)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use larkwire::tls::{ClientTls, Resumption};
+use larkwire::tls::{ClientTls, Resumption, TicketFolder};
 use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
 use larkwire_h3::{Config, Connection, EarlySettings};
 
@@ -69,6 +69,7 @@ pub struct Pair<C = Connection, S = Connection> {
     access: Access,
     has_both_networks: bool,
     client_tls: ClientTls,
+    ticket_folder: TicketFolder,
     resumption: Option<Arc<Resumption>>,
     rivals_resumption: Option<Arc<Resumption>>,
 }
@@ -111,15 +112,21 @@ impl<C: Node, S: Node> Pair<C, S> {
             access: Access::First,
             has_both_networks: false,
             client_tls: ClientTls::from_rustls(Arc::unwrap_or_clone(TLS.client.clone())),
+            ticket_folder: TicketFolder::in_memory(),
             resumption: None,
             rivals_resumption: None,
         }
     }
 
-    /// Replaces the client's process with one that has no ticket, for a server on [`Site::for_trips`]. After a
-    /// restart it has the address token that the last one saved.
+    /// Replaces the client's process with a new one, for a server on [`Site::for_trips`]. After a restart it has the
+    /// ticket and the address token that the last one saved.
     pub fn start_process(&mut self, seed: u64, start: Start) {
-        let last = std::mem::replace(&mut self.client_tls, site::new_process_tls());
+        self.remember();
+        self.resumption = None;
+        if start != Start::Restart {
+            self.ticket_folder = TicketFolder::in_memory();
+        }
+        let last = std::mem::replace(&mut self.client_tls, site::new_process_tls(self.ticket_folder.clone()));
         if start == Start::Restart {
             self.client_tls.tokens = last.tokens;
         }
@@ -147,9 +154,7 @@ impl<C: Node, S: Node> Pair<C, S> {
 
     /// Starts a connection, in place of any earlier one.
     pub fn dial(&mut self) {
-        if let (Some(resumption), Some((_, last))) = (&self.resumption, &self.client.node) {
-            last.remember(resumption);
-        }
+        self.remember();
         if self.has_both_networks {
             self.access = Access::First;
             self.end_race();
@@ -159,6 +164,13 @@ impl<C: Node, S: Node> Pair<C, S> {
         let (node, resumption) = self.connect(self.access, self.client.config.quic.early_data);
         self.client.node = Some(node);
         self.resumption = resumption;
+    }
+
+    /// The real client does this as each datagram comes, which no dial before the next could tell.
+    fn remember(&self) {
+        if let (Some(resumption), Some((_, last))) = (&self.resumption, &self.client.node) {
+            last.remember(resumption);
+        }
     }
 
     /// Starts a second handshake, on the second network.

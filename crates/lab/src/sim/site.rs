@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
-use larkwire::tls::{ClientTls, ServerTls};
+use larkwire::tls::{ClientTls, ServerTls, TicketFolder};
 use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore, TokenCache};
 
 use super::Tls;
@@ -42,16 +42,16 @@ impl Site {
     }
 
     fn with(seed: u64, tls: Option<Arc<rustls::ServerConfig>>, token_cache: Option<TokenCache>) -> Self {
-        let tickets = tls.is_some().then(|| Arc::new(TicketStore::new(1 << 20)));
+        let tickets = tls.is_some().then(|| Arc::new(TicketStore::new(64 << 20, &[])));
         let options =
             EndpointOptions { seed: Some(seed), token_cache, tickets, ..EndpointOptions::default() };
         Self(Rc::new(Endpoint::new(options, tls).expect("the default cipher suites suit QUIC").into()))
     }
 }
 
-/// The TLS settings of a new process that talks to [`Site::for_trips`]. It has no tickets yet.
-pub(super) fn new_process_tls() -> ClientTls {
-    trip_tls().0.fresh_sessions()
+/// The TLS settings of a new process that talks to [`Site::for_trips`]. Its only tickets are those in `folder`.
+pub(super) fn new_process_tls(folder: TicketFolder) -> ClientTls {
+    trip_tls().0.fresh_sessions().with_tickets_in(folder)
 }
 
 fn trip_tls() -> &'static (ClientTls, ServerTls) {

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use larkwire::tls::{ClientTls, ServerTls};
+use larkwire::tls::{ClientTls, Dial, ServerTls};
 use larkwire_h3::quic::{
     ConnectionHandle, DatagramEvent, Dir, EarlyData, Endpoint, EndpointOptions, FourTuple, Quic, TicketStore,
 };
@@ -14,6 +14,7 @@ use larkwire_h3::{
 };
 use larkwire_lab::certificate::Chain;
 use larkwire_lab::sim::{Node, Tls};
+use rustls::pki_types::UnixTime;
 
 use crate::harness::*;
 
@@ -29,6 +30,7 @@ struct Scene {
     phone: Endpoint,
     phone_address: SocketAddr,
     edge: Endpoint,
+    edge_tls: Arc<rustls::ServerConfig>,
     edge_config: Config,
     demands_retry: bool,
     server: Option<(ConnectionHandle, Connection)>,
@@ -38,6 +40,17 @@ struct Client<N>(ConnectionHandle, N);
 
 fn address(host: u8) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, host], 443))
+}
+
+/// One of a fleet.
+fn edge(tls: &Arc<rustls::ServerConfig>, seed: u64, settings: &[u8]) -> Endpoint {
+    let options = EndpointOptions {
+        tickets: Some(Arc::new(TicketStore::new(1 << 20, settings))),
+        token_key: Some([1; 32]),
+        seed: Some(seed),
+        ..Default::default()
+    };
+    Endpoint::new(options, Some(tls.clone())).unwrap()
 }
 
 impl Scene {
@@ -51,16 +64,15 @@ impl Scene {
         let mut server = server.config(&[b"h3"]);
         change(Arc::make_mut(&mut server));
         let tls = ClientTls::from_pem(chain.root.as_bytes()).unwrap();
-        let tickets = Some(Arc::new(TicketStore::new(1 << 20)));
         let phone =
             EndpointOptions { token_cache: Some(tls.tokens.clone()), seed: Some(1), ..Default::default() };
-        let edge = EndpointOptions { tickets, seed: Some(2), ..Default::default() };
         let mut scene = Self {
             now: Instant::now(),
             tls,
             phone: Endpoint::new(phone, None).unwrap(),
             phone_address: address(2),
-            edge: Endpoint::new(edge, Some(server)).unwrap(),
+            edge: edge(&server, 2, b"settings"),
+            edge_tls: server,
             edge_config: Config { extra_settings: vec![(0x4242, 1)], ..Config::server() },
             demands_retry: false,
             server: None,
@@ -73,7 +85,7 @@ impl Scene {
         scene
     }
 
-    fn start<N: Node>(&mut self, tls: Arc<rustls::ClientConfig>) -> Client<N> {
+    fn start<N: Node>(&mut self, tls: Dial) -> Client<N> {
         let config = Arc::new(Config::client());
         let (handle, quic) = self.phone.connect(self.now, &config.quic, tls, address(1), NAME).unwrap();
         Client(handle, N::start(quic, &config, self.now))
@@ -278,6 +290,60 @@ fn a_replayed_flight_delivers_nothing_and_its_client_does_not_hear_that_the_read
     assert_eq!(heads(scene.server()), []);
     let [(failed, failure)] = &failures(Some(&mut client.1))[..] else { panic!("it fails once") };
     assert_eq!((*failed, &failure.cause, failure.not_processed()), (id, &Cause::EarlyDataRejected, false));
+}
+
+#[test]
+fn a_flight_is_read_once_at_each_edge_of_a_fleet() {
+    let mut scene = Scene::new();
+    let mut client = scene.dial();
+    scene.send(&mut client, &read(0)).unwrap();
+    let flight = scene.flight(&mut client);
+    for seed in 3..6 {
+        scene.edge = edge(&scene.edge_tls, seed, b"settings");
+        for expected in [EarlyData::Accepted, EarlyData::Unused, EarlyData::Unused] {
+            scene.deliver(&flight);
+            assert_eq!(scene.server().unwrap().quic().early_data(), expected);
+            assert_eq!(heads(scene.server()).len(), usize::from(expected == EarlyData::Accepted));
+            scene.drop_server();
+        }
+    }
+}
+
+#[test]
+fn a_copy_is_stale_after_a_minute_even_at_an_edge_that_has_not_seen_it() {
+    #[derive(Debug)]
+    struct Ahead(Duration);
+
+    impl rustls::time_provider::TimeProvider for Ahead {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(std::time::UNIX_EPOCH.elapsed().unwrap() + self.0))
+        }
+    }
+
+    let mut scene = Scene::new();
+    let mut client = scene.dial();
+    scene.send(&mut client, &read(0)).unwrap();
+    let flight = scene.flight(&mut client);
+    for (seconds, reads) in [(30, 1), (63, 0)] {
+        Arc::make_mut(&mut scene.edge_tls).time_provider = Arc::new(Ahead(Duration::from_secs(seconds)));
+        scene.edge = edge(&scene.edge_tls, seconds, b"settings");
+        scene.deliver(&flight);
+        assert_eq!(heads(scene.server()).len(), reads);
+    }
+}
+
+#[test]
+fn an_edge_with_other_settings_resumes_the_session_and_reads_no_early_data() {
+    let mut scene = Scene::new();
+    scene.edge = edge(&scene.edge_tls, 3, b"other settings");
+    let mut client = scene.dial();
+    scene.send(&mut client, &read(0)).unwrap();
+    let flight = scene.flight(&mut client);
+    let answer = scene.deliver(&flight);
+    assert!(answer.concat().len() < 2000, "it has sent its chain");
+    scene.answer(&mut client, answer);
+    scene.talk(&mut client);
+    assert_eq!((client.1.quic().early_data(), heads(scene.server())), (EarlyData::Rejected, vec![]));
 }
 
 #[test]

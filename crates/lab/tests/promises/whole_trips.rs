@@ -54,19 +54,19 @@ fn each_stay_has_a_connection_of_its_own() {
 }
 
 #[test]
-fn a_return_resumes_its_session_and_a_restart_is_sent_the_chain_again() {
+fn a_return_and_a_restart_resume_their_session_and_a_launch_is_sent_the_chain_again() {
     let bytes_down =
         |second| run(LinkSpec::clean(), &[(0, 100, LAUNCH), (5_000, 100, second)]).link_bytes.down;
-    assert!(bytes_down(RETURN) + 2_500 < bytes_down(RESTART));
+    assert!(bytes_down(RETURN).max(bytes_down(RESTART)) + 2_500 < bytes_down(LAUNCH));
 }
 
 #[test]
-fn the_first_answer_takes_two_round_trips_with_a_long_chain_and_one_on_a_return() {
+fn the_first_answer_takes_two_round_trips_with_a_long_chain_and_one_on_a_return_or_a_restart() {
     let report = run(LinkSpec::clean(), &[(0, 100, LAUNCH), (5_000, 100, RETURN), (10_000, 100, RESTART)]);
     let trips = report.trips.as_ref().unwrap();
     let round_trips =
         [&trips.launch, &trips.return_, &trips.restart].map(|it| it.first_answer_ms.max as u32 / 120);
-    assert_eq!(round_trips, [2, 1, 2], "{report}");
+    assert_eq!(round_trips, [2, 1, 1], "{report}");
 }
 
 #[test]

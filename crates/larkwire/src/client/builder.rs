@@ -38,6 +38,8 @@ pub struct Builder {
     timeouts: Option<Timeouts>,
     silence_limit: Option<Duration>,
     saved: SavedState,
+    #[cfg(feature = "saved-tickets")]
+    ticket_folder: Option<std::path::PathBuf>,
 }
 
 #[derive(Clone, Default)]
@@ -165,6 +167,15 @@ impl Builder {
         self
     }
 
+    /// Keeps TLS tickets in `folder`, so that after a restart the first read leaves with the hello.
+    ///
+    /// See [`ClientTls::with_ticket_folder`].
+    #[cfg(feature = "saved-tickets")]
+    pub fn ticket_folder(mut self, folder: impl Into<std::path::PathBuf>) -> Self {
+        self.ticket_folder = Some(folder.into());
+        self
+    }
+
     pub(super) fn into_routes(self) -> Result<Routes, BuildError> {
         let edges = parse_edges(self.edges)?;
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
@@ -179,6 +190,10 @@ impl Builder {
         };
         if !self.pins.is_empty() {
             tls = tls.with_pins(self.pins.iter().map(|pin| pin.parse()).collect::<Result<Vec<_>, _>>()?)?;
+        }
+        #[cfg(feature = "saved-tickets")]
+        if let Some(folder) = self.ticket_folder {
+            tls = tls.with_ticket_folder(folder)?;
         }
         let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tcp::tls_config(&tls));
         let opens_sockets = self.network.is_none() || tcp.is_some();

@@ -429,10 +429,11 @@ impl Link {
         }
     }
 
-    /// Ends the connection now, and tells its server.
+    /// Ends the connection, and tells its server.
     pub(super) async fn close(&self) {
         match &self.wire {
             Wire::Quic(connection) => {
+                connection.ticket_is_saved().await;
                 connection.close();
                 connection.closed().await;
             }

@@ -13,8 +13,7 @@ use crate::directory::{CityId, Edition, RegionId, ZoneId};
 /// It saves the next start a lookup, a dial to a far or dead edge, the wait before TCP, and the round trip in which a
 /// busy edge would check its address. A token gives no access. It is good once, so save again after each run.
 ///
-/// It holds no TLS ticket: rustls 0.23 gives no way to write a ticket out or read one in, so the first handshake
-/// of a process is always a full one, with no early data.
+/// It holds no TLS ticket. Those are credentials, and have a folder of their own: see `Builder::ticket_folder`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct SavedState(Versioned);

@@ -1,6 +1,7 @@
 //! Reads that leave with a connection's hello.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use http::request::Parts;
 use http::{Response, StatusCode};
@@ -10,8 +11,11 @@ use rustls::pki_types::CertificateDer;
 
 use super::Connection;
 use super::task::Shared;
-use crate::driver::Receiver;
+use crate::driver::{Phase, Receiver};
 use crate::{Body, Error, message};
+
+/// How long a close waits for a ticket: some round trips, which leave room for losses, within these bounds.
+const TICKET_WAIT: (u32, Duration, Duration) = (4, Duration::from_millis(100), Duration::from_secs(2));
 
 /// A connection whose handshake is under way, and takes early data. It does not keep the connection open.
 #[derive(Clone)]
@@ -48,6 +52,17 @@ impl EarlyConnection {
 }
 
 impl Connection {
+    /// Waits a little for the ticket that the next process will need. It comes a round trip after an early answer.
+    pub(crate) async fn ticket_is_saved(&self) {
+        let Some(resumption) = &self.0.control.resumption else { return };
+        let (round_trips, shortest, longest) = TICKET_WAIT;
+        let saved = self.wait_for(|state| {
+            let is_over = matches!(state.phase, Phase::Closed(_)) || !resumption.awaits_a_ticket(&state.h3);
+            is_over.then_some(())
+        });
+        _ = tokio::time::timeout((self.rtt() * round_trips).clamp(shortest, longest), saved).await;
+    }
+
     pub(crate) fn early(&self) -> Option<EarlyConnection> {
         let server = self.0.control.resumption.as_ref()?.early.as_ref()?;
         Some(EarlyConnection {

@@ -262,6 +262,12 @@ impl Connection {
         self.0.session.update(|state, now| state.h3.close(now));
     }
 
+    /// Changes the packets' keys as soon as QUIC allows. Keys that wear out change by themselves.
+    #[doc(hidden)]
+    pub fn update_keys(&self) {
+        self.0.session.update(|state, _| state.h3.quic_mut().update_keys());
+    }
+
     /// How many paths are open: two once the client has two networks, and the server has multipath.
     pub fn open_paths(&self) -> usize {
         self.0.session.lock().h3.quic().open_paths()

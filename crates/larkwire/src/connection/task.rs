@@ -19,7 +19,7 @@ use super::uploads::Uploads;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
 use crate::net::{Network, Socket};
-use crate::tls::Resumption;
+use crate::tls::{Dial, Resumption};
 use crate::{BoxError, Error, ErrorKind, Outcome};
 
 /// What the clones of a [`Connection`](super::Connection) share. Dropping it lets the task wind down.
@@ -96,7 +96,7 @@ impl Drop for Shared {
 fn dial(
     remote: SocketAddr,
     name: &str,
-    tls: Arc<rustls::ClientConfig>,
+    tls: Dial,
     options: &ConnectOptions,
 ) -> Result<(Driver, Arc<Session>, Binding), BoxError> {
     let (binding, socket, departure) = Binding::open(remote, options)?;
@@ -170,6 +170,9 @@ impl Future for Task {
             }
             Notice::Advanced => {
                 control.uploads.report(&state.h3);
+                if let Some(resumption) = &control.resumption {
+                    has_news |= resumption.follow(&state.h3);
+                }
                 if state.h3.quic().awaiting_since().is_some() {
                     control.unanswered.notify_waiters();
                 }

@@ -1,6 +1,8 @@
 //! The `Connection` and the `Server`, through their public interfaces.
 
 mod exchange;
+#[cfg(feature = "saved-tickets")]
+mod launches;
 mod lifecycle;
 mod limits;
 mod offloads;

@@ -16,25 +16,25 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
-const OTHER: SocketAddr = SocketAddr::new(EDGE.ip(), 444);
+pub(crate) const OTHER: SocketAddr = SocketAddr::new(EDGE.ip(), 444);
 
 /// Edges that answer with the request's path.
-struct Fleet {
-    identity: Identity,
-    wire: Wire,
-    runs: Arc<AtomicUsize>,
+pub(crate) struct Fleet {
+    pub(crate) identity: Identity,
+    pub(crate) wire: Wire,
+    pub(crate) runs: Arc<AtomicUsize>,
 }
 
 impl Fleet {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { identity: Identity::new(), wire: Wire::default(), runs: Arc::default() }
     }
 
-    fn serve(&self, address: SocketAddr, tls: ServerTls) -> Server {
+    pub(crate) fn serve(&self, address: SocketAddr, tls: ServerTls) -> Server {
         self.serve_with(address, Server::builder(tls.with_secret(b"fleet")))
     }
 
-    fn serve_with(&self, address: SocketAddr, builder: larkwire::server::Builder) -> Server {
+    pub(crate) fn serve_with(&self, address: SocketAddr, builder: larkwire::server::Builder) -> Server {
         let runs = self.runs.clone();
         let service = handler(move |request| {
             runs.fetch_add(1, Relaxed);
@@ -43,8 +43,12 @@ impl Fleet {
         self.wire.serve(builder, address, service)
     }
 
-    fn client(&self) -> larkwire::client::Builder {
-        let builder = Client::builder().edge(EDGE).server_name(NAME).tls(self.identity.client());
+    pub(crate) fn client(&self) -> larkwire::client::Builder {
+        self.client_of(EDGE)
+    }
+
+    pub(crate) fn client_of(&self, edge: SocketAddr) -> larkwire::client::Builder {
+        let builder = Client::builder().edge(edge).server_name(NAME).tls(self.identity.client());
         builder.tcp_fallback(false).bypass_proxy(true).network(Arc::new(self.wire.clone()))
     }
 
@@ -57,7 +61,7 @@ impl Fleet {
     }
 }
 
-async fn read(client: &Client, path: &str) -> u32 {
+pub(crate) async fn read(client: &Client, path: &str) -> u32 {
     let response = client.send(get(path)).await.unwrap();
     let Attempts(attempts) = *response.extensions().get().unwrap();
     assert_eq!(response.into_body().bytes(100).await.unwrap(), path);
@@ -118,25 +122,32 @@ async fn a_return_to_a_dead_edge_resumes_at_another_and_loses_no_request() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_a_drain_the_session_resumes_at_the_edges_successor() {
+async fn after_a_drain_the_edges_successor_takes_early_data() {
     let fleet = Fleet::new();
     let before = fleet.serve(EDGE, fleet.identity.server());
     let client = fleet.visitor().await;
     read(&client, "/").await;
     before.drain(Duration::from_secs(30)).await;
     let _after = fleet.serve(EDGE, Identity::new().server());
-    assert_eq!(visit(&client).await, EarlyData::Unused);
+    assert_eq!(visit(&client).await, EarlyData::Accepted);
     assert_eq!(visit(&client).await, EarlyData::Accepted);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_address_that_keeps_turning_early_data_down_is_seldom_offered_it() {
     let fleet = Fleet::new();
-    let _first = fleet.serve(EDGE, fleet.identity.server());
+    // Servers that share no secret, and do not call their tickets portable.
+    let serve = |secret: u8| {
+        let mut protocol = larkwire_h3::Config::server();
+        protocol.quic.anonymous = true;
+        let tls = fleet.identity.server().with_secret(&[secret]);
+        fleet.serve_with(EDGE, Server::builder(tls).protocol(protocol))
+    };
+    let _first = serve(255);
     let client = fleet.visitor().await;
     let mut rejected = Vec::new();
     for number in 0..20 {
-        let _next = fleet.serve(EDGE, fleet.identity.server());
+        let _next = serve(number);
         if visit(&client).await == EarlyData::Rejected {
             rejected.push(number);
         }

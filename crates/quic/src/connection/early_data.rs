@@ -2,7 +2,8 @@
 //!
 //! Its packets are numbered, recovered and repaired as 1-RTT packets are. Only their header and keys differ.
 
-use rustls::quic::{Connection, DirectionalKeys};
+use bytes::Bytes;
+use rustls::quic::DirectionalKeys;
 
 use super::Quic;
 use super::receive::Datagram;
@@ -75,10 +76,21 @@ impl Quic {
         self.path.route.is_validated()
     }
 
+    /// Whether the server has said that its ticket for early data is good at any server of its fleet, together with
+    /// [`address_token`](Self::address_token).
+    pub fn has_portable_tickets(&self) -> bool {
+        self.peer.has_portable_tickets
+    }
+
+    /// For a client, the last token that its server has sent in a NEW_TOKEN frame.
+    pub fn address_token(&self) -> Option<&Bytes> {
+        if self.side.is_client() { self.token.as_ref() } else { None }
+    }
+
     /// Takes up the limits that a client's ticket remembers, if TLS has offered early data.
     pub(super) fn offer_early_data(&mut self, config: &Config) {
         let (Some(tls), Some(handshake)) = (&self.tls, &mut self.handshake) else { return };
-        let (Some(keys), Some(encoded)) = (tls.zero_rtt_keys(), tls.quic_transport_parameters()) else {
+        let (Some(keys), Some(encoded)) = (tls.early_keys(), tls.peer_parameters()) else {
             return;
         };
         let Ok(remembered) = TransportParameters::decode(Side::Server, encoded) else { return };
@@ -90,8 +102,8 @@ impl Quic {
     /// Takes up the peer's limits on streams, now that TLS has decided on early data.
     pub(super) fn settle_early_data(&mut self, peer: &TransportParameters) -> Result<(), TransportError> {
         let (Some(tls), Some(handshake)) = (&self.tls, &mut self.handshake) else { return Ok(()) };
-        match (&**tls, std::mem::replace(&mut handshake.zero_rtt, ZeroRtt::None)) {
-            (Connection::Client(tls), ZeroRtt::Sending(offer)) => {
+        match (self.side, std::mem::replace(&mut handshake.zero_rtt, ZeroRtt::None)) {
+            (Side::Client, ZeroRtt::Sending(offer)) => {
                 // RFC 9001 section 4.9.3.
                 handshake.zero_rtt = ZeroRtt::Sent { below: self.path.sent.next_number() };
                 if tls.is_early_data_accepted() {
@@ -104,11 +116,11 @@ impl Quic {
                 self.repair = Repair::new(offer.config.repair);
                 self.forget_zero_rtt_packets();
             }
-            (Connection::Client(_), _) => {}
-            (Connection::Server(tls), _) => {
+            (Side::Client, _) => {}
+            (Side::Server, _) => {
                 if let Some(ticketer) = &handshake.setup.ticketer {
-                    if ticketer.has_redeemed_a_kept_ticket()
-                        && let Some(keys) = tls.zero_rtt_keys()
+                    if ticketer.has_redeemed_an_early_ticket()
+                        && let Some(keys) = tls.early_keys()
                     {
                         handshake.zero_rtt = ZeroRtt::Receiving(keys);
                         self.stats.early_data = EarlyData::Accepted;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustls::quic::{KeyChange, Keys, Suite};
-use rustls::{AlertDescription, Error, HandshakeType, PeerMisbehaved};
+use rustls::AlertDescription;
+use rustls::quic::{Keys, Suite};
 
 use super::Quic;
 use super::early_data::ZeroRtt;
@@ -25,12 +25,14 @@ use crate::stream::TooFragmented;
 use crate::stream_id::Side;
 use crate::tickets::Ticketer;
 use crate::time::{Span, Time};
+use crate::tls::NewKeys;
 use crate::transport_parameters::TransportParameters;
 
 /// What is kept of the peer's transport parameters.
 pub(super) struct Peer {
     pub(super) is_larkwire: bool,
     pub(super) release: Option<Release>,
+    pub(super) has_portable_tickets: bool,
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
     pub(super) allows_migration: bool,
@@ -134,6 +136,7 @@ impl Setup {
             timestamps: config.repair.into(),
             plain_larkwire: (!config.repair && !config.anonymous).into(),
             release: if is_server || config.anonymous { 0 } else { Release::CURRENT.number() },
+            portable_tickets: (self.ticketer.is_some() && !config.anonymous).into(),
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
             initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
             always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
@@ -273,13 +276,12 @@ impl Quic {
 
     /// RFC 9001 sections 4.1.2 and 4.9.2.
     pub(super) fn confirm(&mut self) {
-        if self.handshake.take().is_none() {
-            return;
-        }
+        let Some(handshake) = self.handshake.take() else { return };
         self.path.contact.on_progress();
         self.has_endpoint_news = true;
         if self.side.is_server() {
             self.tls = None;
+            self.token = handshake.setup.ticketer.and_then(|ticketer| ticketer.take_cargo());
             self.control.push(Control::HandshakeDone);
         }
         if self.peer.takes_ack_frequency {
@@ -298,17 +300,7 @@ impl Quic {
             SpaceId::Handshake => rustls::quic::Space::Handshake,
             SpaceId::Data => rustls::quic::Space::ApplicationData,
         };
-        if let Err(error) = tls.read_hs_in_space(messages, space) {
-            let code = match error {
-                // RFC 9001 sections 4.4 and 4.6.1.
-                Error::InappropriateHandshakeMessage {
-                    got_type: HandshakeType::CertificateRequest, ..
-                }
-                | Error::PeerMisbehaved(PeerMisbehaved::InvalidMaxEarlyDataSize) => Code::PROTOCOL_VIOLATION,
-                _ => Code::tls_alert(tls.alert().unwrap_or(AlertDescription::HandshakeFailure)),
-            };
-            return Err(code.because(error.to_string()));
-        }
+        tls.read(space, messages)?;
         let has_finished = !tls.is_handshaking();
         self.write_tls()?;
         if let Some(handshake) = self.handshake.as_mut().filter(|_| has_finished && !self.established) {
@@ -322,18 +314,18 @@ impl Quic {
     fn write_tls(&mut self) -> Result<(), TransportError> {
         loop {
             let mut messages = Vec::new();
-            let change = self.tls.as_mut().and_then(|tls| tls.write_hs(&mut messages));
+            let change = self.tls.as_mut().and_then(|tls| tls.write(&mut messages));
             let writing = self.handshake.as_ref().map_or(SpaceId::Data, |handshake| handshake.writing);
             if let Some(crypto) = self.crypto_mut(writing) {
                 crypto.write(messages);
             }
             let Some((change, handshake)) = change.zip(self.handshake.as_mut()) else { return Ok(()) };
             match change {
-                KeyChange::Handshake { keys } => {
+                NewKeys::Handshake(keys) => {
                     handshake.levels[SpaceId::Handshake as usize] = Level::new(keys);
                     (handshake.reading, handshake.writing) = (SpaceId::Handshake, SpaceId::Handshake);
                 }
-                KeyChange::OneRtt { keys, next } => {
+                NewKeys::OneRtt(keys, next) => {
                     handshake.writing = SpaceId::Data;
                     self.take_peer_parameters()?;
                     self.keys = Some(OneRttKeys::new(keys, next));
@@ -344,7 +336,7 @@ impl Quic {
 
     fn take_peer_parameters(&mut self) -> Result<(), TransportError> {
         // RFC 9001 section 8.2.
-        let encoded = self.tls.as_ref().and_then(|tls| tls.quic_transport_parameters());
+        let encoded = self.tls.as_ref().and_then(|tls| tls.peer_parameters());
         let missing =
             || Code::tls_alert(AlertDescription::MissingExtension).because("no transport parameters");
         let peer = TransportParameters::decode(self.side.peer(), encoded.ok_or_else(missing)?)?;
@@ -372,6 +364,7 @@ impl Quic {
         self.peer = Peer {
             is_larkwire: peer.timestamps == 1 || peer.plain_larkwire == 1,
             release: Release::from_number(peer.release),
+            has_portable_tickets: peer.portable_tickets == 1,
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
             allows_migration: !peer.disable_active_migration,

@@ -43,6 +43,7 @@ use crate::stream::{StreamEvent, Streams};
 use crate::stream_id::Side;
 use crate::third_party::{Prompter, Uplink};
 use crate::time::{Clock, Time};
+use crate::tls::Session;
 
 /// One QUIC connection: datagrams and time go in through `handle_*`, and work comes out through `poll_*`.
 ///
@@ -63,7 +64,7 @@ pub struct Quic {
     /// Until the handshake is confirmed (RFC 9001 section 4.1.2).
     handshake: Option<Box<Handshake>>,
     /// A server drops it with the handshake. A client keeps it for session tickets.
-    tls: Option<Box<rustls::quic::Connection>>,
+    tls: Option<Box<dyn Session>>,
     keys: Option<OneRttKeys>,
     /// The TLS messages that follow the handshake.
     crypto: CryptoStream,
@@ -88,8 +89,10 @@ pub struct Quic {
     pub(crate) local_ids: LocalIds,
     /// Our IDs, the peer's reset token or an address token need the endpoint's attention.
     pub(crate) has_endpoint_news: bool,
-    /// A server's NEW_TOKEN until it is acknowledged, or a client's until the endpoint takes it.
+    /// A client's last NEW_TOKEN. A server's until it is acknowledged, and its cargo until the endpoint has made it.
     pub(crate) token: Option<Bytes>,
+    /// The endpoint has yet to see a client's token.
+    pub(crate) has_new_token: bool,
     /// Why the connection ended, until an event has said so.
     error: Option<Box<ConnectionError>>,
     random: Random,
@@ -113,7 +116,7 @@ pub enum Event {
 }
 
 impl Quic {
-    pub(crate) fn new(now: Instant, config: &Config, setup: Setup, tls: rustls::quic::Connection) -> Self {
+    pub(crate) fn new(now: Instant, config: &Config, setup: Setup, tls: Box<dyn Session>) -> Self {
         let side = setup.side;
         let mut random = Random(setup.seed);
         let route = Route::new(setup.path, side.is_client() || setup.is_validated);
@@ -125,7 +128,7 @@ impl Quic {
             woke_at: Time::START,
             established: false,
             announces_connected: false,
-            tls: Some(Box::new(tls)),
+            tls: Some(tls),
             keys: None,
             crypto: CryptoStream::default(),
             streams: Streams::new(side, config),
@@ -134,6 +137,7 @@ impl Quic {
             peer: Peer {
                 is_larkwire: false,
                 release: None,
+                has_portable_tickets: false,
                 ack_delay_exponent: 3,
                 takes_ack_frequency: false,
                 allows_migration: true,
@@ -153,6 +157,7 @@ impl Quic {
             local_ids: LocalIds::default(),
             has_endpoint_news: false,
             token: None,
+            has_new_token: false,
             error: None,
             random,
             sent_log: None,
@@ -237,7 +242,7 @@ impl Quic {
 
     /// For a client, the chain that the server presented, or that of the session which it resumed.
     pub fn peer_certificates(&self) -> &[rustls::pki_types::CertificateDer<'static>] {
-        self.tls.as_ref().and_then(|tls| tls.peer_certificates()).unwrap_or_default()
+        self.tls.as_ref().map_or(&[], |tls| tls.peer_certificates())
     }
 
     /// The smoothed round-trip time.

@@ -279,6 +279,7 @@ impl Quic {
                 // RFC 9000 section 19.7.
                 ensure(is_client, Code::PROTOCOL_VIOLATION, "a client sent NEW_TOKEN")?;
                 self.token = (token.len() <= MAX_TOKEN_BYTES).then(|| Bytes::copy_from_slice(token));
+                self.has_new_token = true;
                 self.has_endpoint_news = true;
             }
             Frame::HandshakeDone => {

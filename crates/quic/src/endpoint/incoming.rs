@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use rustls::quic::{ServerConnection, Version};
+use bytes::Bytes;
+use rustls::quic::{Connection, ServerConnection, Version};
 
 use super::token::{RetryState, Token};
 use super::{ConnectionHandle, Endpoint};
@@ -54,6 +55,8 @@ pub struct Incoming {
     source: ConnectionId,
     /// One that proves its address.
     token: Option<Token>,
+    /// What its token carried, whether or not that proves the address.
+    cargo: Bytes,
 }
 
 /// Why an attempt did not become a connection.
@@ -97,7 +100,7 @@ impl Endpoint {
         if let Some(store) = &self.tickets
             && config.early_data
         {
-            setup.ticketer = Ticketer::attach(&mut tls, store, config);
+            setup.ticketer = Ticketer::attach(&mut tls, store, config, incoming.cargo.clone());
         }
         let local_id = setup.local_id;
         let tls =
@@ -106,7 +109,8 @@ impl Endpoint {
                 fail(Some(cause.into()), self.put_close(&incoming, Code::INTERNAL_ERROR, out))
             })?;
 
-        let (mut quic, mut is_genuine) = (Quic::new(now, config, setup, tls.into()), false);
+        let mut quic = Quic::new(now, config, setup, Box::new(Connection::from(tls)));
+        let mut is_genuine = false;
         for (ecn, mut datagram) in datagrams {
             is_genuine |= quic.handle_datagram(now, incoming.path, ecn, &mut datagram);
         }
@@ -140,7 +144,8 @@ impl Endpoint {
         let token = Token { retry: Some(retry), ..self.new_token(now, client) };
         self.last_retry = Some(token.issued);
         packet::put_long_header(0x30, VERSION, &incoming.source, &source, out);
-        out.extend(self.token_key.seal(&token));
+        // The client's next packets have this token in place of its own.
+        out.extend(self.token_key.seal(&token, &incoming.cargo));
         out.extend_from_slice(packet::retry_tag(&incoming.destination, &out[start..]).as_ref());
         Some(incoming.path.transmit(out.len() - start))
     }
@@ -179,10 +184,11 @@ impl Endpoint {
         {
             return None;
         }
-        let (date, token) = (self.date(now), self.token_key.open(token));
+        let date = self.date(now);
+        let (token, cargo) = self.token_key.open(token).unzip();
         let proof =
             token.filter(|it| it.proves(date, path.remote, destination) && !self.used_tokens.is_used(it));
-        let incoming = Incoming { path, destination, source, token: proof };
+        let incoming = Incoming { path, destination, source, token: proof, cargo: cargo.unwrap_or_default() };
         if proof.is_none() && token.is_some_and(|token| token.retry.is_some()) {
             // RFC 9000 section 8.1.2: this client would take no second Retry.
             return self.put_close(&incoming, Code::INVALID_TOKEN, out).map(DatagramEvent::Response);

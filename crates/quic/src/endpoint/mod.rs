@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use ring::hmac;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
-use rustls::quic::{ClientConnection, Suite, Version};
+use rustls::quic::Suite;
 
 use self::forerunners::Forerunners;
 use self::incoming::Waiting;
@@ -34,6 +34,7 @@ use crate::packet::{self, FIXED_BIT, Header, Kind, LONG_FORM, MIN_RESET_BYTES, V
 use crate::path::FourTuple;
 use crate::stream_id::Side;
 use crate::tickets::TicketStore;
+use crate::tls::Dialer;
 
 /// A stateless reset this long passes for a packet with any connection ID (RFC 9000 section 10.3).
 const PLAUSIBLE_RESET_BYTES: usize = 43;
@@ -165,7 +166,7 @@ impl Endpoint {
         };
         let answers_our_retry = |token| {
             let token = self.last_retry.and_then(|_| self.token_key.open(token));
-            token.is_some_and(|token| token.retry.is_some() && Some(token.issued) <= self.last_retry)
+            token.is_some_and(|(token, _)| token.retry.is_some() && Some(token.issued) <= self.last_retry)
         };
         match kind {
             Kind::OtherVersion => false,
@@ -198,7 +199,7 @@ impl Endpoint {
         &mut self,
         now: Instant,
         config: &Config,
-        tls: Arc<rustls::ClientConfig>,
+        tls: impl Dialer,
         remote: SocketAddr,
         server_name: &str,
     ) -> Result<(ConnectionHandle, Quic), DialError> {
@@ -212,14 +213,19 @@ impl Endpoint {
         let mut setup = self.setup(
             Side::Client,
             FourTuple::from_remote(remote),
-            initial_suite(tls.crypto_provider())?,
+            initial_suite(tls.provider())?,
             first_id,
         );
-        setup.token = self.token_cache.as_ref().and_then(|cache| cache.take(server_name)).unwrap_or_default();
-        let tls = ClientConnection::new(tls, Version::V1, name, setup.transport_parameters(config))?;
+        let token = tls.token();
+        setup.token = match &self.token_cache {
+            Some(cache) => cache.take(server_name, token),
+            None => token,
+        }
+        .unwrap_or_default();
+        let tls = tls.start(name, setup.transport_parameters(config))?;
         let handle = self.routes.insert(setup.local_id, None);
         self.routes.entries[handle.0].server_name = Some(server_name.to_owned());
-        Ok((handle, Quic::new(now, config, setup, tls.into())))
+        Ok((handle, Quic::new(now, config, setup, tls)))
     }
 
     fn setup(
@@ -314,13 +320,15 @@ impl Endpoint {
         }
         let entry = &mut self.routes.entries[handle.0];
         if let Some(name) = &entry.server_name {
-            self.token_cache
-                .iter()
-                .zip(quic.token.take())
-                .for_each(|(cache, token)| cache.insert(name, token));
+            if let (Some(cache), Some(token)) = (&self.token_cache, &quic.token)
+                && std::mem::take(&mut quic.has_new_token)
+            {
+                cache.insert(name, token.clone());
+            }
         } else if quic.is_confirmed() && !std::mem::replace(&mut entry.has_token, true) {
             let token = self.new_token(now, quic.remote_address());
-            quic.issue_token(self.token_key.seal(&token).into());
+            let cargo = quic.token.take().unwrap_or_default();
+            quic.issue_token(self.token_key.seal(&token, &cargo).into());
         }
     }
 

@@ -1,4 +1,6 @@
 //! Tokens that prove a client's address: those of Retry packets, and of NEW_TOKEN frames (RFC 9000 section 8.1).
+//!
+//! A token may also carry *cargo*, which is the session of a [ticket for early data](crate::tickets).
 
 use std::collections::{HashSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -59,7 +61,7 @@ impl TokenKey {
         Self(hkdf::Salt::new(hkdf::HKDF_SHA256, b"larkwire address token 2").extract(secret))
     }
 
-    pub(super) fn seal(&self, token: &Token) -> Vec<u8> {
+    pub(super) fn seal(&self, token: &Token, cargo: &[u8]) -> Vec<u8> {
         let mut body = (token.issued.as_millis() as u64).to_be_bytes().to_vec();
         let mut put = |field: &[u8]| body.extend([&[field.len() as u8], field].concat());
         match token.ip.to_canonical() {
@@ -71,14 +73,22 @@ impl TokenKey {
                 .into_iter()
                 .for_each(put);
         }
+        if !cargo.is_empty() {
+            // An empty field ends the fields.
+            body.push(0);
+            body.extend(cargo);
+        }
         let (key, nonce) = self.for_token(token.nonce);
         key.seal_in_place_append_tag(nonce, aead::Aad::empty(), &mut body).expect("a token is short");
         [&token.nonce.to_be_bytes()[..], &body].concat()
     }
 
     /// Fails for a token that is not ours, which counts as none (RFC 9000 section 8.1.3).
-    pub(super) fn open(&self, sealed: &[u8]) -> Option<Token> {
-        let (nonce, body) = sealed.split_first_chunk().filter(|(_, body)| body.len() <= 128)?;
+    pub(super) fn open(&self, sealed: &[u8]) -> Option<(Token, Bytes)> {
+        if sealed.len() > MAX_TOKEN_BYTES {
+            return None;
+        }
+        let (nonce, body) = sealed.split_first_chunk()?;
         let (nonce, mut body) = (u128::from_be_bytes(*nonce), body.to_vec());
         let (key, aead_nonce) = self.for_token(nonce);
         let mut rest = Reader(key.open_in_place(aead_nonce, aead::Aad::empty(), &mut body).ok()?);
@@ -86,14 +96,17 @@ impl TokenKey {
         let ip =
             <[u8; 4]>::try_from(ip).map(IpAddr::from).or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok()?;
         let retry = match rest.short_counted() {
-            None => None,
+            None | Some([]) => None,
             Some(port) => Some(RetryState {
                 port: u16::from_be_bytes(port.try_into().ok()?),
                 original_destination: ConnectionId::new(rest.short_counted()?)?,
                 source: ConnectionId::new(rest.short_counted()?)?,
             }),
         };
-        Some(Token { nonce, issued, ip, retry })
+        if retry.is_some() {
+            rest.short_counted();
+        }
+        Some((Token { nonce, issued, ip, retry }, Bytes::copy_from_slice(rest.rest())))
     }
 
     /// Each token has a key of its own, so the AEAD's nonce can be constant.
@@ -104,29 +117,27 @@ impl TokenKey {
     }
 }
 
-/// The tokens that have been used, in bounded memory. Those as old as any that it has forgotten count as used.
+/// The latest tokens that have been used, which limits how often a copied one is (RFC 9000 section 8.1.4).
+///
+/// One that it has forgotten is good again. To count all that are as old as used would cut a token's life at a busy
+/// server to minutes.
 #[derive(Default)]
 pub(super) struct TokenLog {
-    /// The newer first, each with the latest issue among its tokens.
-    generations: [(HashSet<u64>, Duration); 2],
-    forgotten: Option<Duration>,
+    /// The newer first.
+    generations: [HashSet<u64>; 2],
 }
 
 impl TokenLog {
     pub(super) fn is_used(&self, token: &Token) -> bool {
-        Some(token.issued) <= self.forgotten
-            || self.generations.iter().any(|(used, _)| used.contains(&(token.nonce as u64)))
+        self.generations.iter().any(|used| used.contains(&(token.nonce as u64)))
     }
 
     pub(super) fn insert(&mut self, token: &Token) {
-        if self.generations[0].0.len() == LOG_TOKENS {
+        if self.generations[0].len() == LOG_TOKENS {
             self.generations.swap(0, 1);
-            let (dropped, latest) = std::mem::take(&mut self.generations[0]);
-            self.forgotten = self.forgotten.max(Some(latest).filter(|_| !dropped.is_empty()));
+            self.generations[0].clear();
         }
-        let (used, latest) = &mut self.generations[0];
-        used.insert(token.nonce as u64);
-        *latest = token.issued.max(*latest);
+        self.generations[0].insert(token.nonce as u64);
     }
 }
 
@@ -151,9 +162,14 @@ impl TokenCache {
         tokens.push_front((server_name.to_owned(), token));
     }
 
-    /// A token is used once, or it would link two connections (RFC 9000 section 8.1.3).
-    pub(super) fn take(&self, server_name: &str) -> Option<Bytes> {
+    /// The token for a dial, which is its `own` if it has one. A token is used once, or it would link two connections
+    /// (RFC 9000 section 8.1.3).
+    pub(super) fn take(&self, server_name: &str, own: Option<Bytes>) -> Option<Bytes> {
         let mut tokens = self.0.lock();
+        if let Some(own) = own {
+            tokens.retain(|(_, token)| *token != own);
+            return Some(own);
+        }
         let at = tokens.iter().position(|(name, _)| name == server_name)?;
         Some(tokens.remove(at)?.1)
     }
@@ -173,8 +189,11 @@ pub(crate) fn fuzz(bytes: &[u8]) -> Option<()> {
         original_destination,
         source,
     });
-    let mut sealed = key.seal(&Token { nonce: flip as u128, issued, ip, retry });
-    let (opened, source) = (key.open(&sealed).expect("it is ours"), retry.map(|retry| retry.source));
+    let cargo = &rest.0[..rest.0.len().min(crate::tickets::MAX_CARGO_BYTES)];
+    let mut sealed = key.seal(&Token { nonce: flip as u128, issued, ip, retry }, cargo);
+    let (opened, opened_cargo) = key.open(&sealed).expect("it is ours");
+    let source = retry.map(|retry| retry.source);
+    assert_eq!(opened_cargo, cargo);
     assert!(opened.proves(issued, (ip, 1).into(), source.unwrap_or_default()));
     assert_eq!(opened.retry.map(|it| it.original_destination), retry.map(|it| it.original_destination));
     let at = flip / 8 % sealed.len();
@@ -188,7 +207,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_used_token_stays_used_when_the_log_forgets_it() {
+    fn a_used_token_is_refused_for_a_whole_generation_and_an_unused_one_never() {
         let token = |n: u64| Token {
             nonce: n.into(),
             issued: Duration::from_millis(n),
@@ -200,7 +219,8 @@ mod tests {
             assert!(!log.is_used(&token));
             log.insert(&token);
         }
-        assert!((0..count).all(|n| log.is_used(&token(n))));
-        assert!(log.generations.iter().all(|(used, _)| used.len() <= LOG_TOKENS));
+        assert!((count - LOG_TOKENS as u64..count).all(|n| log.is_used(&token(n))));
+        assert!(!log.is_used(&Token { nonce: count.into(), ..token(0) }));
+        assert!(log.generations.iter().all(|used| used.len() <= LOG_TOKENS));
     }
 }

@@ -10,8 +10,9 @@ use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
 use super::compression::Zlib;
 use super::resumption::{Resumption, Sessions};
+use super::saved::{Keeper, TicketFolder};
 use super::verifier::Verifier;
-use super::{Error, H3, Pin, certificates, provider, read};
+use super::{Dial, Error, H3, Pin, certificates, provider, read};
 
 /// A client's trust roots and resumption tickets. Clones share the tickets.
 #[derive(Clone, Debug)]
@@ -55,7 +56,7 @@ impl ClientTls {
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         let mut config = builder.with_no_client_auth();
         config.cert_decompressors = vec![&Zlib];
-        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(config) }.with_sessions(256))
+        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(config) }.with_sessions(256, None))
     }
 
     /// Trusts only the certificates in a PEM file.
@@ -77,10 +78,29 @@ impl ClientTls {
         verifier.pins.extend(pins);
         let verifier = Arc::new(verifier);
         // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
-        let Self { config, sessions, .. } = self.fresh_sessions();
-        let mut config = Arc::unwrap_or_clone(config);
-        config.dangerous().set_certificate_verifier(verifier.clone());
-        Ok(Self { config: Arc::new(config), verifier: Some(verifier), sessions, ..self })
+        let folder = self.sessions.as_ref().and_then(|it| it.keeper.as_ref()).map(|it| it.folder.clone());
+        let mut pinned = Self { verifier: Some(verifier.clone()), ..self }.with_sessions(32, folder);
+        Arc::make_mut(&mut pinned.config).dangerous().set_certificate_verifier(verifier);
+        Ok(pinned)
+    }
+
+    /// Keeps the tickets for early data in `folder`, so that the next process has its first answer in one round trip.
+    ///
+    /// A ticket is a credential: the folder must be the app's own, and be left out of backups. It is made if it is
+    /// missing. One that is damaged or cannot be written costs only that round trip.
+    #[cfg(feature = "saved-tickets")]
+    pub fn with_ticket_folder(self, folder: impl Into<std::path::PathBuf>) -> Result<Self, Error> {
+        if self.verifier.is_none() {
+            return Err(Error::OwnTickets);
+        }
+        Ok(self.with_tickets_in(TicketFolder::on_disk(folder)))
+    }
+
+    /// The same for a simulated phone. It changes nothing where tickets cannot be saved.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_tickets_in(self, folder: TicketFolder) -> Self {
+        if cfg!(feature = "saved-tickets") { self.with_sessions(32, Some(folder)) } else { self }
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
@@ -90,14 +110,16 @@ impl ClientTls {
         self
     }
 
-    /// The same trust with no tickets, as another client would have.
+    /// The same trust with no tickets and no folder for them, as another client would have.
     #[must_use]
     pub fn fresh_sessions(&self) -> Self {
-        Self { tokens: TokenCache::default(), ..self.clone() }.with_sessions(32)
+        Self { tokens: TokenCache::default(), ..self.clone() }.with_sessions(32, None)
     }
 
-    fn with_sessions(mut self, count: usize) -> Self {
-        let sessions = Arc::new(Sessions::new(count));
+    fn with_sessions(mut self, count: usize, folder: Option<TicketFolder>) -> Self {
+        let keeper =
+            folder.zip(self.verifier.clone()).map(|(folder, verifier)| Keeper::new(folder, verifier));
+        let sessions = Arc::new(Sessions::new(count, keeper));
         Arc::make_mut(&mut self.config).resumption = rustls::client::Resumption::store(sessions.clone());
         Self { sessions: Some(sessions), ..self }
     }
@@ -110,25 +132,23 @@ impl ClientTls {
         }
     }
 
-    /// The rustls configuration for one HTTP/3 connection, which offers early data if `wants_early` and a ticket allows.
+    /// The TLS of one HTTP/3 connection, which offers early data if `wants_early` and a ticket allows.
     #[doc(hidden)]
     pub fn dial(
         &self,
         name: &str,
         address: SocketAddr,
         wants_early: bool,
-    ) -> (Arc<ClientConfig>, Option<Arc<Resumption>>) {
+    ) -> (Dial, Option<Arc<Resumption>>) {
         let mut config = self.config(&[H3]);
-        let Some(sessions) = &self.sessions else { return (config, None) };
-        let mut resumption = Resumption::new(sessions.clone(), address);
-        if wants_early && let Ok(name) = name.to_owned().try_into() {
-            resumption.choose_early(&name);
-        }
-        let resumption = Arc::new(resumption);
+        let (Some(sessions), Ok(name)) = (&self.sessions, name.to_owned().try_into()) else {
+            return (Dial { config, resumption: None }, None);
+        };
+        let resumption = Arc::new(Resumption::new(sessions.clone(), name, address, wants_early));
         let own = Arc::make_mut(&mut config);
         own.enable_early_data = resumption.early.is_some();
         own.resumption = rustls::client::Resumption::store(resumption.clone());
-        (config, Some(resumption))
+        (Dial { config, resumption: Some(resumption.clone()) }, Some(resumption))
     }
 
     /// The rustls configuration, offering the protocols in `alpn`.

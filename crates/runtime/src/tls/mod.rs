@@ -2,8 +2,11 @@
 
 mod client;
 mod compression;
+mod dial;
 mod pins;
 mod resumption;
+#[cfg_attr(not(feature = "saved-tickets"), expect(dead_code, reason = "no client can then have a folder"))]
+mod saved;
 mod secret;
 mod sections;
 mod server;
@@ -23,9 +26,13 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem;
 
 pub use self::client::ClientTls;
+#[doc(hidden)]
+pub use self::dial::Dial;
 pub use self::pins::Pin;
 #[doc(hidden)]
 pub use self::resumption::{KnownServer, Resumption};
+#[doc(hidden)]
+pub use self::saved::{TicketFolder, fuzz as fuzz_ticket_file};
 #[doc(hidden)]
 pub use self::secret::Secret;
 #[doc(hidden)]
@@ -73,6 +80,9 @@ pub enum Error {
     /// Pins were given for settings that bring their own verifier.
     #[error("pins cannot be added to a rustls configuration: check them in its verifier")]
     OwnVerifier,
+    /// A folder for tickets was given for settings that bring their own verifier.
+    #[error("a rustls configuration cannot save its tickets: use the platform's trust or a PEM file")]
+    OwnTickets,
     /// rustls refused a certificate or a key.
     #[error(transparent)]
     Rustls(#[from] rustls::Error),

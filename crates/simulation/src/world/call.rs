@@ -136,6 +136,7 @@ impl Call {
             head.method == sent.method() && head.uri.path_and_query() == sent.uri().path_and_query();
         check!(call.subject, is_same, "call {} has arrived as {} {}", call.id, head.method, head.uri);
         call.compare(sent.headers(), &head.headers);
+        crate::world::net::copies::check_early(&call, head);
         Some(call)
     }
 

@@ -45,6 +45,7 @@ pub(crate) struct Phone {
     /// The headers that all of its requests have.
     device: HeaderMap,
     saved: RefCell<Option<SavedState>>,
+    keeps_tickets: bool,
     /// The system tells the app of a new network.
     pub(crate) network_changed: Notify,
     /// Has the app show that the system works.
@@ -86,6 +87,7 @@ impl Phone {
             token_lifetime,
             device: (0..below(20)).map(tag).collect(),
             saved: None.into(),
+            keeps_tickets: !one_in(3),
             network_changed: Notify::new(),
             last_round: Notify::new(),
         }
@@ -117,6 +119,9 @@ impl Phone {
         }
         if one_in(4) {
             builder = builder.silence_limit(Duration::from_secs(pick(&[5, 15])));
+        }
+        if self.keeps_tickets {
+            builder = builder.ticket_folder(format!("tickets-{}", self.index));
         }
         if let Some(saved) = self.saved.take() {
             builder = builder.restore(saved);

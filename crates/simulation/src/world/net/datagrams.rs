@@ -13,6 +13,7 @@ use larkwire_lab::link::{Direction, Fate, Link, LinkSpec};
 use parking_lot::Mutex;
 
 use super::Node;
+use super::copies::Copies;
 use crate::world::world;
 use crate::{kernel, story};
 
@@ -54,6 +55,7 @@ pub(crate) struct Radio {
     /// Until then it loses all UDP.
     pub(crate) blocks_udp_until: Cell<Duration>,
     pub(super) round_trip: Duration,
+    pub(crate) copies: Copies,
 }
 
 pub(super) struct PhoneSocket {
@@ -70,7 +72,7 @@ pub(super) struct EdgeSocket {
 }
 
 impl Inbox {
-    fn push(&self, datagram: Datagram) {
+    pub(super) fn push(&self, datagram: Datagram) {
         let mut unread = self.0.lock();
         if unread.datagrams.len() < MOST_UNREAD {
             unread.datagrams.push(datagram);
@@ -104,6 +106,7 @@ impl Radio {
             dead_until: Cell::default(),
             blocks_udp_until: Cell::default(),
             round_trip: spec.rtt,
+            copies: Copies::default(),
         }
     }
 
@@ -129,6 +132,9 @@ fn send(way: Way, direction: Direction, from: SocketAddr, transmit: &Transmit<'_
     }
     story::witness(transmit.contents);
     let datagram = Datagram { ecn: transmit.ecn, ..Datagram::new(from, transmit.contents.into()) };
+    if direction == Direction::Up {
+        way.get().copies.keep(&datagram);
+    }
     let link = way.get().link(direction);
     let fate =
         link.borrow_mut().push(Instant::now(), transmit.contents.len(), (transmit.destination, datagram));

@@ -1,5 +1,6 @@
 //! The network: [`datagrams`] over each phone's radio, [`streams`] to the edges and the backends, and cuts in either.
 
+pub(crate) mod copies;
 pub(crate) mod datagrams;
 pub(crate) mod streams;
 

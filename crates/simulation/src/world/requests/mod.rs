@@ -61,6 +61,10 @@ pub(crate) async fn call_last_round() {
 
 /// What the app does from its start.
 pub(crate) async fn run_app(app: App) {
+    if is_stormy() && one_in(2) {
+        // It leaves with the hello, if the last run has saved a ticket.
+        spawn_local(plain::read(app.clone()));
+    }
     payment::resume_all(&app);
     let kinds = [&world().kinds[..], &[PAYMENT]].concat();
     let longest_gap = pick(&[600, 2000, 2000, 12_000]);
