@@ -4,10 +4,16 @@
 
 use std::time::{Duration, SystemTime};
 
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderValue, StatusCode};
+use larkwire::Field;
+
+use self::fields::Fields;
 
 #[path = "../../crates/edge/src/cache/directives.rs"]
 mod directives;
+#[allow(dead_code, reason = "nothing is updated")]
+#[path = "../../crates/edge/src/fields.rs"]
+mod fields;
 #[allow(dead_code, reason = "only lists are read")]
 #[path = "../../crates/edge/src/headers.rs"]
 mod headers;
@@ -38,17 +44,18 @@ fn spell(bytes: &[u8]) -> Vec<u8> {
 }
 
 libfuzzer_sys::fuzz_target!(|lines: Vec<(u8, Vec<u8>)>| {
-    let mut fields = HeaderMap::new();
+    let mut fields = Vec::new();
     for (name, value) in lines.iter().take(100) {
-        if let Ok(value) = HeaderValue::try_from(spell(value)) {
-            fields.append(NAMES[usize::from(*name) % NAMES.len()], value);
+        let value = spell(value);
+        if HeaderValue::from_bytes(&value).is_ok() {
+            fields.push(Field::new(NAMES[usize::from(*name) % NAMES.len()], value));
         }
     }
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
     let arrival = policy::Arrival { time, delay: Duration::from_millis(5) };
     let Some(policy) = policy::Policy::of(StatusCode::OK, &fields, arrival) else { return };
 
-    let control: Vec<_> = fields.get_all(NAMES[0]).iter().map(HeaderValue::as_bytes).collect();
+    let control: Vec<_> = fields.values(NAMES[0]).collect();
     let control = control.join(&b',').to_ascii_lowercase();
     let items: Vec<_> = control.split(|&byte| byte == b',').map(<[u8]>::trim_ascii).collect();
     assert!(items.iter().any(|item| item.starts_with(b"public") || item.starts_with(b"s-maxage")));

@@ -42,7 +42,7 @@ impl Kind {
             && has(b"origin")
             && has(b"access-control-request-method")
             && (body.is_end_stream() || head.length == Some(0))
-            && head.method_overrides().next().is_none()
+            && !head.overrides_method()
         {
             Self::Preflight
         } else {

@@ -145,7 +145,7 @@ impl Edge {
         let (admin, narrower_admin) =
             admin::listen(config.settings.admin, admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
-        let server = listener.serve_each(parts.proxies(prepare)).map_err(StartError::Serve)?;
+        let server = listener.serve_handlers(parts.proxies(prepare)).map_err(StartError::Serve)?;
         if let Some(arrival) = &mut arrival {
             arrival.take_ports(&parts).await.map_err(refused)?;
         }

@@ -10,15 +10,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use http::request::Parts;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use http_body::Body as _;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
-use larkwire::{Body, Field, HeaderList, Sensitivity, message, semantics};
+use larkwire::{Body, Field, Sensitivity, message, semantics};
 use larkwire_h3::Profile;
 
+use crate::fields::Fields;
 use crate::headers::{self, Removed};
+use crate::inbound::Inbound;
+use crate::marks::{self, Marks};
 use crate::trail::Trail;
 
 /// The fields that the edge adds, less the host's name, at the most.
@@ -46,6 +48,8 @@ pub(crate) struct Head {
     pub(crate) reservation: Option<Reservation>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
     fields: Vec<Field>,
+    /// No field has a mark that is not among them.
+    marks: Marks,
     /// Fields that no backend may get, but that still tell callers apart. Stored responses are locked by them too.
     withheld: Box<[Field]>,
     /// The memory that `fields` keep. They share it with those that were removed.
@@ -75,31 +79,30 @@ impl Reservation {
     }
 }
 
-fn is_event_stream(media_range: &[u8]) -> bool {
-    let media_type = media_range.split(|&byte| byte == b';').next().unwrap_or_default();
-    media_type.trim_ascii().eq_ignore_ascii_case(b"text/event-stream")
-}
-
 impl Head {
-    /// Whether the edge looks a request's field up by name. Over HTTP/3 no others are put in a map.
-    pub(crate) fn is_looked_up(name: &[u8]) -> bool {
-        matches!(name, b"content-length" | b"content-type" | b"expect" | b"idempotency-key" | b"te")
-            || name.starts_with(b"larkwire-")
-    }
-
     /// Takes the fields of a request whose URI is absolute, cleans them, and says where it came from.
-    pub(crate) fn forward(request: &mut Parts, peer: &Peer, flow: Flow) -> Self {
+    pub(crate) fn forward(request: Inbound, peer: &Peer, flow: Flow) -> Self {
+        let takes_trailers = request.takes_trailers();
+        let is_websocket = request.is_websocket();
+        let Inbound { head: request, marks } = request;
         let host = request.uri.authority().map_or("", Authority::as_str);
-        let removed = Removed::from_request(&request.headers);
-        let mut fields = match request.extensions.get_mut() {
-            Some(HeaderList(fields)) => std::mem::take(fields),
-            None => message::fields(&[], &request.headers, None, None),
-        };
+        let mut fields = request.fields;
         let mut held_bytes = bytes_of(&fields) + ADDED_BYTES + host.len();
-        let withheld = fields.extract_if(.., |field| headers::is_cgi_variable(&field.name)).collect();
-        clean(&mut fields, &removed);
-        held_bytes += join_cookies(&mut fields);
-        let takes_trailers = headers::takes_trailers(&request.headers);
+        fields.drain(..fields.iter().take_while(|field| field.name.starts_with(b":")).count());
+        let mut length = None;
+        let mut withheld = Box::default();
+        if marks.has_any(Marks::STOPS) {
+            let removed = Removed::from_request(fields.list("connection"), fields.has("transfer-encoding"));
+            if !removed.has(b"content-length") {
+                length = fields.content_length();
+            }
+            withheld = fields.extract_if(.., |field| headers::is_cgi_variable(&field.name)).collect();
+            fields.retain(|field| field.name != "content-length" && !removed.has(&field.name));
+        }
+        if marks.has_any(Marks::UNTIDY) {
+            tidy(&mut fields);
+            held_bytes += join_cookies(&mut fields);
+        }
         fields.reserve_exact(4 + usize::from(takes_trailers));
         if takes_trailers {
             fields.push(Field::new("te", "trailers"));
@@ -115,39 +118,38 @@ impl Head {
         };
         fields.push(Field::new("via", via));
         Self {
-            length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
+            upgrade: if request.method == Method::GET && is_websocket { request.upgrade } else { None },
+            method: request.method,
+            uri: request.uri,
+            raw_target: request.raw_target.map(Box::new),
+            length,
             takes_trailers,
-            profile: match request.extensions.get::<Allowance>() {
-                Some(allowance) => allowance.profile(),
-                None => semantics::profile(&request.method, &request.headers),
-            },
+            profile: request.allowance.profile(),
             flow,
             peer: Some(*peer),
-            raw_target: request.extensions.get().cloned().map(Box::new),
-            upgrade: (request.extensions.get().cloned())
-                .filter(|_| request.method == Method::GET && headers::is_websocket(&request.headers)),
-            interim: request.extensions.get().cloned(),
-            allowance: request.extensions.get().cloned(),
+            interim: request.interim,
+            allowance: Some(request.allowance),
+            trail: None,
+            reservation: None,
             fields,
+            marks,
             withheld,
             held_bytes,
-            ..Self::bare(request.method.clone(), request.uri.clone())
         }
     }
 
     /// Whether it is a declared stream, or asks for an event stream or a WebSocket.
     pub(crate) fn is_open_ended(&self) -> bool {
-        let mut accepted = self
-            .fields()
-            .filter(|(name, _)| *name == b"accept")
-            .flat_map(|(_, line)| line.split(|&byte| byte == b','));
-        self.flow == Flow::Stream || self.upgrade.is_some() || accepted.any(is_event_stream)
+        self.flow == Flow::Stream
+            || self.upgrade.is_some()
+            || self.marked(Marks::EVENTS).iter().any(marks::accepts_events)
     }
 
     /// A request of the edge's own, with no fields.
     pub(crate) fn bare(method: Method, uri: Uri) -> Self {
         Self {
             profile: semantics::profile(&method, &HeaderMap::new()),
+            marks: Marks::of(&[], &uri),
             method,
             uri,
             raw_target: None,
@@ -169,7 +171,9 @@ impl Head {
     /// The same with `fields`.
     pub(crate) fn own(method: Method, uri: Uri, fields: &[(&'static str, &'static str)]) -> Self {
         let mut head = Self::bare(method, uri);
-        head.fields.extend(fields.iter().map(|&(name, value)| Field::new(name, value)));
+        for &(name, value) in fields {
+            head.push(Field::new(name, value));
+        }
         head
     }
 
@@ -203,13 +207,14 @@ impl Head {
     pub(crate) fn replace(&mut self, name: &HeaderName, value: &[u8]) {
         if let Some(field) = self.fields.iter_mut().find(|field| field.name == name.as_str()) {
             field.value = Bytes::copy_from_slice(value);
+            self.marks = self.marks | Marks::of_field(field);
         }
     }
 
     /// Gives it one field of the edge's own, whose value must be a valid one.
     pub(crate) fn set(&mut self, name: &'static str, value: impl Into<Bytes>) {
         self.fields.retain(|field| field.name != name);
-        self.fields.push(Field::new(name, value.into()));
+        self.push(Field::new(name, value.into()));
     }
 
     /// Names and values in the order in which they came, less `host` and framing. Names are in lower case.
@@ -224,21 +229,21 @@ impl Head {
 
     /// The methods that some frameworks would run in place of its own. They differ in which item of a list they take.
     pub(crate) fn method_overrides(&self) -> impl Iterator<Item = Cow<'_, str>> {
-        const NAMES: [&str; 4] =
-            ["x-http-method", "x-http-method-override", "x-method-override", "x-override-method"];
-        let overrides = |name| {
-            larkwire::semantics::overrides_method(name)
-                || NAMES.iter().any(|other| headers::may_be_read_as(name, other))
-        };
-        let lists = self.fields().filter(move |field| overrides(field.0));
-        let items = lists.flat_map(|field| field.1.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii);
-        items.map(String::from_utf8_lossy).chain(larkwire::semantics::methods_in_query(&self.uri))
+        let lists = self.marked(Marks::OVERRIDE).iter().filter(|field| marks::overrides_method(&field.name));
+        let items = headers::items(lists.map(|field| &field.value[..]));
+        let in_query = self.marks.has_any(Marks::OVERRIDE).then(|| semantics::methods_in_query(&self.uri));
+        items.map(String::from_utf8_lossy).chain(in_query.into_iter().flatten())
+    }
+
+    /// Whether it names any. This is the quick way to ask.
+    pub(crate) fn overrides_method(&self) -> bool {
+        self.marks.has_any(Marks::OVERRIDE) && self.method_overrides().next().is_some()
     }
 
     /// Whether its method is safe, and so is each that a backend may run instead.
     pub(crate) fn is_read(&self) -> bool {
-        self.method.is_safe()
-            && self.method_overrides().all(|name| name.parse::<Method>().is_ok_and(|it| it.is_safe()))
+        let is_safe = |name: Cow<'_, str>| name.parse::<Method>().is_ok_and(|it| it.is_safe());
+        self.method.is_safe() && (!self.overrides_method() || self.method_overrides().all(is_safe))
     }
 
     /// The memory that it keeps, beyond its own size.
@@ -246,17 +251,9 @@ impl Head {
         self.held_bytes
     }
 
-    /// Whether its credentials are of a kind that logs in the whole connection (RFC 9110 section 3.3, RFC 4559).
+    /// Whether its credentials are of a kind that logs in the whole connection.
     pub(crate) fn logs_in_connection(&self) -> bool {
-        const SCHEMES: [&[u8]; 4] = [b"ntlm", b"nego", b"kerberos", b"pku2u"];
-        // A gateway may take them from a field such as `x-original-authorization`.
-        self.fields.iter().filter(|field| field.name.ends_with(b"authorization")).any(
-            |Field { value, .. }| {
-                SCHEMES
-                    .iter()
-                    .any(|it| value.get(..it.len()).is_some_and(|start| start.eq_ignore_ascii_case(it)))
-            },
-        )
+        self.marked(Marks::LOGIN).iter().any(marks::logs_in_connection)
     }
 
     /// A copy of a GET that does not depend on its client, with the fields to `keep` and one more.
@@ -276,8 +273,17 @@ impl Head {
             trail: self.trail.clone(),
             profile: self.profile,
             held_bytes: self.held_bytes + bytes_of(&fields[kept..]),
+            marks: fields[kept..].iter().fold(self.marks, |marks, field| marks | Marks::of_field(field)),
             fields,
-            ..Self::bare(Method::GET, self.uri.clone())
+            method: Method::GET,
+            uri: self.uri.clone(),
+            withheld: Box::default(),
+            upgrade: None,
+            length: None,
+            flow: Flow::Whole,
+            interim: None,
+            allowance: None,
+            reservation: None,
         }
     }
 
@@ -289,6 +295,15 @@ impl Head {
     /// All that shows who sent it, with no copies, for a use that ends with the request.
     pub(crate) fn callers_headers(&self) -> HeaderMap {
         map_of(self.fields.iter().chain(&self.withheld), |value| value.slice_ref(value.trim_ascii()))
+    }
+
+    fn marked(&self, marks: Marks) -> &[Field] {
+        self.marks.sift(marks, &self.fields)
+    }
+
+    fn push(&mut self, field: Field) {
+        self.marks = self.marks | Marks::of_field(&field);
+        self.fields.push(field);
     }
 }
 
@@ -306,15 +321,12 @@ fn bytes_of(fields: &[Field]) -> usize {
     fields.iter().map(|field| size_of::<Field>() + field.name.len() + field.value.len()).sum()
 }
 
-/// Keeps the fields that may cross the edge, in their order.
+/// Trims the values, and drops the empty cookies.
 ///
 /// Whitespace around a value is no part of it (RFC 9110 section 5.5). HTTP/1.1 loses it on the way here, so
 /// keeping it would make one key two, and to an HTTP/2 backend it is malformed (RFC 9113 section 8.2.1).
-fn clean(fields: &mut Vec<Field>, removed: &Removed) {
+fn tidy(fields: &mut Vec<Field>) {
     fields.retain_mut(|Field { name, value, .. }| {
-        if matches!(&name[..], [b':', ..] | b"content-length") || removed.has(name) {
-            return false;
-        }
         if value.trim_ascii().len() < value.len() {
             *value = value.slice_ref(value.trim_ascii());
         }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, DATE, TE, TRANSFER_ENCODING, UPGRADE};
+use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, HeaderName, HeaderValue};
 
 /// In a backend's response: the attempt that made it.
@@ -31,8 +31,14 @@ enum Message {
 }
 
 impl Removed {
-    pub(crate) fn from_request(headers: &HeaderMap) -> Self {
-        Self::new(headers, Message::Request)
+    /// For a request whose `connection` lists these `options`. With a `transfer-encoding` it `is_coded`.
+    pub(crate) fn from_request<'a>(options: impl Iterator<Item = &'a [u8]>, is_coded: bool) -> Self {
+        let mut named = Vec::from_iter(options.filter_map(|name| HeaderName::from_bytes(name).ok()));
+        if is_coded {
+            // RFC 9112 section 6.3
+            named.push(CONTENT_LENGTH);
+        }
+        Self { named, message: Message::Request }
     }
 
     /// For a response whose `connection` lists these `options`.
@@ -62,15 +68,6 @@ impl Removed {
         self.strip(trailers);
     }
 
-    fn new(headers: &HeaderMap, message: Message) -> Self {
-        let mut named = names(headers, CONNECTION);
-        if headers.contains_key(TRANSFER_ENCODING) {
-            // RFC 9112 section 6.3
-            named.push(CONTENT_LENGTH);
-        }
-        Self { named, message }
-    }
-
     fn strip(&self, headers: &mut HeaderMap) {
         larkwire::semantics::remove_in_order(headers, |name| self.has(name.as_ref()));
         headers.values_mut().for_each(larkwire::semantics::trim);
@@ -79,7 +76,12 @@ impl Removed {
 
 /// Drops what a client may not tell a backend.
 pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
-    Removed::from_request(trailers).clean_trailers(trailers);
+    Removed { named: Vec::new(), message: Message::Request }.clean_trailers(trailers);
+}
+
+/// Whether a request's field stops at the edge whatever the rest of its head says. Each connection frames for itself.
+pub(crate) fn stops_in_request(name: &[u8]) -> bool {
+    is_hop_by_hop(name) || is_the_edges_to_say(name) || name == b"content-length"
 }
 
 /// Gives a response the time now, unless it has a date (RFC 9110 section 6.6.1).
@@ -104,21 +106,10 @@ pub(crate) fn date_now() -> Bytes {
     })
 }
 
-/// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.
-pub(crate) fn takes_trailers(headers: &HeaderMap) -> bool {
-    list(headers, TE).any(|item| item.eq_ignore_ascii_case(b"trailers"))
-}
-
 /// Whether a body has a transfer coding that would be left on it, with no label (RFC 9112 section 6.1).
-pub(crate) fn has_other_coding(headers: &HeaderMap) -> bool {
-    let mut codings = list(headers, TRANSFER_ENCODING).filter(|coding| !coding.is_empty());
+pub(crate) fn has_other_coding<'a>(codings: impl Iterator<Item = &'a [u8]>) -> bool {
+    let mut codings = codings.filter(|coding| !coding.is_empty());
     codings.next().is_some_and(|first| !first.eq_ignore_ascii_case(b"chunked") || codings.next().is_some())
-}
-
-/// Whether a request asks to switch to WebSocket (RFC 6455 section 4.1). No other protocol is let through, since
-/// one such as `h2c` would carry requests past the routes.
-pub(crate) fn is_websocket(headers: &HeaderMap) -> bool {
-    only(headers, UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
 }
 
 /// The value of a field that appears exactly once.

@@ -13,7 +13,6 @@ use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::Config;
 use crate::directory::Served;
-use crate::head::Head;
 use crate::listed_name::ListedName;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
@@ -71,8 +70,8 @@ impl Parts {
         Ok(parts)
     }
 
-    /// Makes a worker's service, on its own thread.
-    pub(crate) fn proxies(&self, prepare: fn()) -> impl Fn(usize) -> Proxy + Send + Sync + use<> {
+    /// Makes a worker's proxy on its own thread, as its handler of HTTP/3 and as its service over TCP.
+    pub(crate) fn proxies(&self, prepare: fn()) -> impl Fn(usize) -> (Proxy, Proxy) + Send + Sync + use<> {
         let workers = self.workers.clone();
         let runtimes = self.runtimes.clone();
         let cache = self.cache.clone();
@@ -89,14 +88,15 @@ impl Parts {
                     payments.clone().sweep(move || live.lock().routes.settling().into()),
                 );
             }
-            Proxy::new(
+            let proxy = Proxy::new(
                 workers[worker].clone(),
                 cache.for_worker(worker),
                 streams.clone(),
                 directory.clone(),
                 payments.clone(),
                 metrics.clone(),
-            )
+            );
+            (proxy.clone(), proxy)
         }
     }
 
@@ -118,7 +118,6 @@ impl Parts {
             .proxy_protocol(move |peer| balancers.contains(peer))
             .protocol(protocol)
             .ailments(self.backends.ailments.clone())
-            .map_only(Head::is_looked_up)
             .extra_settings(self.announcement());
         if let Some(bytes) = settings.http3.connection_memory() {
             builder = builder.connection_memory(bytes);

@@ -148,6 +148,13 @@ pub fn all_fields(pseudo: &[(&str, &[u8])], headers: &HeaderMap) -> Vec<Field> {
     copied(&lines)
 }
 
+/// The same fields in memory of their own.
+pub fn copy_of(fields: &[Field]) -> Vec<Field> {
+    let lines =
+        fields.iter().map(|it| Line { name: &it.name, value: &it.value, sensitivity: it.sensitivity });
+    copied(&Vec::from_iter(lines))
+}
+
 /// `http` will not share its bytes, so they are all copied into one allocation.
 fn copied(lines: &[Line<'_>]) -> Vec<Field> {
     let mut text = BytesMut::with_capacity(lines.iter().map(|line| line.name.len() + line.value.len()).sum());

@@ -15,7 +15,7 @@ pub(super) fn now() -> Instant {
 }
 
 /// Polls `step` whenever it is woken, and when the time comes that it has named.
-pub(super) async fn drive<T>(mut step: impl FnMut(&mut Context<'_>, Instant, &mut Instant) -> Poll<T>) -> T {
+pub(crate) async fn drive<T>(mut step: impl FnMut(&mut Context<'_>, Instant, &mut Instant) -> Poll<T>) -> T {
     let mut timer = pin!(sleep_until(now().into()));
     poll_fn(|cx| {
         loop {

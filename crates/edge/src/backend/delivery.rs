@@ -21,7 +21,7 @@ pub(crate) struct Harmless(());
 impl Delivery {
     /// For a request that is no payment.
     pub(crate) fn of(head: &Head) -> Self {
-        if head.profile.is_harmless() && head.method_overrides().next().is_none() {
+        if head.profile.is_harmless() && !head.overrides_method() {
             Self::Repeatable(Harmless(()))
         } else {
             Self::AtMostOnce

@@ -47,14 +47,13 @@ mod upstream;
 mod usage;
 mod wait;
 
+pub(crate) use self::alarm::drive;
 pub(crate) use self::call::Call;
 pub(crate) use self::delivery::Delivery;
-#[allow(unused_imports, reason = "no record of a worker holds a download yet")]
 pub(crate) use self::download::{Download, Filled};
 pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
-#[allow(unused_imports, reason = "no record of a worker holds a reply yet")]
 pub(crate) use self::reply::{Relayed, Reply, ReplyBody, UploadAtRisk};
 pub(crate) use self::transport::Ending;
 pub(crate) use self::unattended::Caretaker;

@@ -1,15 +1,17 @@
-//! One request to a backend whose response may be stored. It is a task of its own, so no client holds it up.
+//! One request to a backend whose response may be stored.
+//!
+//! It is a record that its holder polls, when its waker says so and at its deadline. No client holds it up.
 
+use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use http::header::CONTENT_RANGE;
-use http::{HeaderMap, Response, StatusCode};
+use http::StatusCode;
 use http_body_util::BodyExt;
-use larkwire::Body;
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use larkwire::server::{Hold, ResponseHead};
+use larkwire::{Body, Field};
 
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
@@ -17,9 +19,10 @@ use super::narrow::begins_within;
 use super::policy::{Arrival, Policy, shareable_news};
 use super::store::{Found, Ticket};
 use super::wish::{Extent, narrows};
-use crate::backend::{Delivery, Ending, Relayed, Upload};
+use crate::backend::{Call, Delivery, Ending, Reply, ReplyBody, Upload};
+use crate::fields::Fields;
 use crate::head::{Head, Reservation};
-use crate::headers;
+use crate::outgoing::Outgoing;
 use crate::refusal::Refusal;
 use crate::routes::Route;
 use crate::spool::Share;
@@ -29,10 +32,10 @@ use crate::whole::Whole;
 const WHOLE_BODY_WAIT: Duration = Duration::from_millis(50);
 /// The same for a client with a range or a condition. Only a body's end may show its length.
 const NARROWED_BODY_WAIT: Duration = Duration::from_secs(1);
-/// How long a fetch goes on once nobody waits for it. The next phone often wants the tile that the last one left.
-const LINGER: Duration = Duration::from_secs(5);
 /// What may be read ahead of a client whose response is not stored.
 const READ_AHEAD_BYTES: usize = 40 * 1024;
+/// For a fill that has no deadline of its own.
+const NO_HURRY: Duration = Duration::from_secs(3600);
 
 pub(super) struct Fetch {
     ticket: Ticket,
@@ -43,8 +46,30 @@ pub(super) struct Fetch {
     extent: Extent,
     /// Whether the backend is asked without that client's range and conditions.
     is_widened: bool,
+    /// Whether that client waits to be told. It is told once.
+    is_attended: bool,
     /// That client's memory.
     share: Share,
+    _held: Option<Hold>,
+    stage: Stage,
+}
+
+#[expect(clippy::large_enum_variant, reason = "most fetches never leave the first")]
+enum Stage {
+    Unsent,
+    Calling { call: Call, sent: Instant },
+    Filling(Box<Filling>),
+    Ended,
+}
+
+/// A response that may be stored, and whose body did not come with its head.
+struct Filling {
+    shared: SharedHead,
+    /// For the client that asked, until that is given it.
+    own: Option<ResponseHead>,
+    fill: Fill,
+    /// When that client stops waiting for all of it.
+    pass_at: Instant,
 }
 
 /// What the client that asked is given.
@@ -53,20 +78,20 @@ pub(super) enum Fetched {
     Confirmed {
         entry: Arc<Entry>,
         /// Those of the 304, which other clients may not all get.
-        own_fields: HeaderMap,
+        own_fields: Vec<Field>,
     },
     /// The backend's response, as it comes.
-    Passed(Response<Body>),
+    Passed(Outgoing),
     /// The same, to a request from which the client's range and conditions were taken.
-    Widened(Response<Body>),
+    Widened(Outgoing),
     /// The edge's own condition has kept the read from running (RFC 9110 section 13.1.2), and the 304 names another response.
     Unfit,
 }
 
-/// The client that asked. It is told once, and may have left.
-struct Asker(Option<oneshot::Sender<Result<Fetched, Refusal>>>);
+type Outcome = Result<Fetched, Refusal>;
 
 impl Fetch {
+    /// Nothing is sent until it is polled.
     pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>) -> Self {
         // There is no second request, so a client must be able to wait for all that lies before its range.
         let most_bytes = ticket.store().most_body_bytes() as u64;
@@ -81,167 +106,217 @@ impl Fetch {
             _ => head.detached(|name| !narrows(name), None),
         };
         request.reservation = Some(Reservation::default());
-        Self { ticket, request, share: route.share(head), route, extent, is_widened }
+        let share = route.share(head);
+        let _held = share.count(request.held_bytes());
+        Self {
+            ticket,
+            request,
+            route,
+            extent,
+            is_widened,
+            is_attended: false,
+            share,
+            _held,
+            stage: Stage::Unsent,
+        }
     }
 
-    /// Runs it for a client that waits.
-    pub(super) async fn run(mut self, head: &Head) -> Result<Fetched, Refusal> {
-        let (sender, fetched) = oneshot::channel();
-        let _interest = self.ticket.interest();
+    /// The client whose `head` it was made from waits for it.
+    pub(super) fn attend(&mut self, head: &Head) {
         self.request.interim.clone_from(&head.interim);
-        tokio::task::spawn_local(async move {
-            tokio::select! {
-                biased;
-                () = self.fetch(Asker(Some(sender))) => {}
-                () = self.forsaken() => {}
+        self.is_attended = true;
+    }
+
+    pub(super) fn leave_unattended(&mut self) {
+        self.is_attended = false;
+    }
+
+    pub(super) fn ticket(&self) -> &Ticket {
+        &self.ticket
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.stage, Stage::Ended)
+    }
+
+    /// The most that it should take if nobody ever waits for it.
+    pub(super) fn time_limit(&self) -> Duration {
+        self.route.rules.head_timeout() + *self.route.rules.body_timeout
+    }
+
+    /// When to poll it again if it has not been woken.
+    pub(super) fn deadline(&self, now: Instant) -> Instant {
+        match &self.stage {
+            Stage::Calling { call, .. } => call.deadline(),
+            Stage::Filling(filling) => {
+                let stalled = filling.fill.deadline().unwrap_or(now + NO_HURRY);
+                if self.is_attended { stalled.min(filling.pass_at) } else { stalled }
             }
-        });
-        fetched.await.unwrap_or(Err(Refusal::BACKEND_FAILED))
+            Stage::Unsent | Stage::Ended => now,
+        }
     }
 
-    /// Runs it for a client that has its answer already.
-    pub(super) fn run_behind(self) {
-        let limit = self.route.rules.head_timeout() + *self.route.rules.body_timeout;
-        tokio::task::spawn_local(async move { timeout(limit, self.fetch(Asker(None))).await });
-    }
-
-    async fn forsaken(&self) {
+    /// Ready when it has ended, or sooner with a slow body for a client that waits. That client is always told something.
+    pub(super) fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Option<Outcome>> {
         loop {
-            self.ticket.unwanted().await;
-            if !matches!(self.ticket.found, Found::Unshared) {
-                sleep(LINGER).await;
-            }
-            if !self.ticket.is_wanted() {
-                return;
+            match &mut self.stage {
+                Stage::Unsent => {
+                    let call = Call::new(Upload::whole(Whole::default()), Delivery::of(&self.request), now);
+                    self.stage = Stage::Calling { call, sent: now };
+                }
+                Stage::Calling { call, sent } => {
+                    let reply = ready!(call.poll(cx, now, &self.request, &self.route));
+                    let arrival = Arrival { time: SystemTime::now(), delay: now - *sent };
+                    self.stage = Stage::Ended;
+                    let outcome = match reply {
+                        Ok(reply) => self.take(reply, arrival, now),
+                        Err(refusal) => Some(Err(refusal)),
+                    };
+                    if outcome.is_some() {
+                        return Poll::Ready(outcome);
+                    }
+                }
+                Stage::Filling(filling) => {
+                    let Poll::Ready(filled) = filling.fill.poll(cx, now) else {
+                        if !self.is_attended || now < filling.pass_at {
+                            return Poll::Pending;
+                        }
+                        let response = filling.follow(&self.ticket);
+                        return Poll::Ready(Some(Ok(self.pass(response))));
+                    };
+                    let Stage::Filling(filling) = mem::replace(&mut self.stage, Stage::Ended) else {
+                        unreachable!()
+                    };
+                    return Poll::Ready(self.end_fill(*filling, filled));
+                }
+                Stage::Ended => unreachable!("a fetch is not polled after its end"),
             }
         }
     }
 
-    async fn fetch(&self, mut asker: Asker) {
-        let _held = self.share.count(self.request.held_bytes());
-        let sent = Instant::now();
-        let upload = Upload::whole(Whole::default());
-        let Relayed { response, ending, .. } =
-            match self.route.send(&self.request, upload, Delivery::of(&self.request)).await {
-                Ok(relayed) => relayed,
-                Err(refusal) => return asker.tell(Err(refusal)),
-            };
-        let arrival = Arrival { time: SystemTime::now(), delay: sent.elapsed() };
-        if response.status() == StatusCode::NOT_MODIFIED
+    /// `None` if it has begun a fill.
+    fn take(&mut self, reply: Reply, arrival: Arrival, now: Instant) -> Option<Outcome> {
+        if reply.status == StatusCode::NOT_MODIFIED
             && self.is_widened
             && let Found::Response(stale) = &self.ticket.found
             && stale.condition().is_some()
         {
-            return asker.tell(Ok(self.confirm(stale, &response, arrival)));
+            return Some(self.confirm(stale, &reply.fields, arrival));
         }
-        let head = match ending {
-            Ending::Framed => self.shared_head(&response, arrival),
+        let shared = match reply.ending {
+            Ending::Framed => self.shared_head(reply.status, &reply.fields, arrival),
             // It would look whole if it were cut short.
             Ending::ByClose => None,
         };
-        match head {
-            Some(head) => self.fill(head, response, arrival, asker).await,
-            None if self.is_part_of_what_can_be_stored(&response, arrival) => {
+        match shared {
+            Some(shared) => self.store(shared, reply, arrival, now),
+            None if self.is_part_of_what_can_be_stored(&reply, arrival) => {
                 self.ticket.put_storable();
-                asker.tell(Ok(self.pass(response)));
+                Some(Ok(self.pass(reply.into())))
             }
-            None => asker.tell(Ok(self.pass_unshared(response))),
+            None => Some(Ok(self.pass_unshared(reply.into()))),
         }
     }
 
-    fn is_part_of_what_can_be_stored(&self, response: &Response<Body>, arrival: Arrival) -> bool {
+    fn is_part_of_what_can_be_stored(&self, reply: &Reply, arrival: Arrival) -> bool {
         let whole_length = || {
-            let range = headers::only(response.headers(), CONTENT_RANGE)?.to_str().ok()?;
+            let range = str::from_utf8(reply.fields.only("content-range")?).ok()?;
             range.rsplit_once('/')?.1.parse::<usize>().ok()
         };
-        response.status() == StatusCode::PARTIAL_CONTENT
+        reply.status == StatusCode::PARTIAL_CONTENT
             && whole_length().is_some_and(|length| length <= self.ticket.store().most_body_bytes())
-            && Policy::of(StatusCode::OK, response.headers(), arrival).is_some()
+            && Policy::of(StatusCode::OK, &reply.fields, arrival).is_some()
     }
 
-    fn confirm(&self, stale: &Entry, confirmation: &Response<Body>, arrival: Arrival) -> Fetched {
-        let Some(own_fields) = stale.news_in(confirmation.headers()) else {
+    fn confirm(&self, stale: &Entry, confirmation: &[Field], arrival: Arrival) -> Outcome {
+        let Some(own_fields) = stale.news_in(confirmation) else {
             self.ticket.put_unshared();
-            return Fetched::Unfit;
+            return Ok(Fetched::Unfit);
         };
-        let own = stale.updated(own_fields.clone());
-        let shared = stale.updated(shareable_news(own_fields.clone()));
-        if Policy::of(own.status(), own.headers(), arrival).is_some()
-            && let Some(head) = self.shared_head(&shared, arrival)
+        let status = stale.status();
+        let own = stale.updated(&own_fields);
+        if Policy::of(status, &own, arrival).is_some()
+            && let Some(head) =
+                self.shared_head(status, &stale.updated(&shareable_news(&own_fields)), arrival)
         {
-            return Fetched::Confirmed { entry: self.put(head, shared.into_body()), own_fields };
+            return Ok(Fetched::Confirmed { entry: self.put(head, stale.body().clone())?, own_fields });
         }
-        self.pass_unshared(own.map(Body::from))
+        Ok(self.pass_unshared(Outgoing::new(ResponseHead::new(status, own), stale.body().clone())))
     }
 
-    async fn fill(&self, head: SharedHead, response: Response<Body>, arrival: Arrival, mut asker: Asker) {
+    /// A body that came with its head becomes the entry as it is. `None` if it has begun a fill.
+    fn store(&mut self, shared: SharedHead, reply: Reply, arrival: Arrival, now: Instant) -> Option<Outcome> {
         let most_bytes = self.ticket.store().most_body_bytes();
-        let length = headers::content_length(response.headers());
+        let room = self.ticket.store().room();
+        let length = reply.fields.content_length();
+        let mut own = ResponseHead::new(reply.status, reply.fields);
+        let download = match reply.body {
+            ReplyBody::Coming(download) => download,
+            ReplyBody::Whole(body) => {
+                let kept = if body.len() <= most_bytes { room.adopt(body) } else { Err(body) };
+                return Some(match kept {
+                    Ok(body) => self.put(shared, body).map(Fetched::New),
+                    Err(body) => Ok(self.pass_unshared(Outgoing::new(own, body))),
+                });
+            }
+        };
+        own.timeouts = Some(download.timeouts());
         let kept = match usize::try_from(length.unwrap_or(0)) {
-            Ok(length) if length <= most_bytes => self.ticket.store().room().keep(length).ok(),
+            Ok(length) if length <= most_bytes => room.keep(length).ok(),
             _ => None,
         };
-        let Some(kept) = kept else { return asker.tell(Ok(self.pass_unshared(response))) };
+        let Some(kept) = kept else {
+            return Some(Ok(self.pass_unshared(Outgoing::new(own, download.into_body()))));
+        };
         if length.is_some()
             && let Some(reservation) = &self.request.reservation
         {
             reservation.make();
         }
-        let (parts, source) = response.into_parts();
-        let mut fill = Fill::new(source, kept, most_bytes);
-        let pass =
-            |fill: &Fill| self.pass(Response::from_parts(parts.clone(), fill.reader(self.ticket.interest())));
         let wait = match self.extent {
             Extent::Whole => WHOLE_BODY_WAIT,
             Extent::IfChanged | Extent::Range => NARROWED_BODY_WAIT,
         };
-        let time_left = self.route.rules.head_timeout().saturating_sub(arrival.delay);
-        let filled = match timeout(wait.min(time_left), fill.run()).await {
-            Ok(filled) => filled,
-            Err(_) => {
-                if asker.is_waiting() {
-                    asker.tell(Ok(pass(&fill)));
-                }
-                fill.run().await
-            }
-        };
+        let pass_at = now + wait.min(self.route.rules.head_timeout().saturating_sub(arrival.delay));
+        let fill = Fill::new(download, kept, most_bytes);
+        self.stage = Stage::Filling(Box::new(Filling { shared, own: Some(own), fill, pass_at }));
+        None
+    }
+
+    fn end_fill(&self, mut filling: Filling, filled: Filled) -> Option<Outcome> {
         match filled {
-            Filled::Whole(body) if length.is_none_or(|length| length == body.len() as u64) => {
-                asker.tell(Ok(Fetched::New(self.put(head, body))));
-            }
-            Filled::Whole(_) | Filled::Broken => asker.tell(Err(Refusal::BACKEND_FAILED)),
+            Filled::Whole(body) => Some(self.put(filling.shared, body).map(Fetched::New)),
+            Filled::Broken => Some(Err(Refusal::BACKEND_FAILED)),
             Filled::Unkept => {
                 self.ticket.put_unshared();
-                if asker.is_waiting() {
-                    asker.tell(Ok(pass(&fill)));
-                }
+                self.is_attended.then(|| Ok(self.pass(filling.follow(&self.ticket))))
             }
         }
     }
 
-    fn shared_head<B>(&self, response: &Response<B>, arrival: Arrival) -> Option<SharedHead> {
-        let policy = Policy::of(response.status(), response.headers(), arrival)?;
-        SharedHead::new(response.status(), response.headers(), policy, self.ticket.store().room()).ok()
+    fn shared_head(&self, status: StatusCode, fields: &[Field], arrival: Arrival) -> Option<SharedHead> {
+        let policy = Policy::of(status, fields, arrival)?;
+        SharedHead::new(status, fields, policy, self.ticket.store().room()).ok()
     }
 
-    fn put(&self, head: SharedHead, body: Bytes) -> Arc<Entry> {
-        let entry = Arc::new(head.with_body(body));
+    fn put(&self, head: SharedHead, body: Bytes) -> Result<Arc<Entry>, Refusal> {
+        let entry = Arc::new(head.with_body(body).ok_or(Refusal::BACKEND_FAILED)?);
         self.ticket.put(&self.request, entry.clone());
-        entry
+        Ok(entry)
     }
 
-    fn pass_unshared(&self, response: Response<Body>) -> Fetched {
+    fn pass_unshared(&self, response: Outgoing) -> Fetched {
         // Other errors are the backend's or this caller's, and say nothing of the resource.
-        if matches!(response.status().as_u16(), ..400 | 404 | 410) {
+        if matches!(response.head.status().as_u16(), ..400 | 404 | 410) {
             self.ticket.put_unshared();
         }
         self.pass(response)
     }
 
-    fn pass(&self, response: Response<Body>) -> Fetched {
+    fn pass(&self, response: Outgoing) -> Fetched {
         let was_sent_as_it_came = self.extent == Extent::Whole || !self.is_widened;
         let fetched = if was_sent_as_it_came { Fetched::Passed } else { Fetched::Widened };
-        if response.body().as_bytes().is_some() {
+        if response.body.as_bytes().is_some() {
             return fetched(response);
         }
         let held = self.share.count(READ_AHEAD_BYTES);
@@ -249,18 +324,13 @@ impl Fetch {
             let _until_the_body_is_dropped = &held;
             error
         };
-        fetched(response.map(|body| Body::new(body.map_err(hold))))
+        fetched(response.map_body(|body| Body::new(body.map_err(hold))))
     }
 }
 
-impl Asker {
-    fn is_waiting(&self) -> bool {
-        self.0.is_some()
-    }
-
-    fn tell(&mut self, fetched: Result<Fetched, Refusal>) {
-        if let Some(sender) = self.0.take() {
-            let _has_left = sender.send(fetched);
-        }
+impl Filling {
+    /// The response, with its body from the start and then as it comes.
+    fn follow(&mut self, ticket: &Ticket) -> Outgoing {
+        Outgoing::new(self.own.take().expect("a client is told once"), self.fill.reader(ticket.interest()))
     }
 }

@@ -3,23 +3,26 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Instant;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 use http_body::{Body as HttpBody, Frame};
-use http_body_util::{BodyExt, BodyStream, StreamBody};
+use http_body_util::StreamBody;
 use larkwire::{Body, BoxError};
 use parking_lot::Mutex;
 
 use super::room::Kept;
 use super::store::Interest;
+use crate::backend::{self, Download};
 
 /// The most that a reader is given at once while the body still grows, and so has to be copied.
 const PIECE_BYTES: usize = 8 * 1024;
 
 /// Dropping it before its end fails the reader.
 pub(super) struct Fill {
-    source: Body,
+    /// `None` once it has ended.
+    source: Option<Box<Download>>,
     most_bytes: usize,
     progress: Arc<Mutex<Progress>>,
 }
@@ -54,10 +57,9 @@ struct Reader {
 }
 
 impl Fill {
-    /// `source` must end in an error if it is cut short.
-    pub(super) fn new(source: Body, kept: Kept, most_bytes: usize) -> Self {
+    pub(super) fn new(source: Box<Download>, kept: Kept, most_bytes: usize) -> Self {
         let progress = Progress { stage: Stage::Growing(kept), reader: None };
-        Self { source, most_bytes, progress: Arc::new(Mutex::new(progress)) }
+        Self { source: Some(source), most_bytes, progress: Arc::new(Mutex::new(progress)) }
     }
 
     /// The body from its start. There can be only one.
@@ -66,32 +68,41 @@ impl Fill {
         Body::new(Reader { progress: self.progress.clone(), offset: 0, _interest: interest })
     }
 
-    /// Reads as fast as the backend sends. Cancelling it loses nothing.
-    pub(super) async fn run(&mut self) -> Filled {
-        loop {
-            let frame = self.source.frame().await;
-            let mut progress = self.progress.lock();
-            let Stage::Growing(mut kept) = progress.take() else { unreachable!("it is run to its end once") };
-            match frame {
-                None => {
+    /// When to poll it again if it has not been woken.
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        self.source.as_ref()?.deadline()
+    }
+
+    /// Reads as fast as the backend sends, straight into the block that will be stored.
+    pub(super) fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Filled> {
+        let mut source = self.source.take().expect("it is run to its end once");
+        let mut progress = self.progress.lock();
+        let Stage::Growing(mut kept) = progress.take() else {
+            unreachable!("it grows while it has a source")
+        };
+        let rest = loop {
+            match source.poll_fill(cx, now, kept.block()) {
+                Poll::Pending => {
+                    progress.stage = Stage::Growing(kept);
+                    self.source = Some(source);
+                    return Poll::Pending;
+                }
+                Poll::Ready(Ok(backend::Filled::Whole)) => {
                     let whole = kept.into_bytes();
                     progress.stage = Stage::Ended { start: whole.clone(), rest: Body::empty() };
-                    return Filled::Whole(whole);
+                    return Poll::Ready(Filled::Whole(whole));
                 }
-                Some(Err(_)) => return Filled::Broken,
-                Some(Ok(frame)) => {
-                    if frame.data_ref().is_some_and(|data| kept.push(data, self.most_bytes).is_ok()) {
-                        progress.stage = Stage::Growing(kept);
-                        continue;
-                    }
-                    let rest =
-                        stream::iter([Ok(frame)]).chain(BodyStream::new(std::mem::take(&mut self.source)));
-                    let rest = Body::new(StreamBody::new(rest));
-                    progress.stage = Stage::Ended { start: kept.into_bytes(), rest };
-                    return Filled::Unkept;
+                Poll::Ready(Ok(backend::Filled::Full)) if kept.grow(self.most_bytes).is_ok() => {}
+                Poll::Ready(Ok(backend::Filled::Full)) => break source.into_body(),
+                Poll::Ready(Ok(backend::Filled::Trailers(trailers))) => {
+                    let frame = Ok::<_, BoxError>(Frame::<Bytes>::trailers(trailers));
+                    break Body::new(StreamBody::new(stream::iter([frame])));
                 }
+                Poll::Ready(Err(_)) => return Poll::Ready(Filled::Broken),
             }
-        }
+        };
+        progress.stage = Stage::Ended { start: kept.into_bytes(), rest };
+        Poll::Ready(Filled::Unkept)
     }
 }
 

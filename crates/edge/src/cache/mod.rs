@@ -12,6 +12,7 @@
 mod areas;
 mod directives;
 mod entry;
+mod errand;
 mod fetch;
 mod fill;
 mod index;
@@ -30,8 +31,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::CACHE_STATUS;
-use http::{Method, Response};
+use http::Method;
 use http_body::Body as _;
 use larkwire::Body;
 use tokio::time::{Instant, timeout_at};
@@ -49,9 +49,11 @@ use self::wish::{Extent, Wish};
 use self::write::Unsent;
 pub(crate) use self::write::Write;
 use crate::config::RouteSettings;
+use crate::fields;
 use crate::head::Head;
 use crate::metrics::Snapshot;
-use crate::refusal::{Answer, Refusal};
+use crate::outgoing::{Outgoing, Told};
+use crate::refusal::Refusal;
 use crate::routes::Route;
 
 /// How long a request waits for others' fetches before it makes its own. What it waits for may be another caller's long poll.
@@ -68,7 +70,7 @@ pub(crate) struct Cache {
 
 /// What the cache makes of a request at first sight.
 pub(crate) enum Lookup {
-    Answered(Response<Body>),
+    Answered(Outgoing),
     /// Go on with [`Cache::fetch`].
     Missed(Miss),
 }
@@ -86,7 +88,7 @@ struct Asked<'a> {
 
 /// Where a request stands once it waits for others no more.
 enum Waited {
-    Served(Response<Body>),
+    Served(Outgoing),
     MustFetch(Ticket),
 }
 
@@ -126,19 +128,19 @@ impl Cache {
         Miss(wish): Miss,
         head: &Head,
         route: &Arc<Route>,
-        forward: impl AsyncFnOnce() -> Answer,
-    ) -> Answer {
+        forward: impl AsyncFnOnce() -> Told,
+    ) -> Told {
         let Some(wish) = wish else { return self.forwarded(forward().await, Outcome::Bypass) };
         let asked = Asked { head, route, wish };
-        let fetch = match self.wait_for_others(asked).await {
+        let ticket = match self.wait_for_others(asked).await {
             Waited::Served(response) => return Ok(response),
-            Waited::MustFetch(ticket) => Fetch::new(ticket, head, wish.extent, route.clone()),
+            Waited::MustFetch(ticket) => ticket,
         };
-        let answer = match fetch.run(head).await {
+        let answer = match errand::run(ticket, head, wish.extent, route).await {
             Ok(Fetched::Confirmed { entry, own_fields }) => {
                 let age = entry.policy().age_after(Duration::ZERO);
                 let mut response = entry.respond(head, Extent::Whole, Some(age));
-                response.headers_mut().extend(own_fields);
+                fields::update(response.head.edit(), &own_fields);
                 return Ok(self.label(narrow(head, response), Outcome::Revalidated));
             }
             Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
@@ -149,7 +151,8 @@ impl Cache {
             Err(refusal) => Err(refusal),
         };
         // RFC 5861 section 4
-        let has_failed = answer.as_ref().map_or(true, |it| matches!(it.status().as_u16(), 500 | 502..=504));
+        let has_failed =
+            answer.as_ref().map_or(true, |it| matches!(it.head.status().as_u16(), 500 | 502..=504));
         if has_failed
             && let (_, found) = self.store.find(head, &route.pool.name)
             && let Some(response) = asked.answer(&found, Ground::Error)
@@ -198,7 +201,7 @@ impl Cache {
     }
 
     /// Answers from the store, or says what it holds instead. A fresh response counts as `outcome`.
-    fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Response<Body>, (Key, Found)> {
+    fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Outgoing, (Key, Found)> {
         let Asked { head, route, wish } = asked;
         let (key, found) = self.store.find(head, &route.pool.name);
         if let Some(response) = asked.answer(&found, Ground::Fresh) {
@@ -206,7 +209,7 @@ impl Cache {
         }
         let Some(response) = asked.answer(&found, Ground::Revalidating) else { return Err((key, found)) };
         if let Turn::Lead(ticket) = self.store.join(&key) {
-            Fetch::new(ticket, head, wish.extent, route.clone()).run_behind();
+            errand::run_behind(Fetch::new(ticket, head, wish.extent, route.clone()));
         }
         Ok(self.label(response, Outcome::StaleWhileRevalidate))
     }
@@ -241,21 +244,21 @@ impl Cache {
         }
     }
 
-    fn forwarded(&self, answer: Answer, outcome: Outcome) -> Answer {
+    fn forwarded(&self, answer: Told, outcome: Outcome) -> Told {
         answer
             .map(|response| self.label(response, outcome))
             .inspect_err(|_| self.counts[self.worker].add(outcome))
     }
 
-    fn label(&self, mut response: Response<Body>, outcome: Outcome) -> Response<Body> {
+    fn label(&self, mut response: Outgoing, outcome: Outcome) -> Outgoing {
         self.counts[self.worker].add(outcome);
-        response.headers_mut().append(CACHE_STATUS, outcome.status());
+        response.head.push(outcome.status());
         response
     }
 }
 
 impl Asked<'_> {
-    fn answer(&self, found: &Found, ground: Ground) -> Option<Response<Body>> {
+    fn answer(&self, found: &Found, ground: Ground) -> Option<Outgoing> {
         let Found::Response(entry) = found else { return None };
         let age = entry.age_if_usable(&self.wish, ground)?;
         Some(entry.respond(self.head, self.wish.extent, Some(age)))

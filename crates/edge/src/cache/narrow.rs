@@ -4,18 +4,16 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{
-    CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG,
-    LAST_MODIFIED,
-};
-use http::{HeaderName, HeaderValue, Method, Response, StatusCode};
+use http::{Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_range_header::{ParsedRanges, StartPosition, parse_range_header};
-use larkwire::{Body, BoxError, semantics};
+use larkwire::server::ResponseHead;
+use larkwire::{Body, BoxError, Field};
 
 use super::policy::{date, is_coded};
+use crate::fields::{self, Fields};
 use crate::head::Head;
-use crate::headers;
+use crate::outgoing::Outgoing;
 
 /// What a `range` selects.
 enum Part {
@@ -26,7 +24,7 @@ enum Part {
 }
 
 /// The response to a request with no condition and no range.
-struct Selected<'a>(&'a Response<Body>);
+struct Selected<'a>(&'a ResponseHead);
 
 /// Some bytes from within a body.
 struct Slice {
@@ -36,44 +34,50 @@ struct Slice {
 }
 
 /// For a stored response. Goes by the order of RFC 9110 section 13.2.2.
-pub(super) fn narrow(request: &Head, mut response: Response<Body>) -> Response<Body> {
-    if response.status().is_success() && Selected(&response).is_known_to(request) {
-        *response.status_mut() = StatusCode::NOT_MODIFIED;
-        let of_content = [CONTENT_ENCODING, CONTENT_LANGUAGE, CONTENT_LENGTH, CONTENT_TYPE];
-        semantics::remove_in_order(response.headers_mut(), |name| of_content.contains(name));
-        return response.map(|_| Body::empty());
+pub(super) fn narrow(request: &Head, mut response: Outgoing) -> Outgoing {
+    if response.head.status().is_success() && Selected(&response.head).is_known_to(request) {
+        response.head.set_status(StatusCode::NOT_MODIFIED);
+        response.head.edit().retain(|field| {
+            !matches!(
+                &field.name[..],
+                b"content-encoding" | b"content-language" | b"content-length" | b"content-type"
+            )
+        });
+        return response.map_body(|_| Body::empty());
     }
     cut(request, response, u64::MAX)
 }
 
 /// Applies only the range. Any range allows the whole, which is given if it has no length or too much to skip.
-pub(super) fn cut(request: &Head, mut response: Response<Body>, most_skipped: u64) -> Response<Body> {
-    let Some(whole) = headers::content_length(response.headers()) else { return response };
-    let (range, length) = match Selected(&response).part(request, whole) {
+pub(super) fn cut(request: &Head, mut response: Outgoing, most_skipped: u64) -> Outgoing {
+    let Some(whole) = response.head.content_length() else { return response };
+    let (range, length) = match Selected(&response.head).part(request, whole) {
         Part::All => return response,
         Part::Bytes(first, _) if first > most_skipped => return response,
         Part::Bytes(first, last) => {
             let length = last - first + 1;
-            response = response.map(|body| match body.as_bytes() {
+            response = response.map_body(|body| match body.as_bytes() {
                 Some(bytes) if bytes.len() as u64 == whole => {
                     bytes.slice(first as usize..=last as usize).into()
                 }
                 _ => Body::new(Slice { whole: body, to_skip: first, to_give: length }),
             });
-            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-            let is_of_all = |name: &HeaderName| name == "content-digest" || name == "content-md5";
-            semantics::remove_in_order(response.headers_mut(), is_of_all);
+            response.head.set_status(StatusCode::PARTIAL_CONTENT);
+            response
+                .head
+                .edit()
+                .retain(|field| field.name != "content-digest" && field.name != "content-md5");
             (format!("bytes {first}-{last}/{whole}"), length)
         }
         Part::Nothing => {
             // With the response's fields, a later cache might keep this in its place.
-            response = Response::new(Body::empty());
-            *response.status_mut() = StatusCode::RANGE_NOT_SATISFIABLE;
+            response = Response::new(Body::empty()).into();
+            response.head.set_status(StatusCode::RANGE_NOT_SATISFIABLE);
             (format!("bytes */{whole}"), 0)
         }
     };
-    response.headers_mut().insert(CONTENT_LENGTH, length.into());
-    response.headers_mut().insert(CONTENT_RANGE, range.try_into().expect("it is ASCII"));
+    let news = [Field::new("content-length", length.to_string()), Field::new("content-range", range)];
+    fields::update(response.head.edit(), &news);
     response
 }
 
@@ -96,11 +100,11 @@ impl Selected<'_> {
         let mut tags =
             lines.flat_map(|line| line.split(|&byte| byte == b',')).map(<[u8]>::trim_ascii).peekable();
         if tags.peek().is_some() {
-            let own = self.field(ETAG).map(opaque_tag);
+            let own = self.0.only("etag").map(opaque_tag);
             return tags.any(|tag| tag == b"*" || Some(opaque_tag(tag)) == own);
         }
         let since = only(request, b"if-modified-since").and_then(date);
-        let modified = self.field(LAST_MODIFIED).or_else(|| self.field(DATE)).and_then(date);
+        let modified = self.0.only("last-modified").or_else(|| self.0.only("date")).and_then(date);
         since.zip(modified).is_some_and(|(since, modified)| modified <= since)
     }
 
@@ -110,7 +114,7 @@ impl Selected<'_> {
             return Part::All;
         }
         // Its bytes may differ each time that it is made, and a client takes its range to be of the plain ones.
-        if is_coded(self.0.headers()) {
+        if is_coded(self.0) {
             return Part::All;
         }
         if !request.values(b"if-range").all(|validator| self.is_exactly(validator)) {
@@ -134,15 +138,11 @@ impl Selected<'_> {
     /// Whether a validator proves that a client's part is of these very bytes (RFC 9110 sections 8.8.2.2 and 13.1.5).
     fn is_exactly(&self, validator: &[u8]) -> bool {
         if validator.starts_with(b"\"") {
-            return self.field(ETAG) == Some(validator);
+            return self.0.only("etag") == Some(validator);
         }
-        let sent = self.field(DATE).and_then(date);
-        self.field(LAST_MODIFIED) == Some(validator)
+        let sent = self.0.only("date").and_then(date);
+        self.0.only("last-modified") == Some(validator)
             && date(validator).zip(sent).is_some_and(|(modified, sent)| modified < sent)
-    }
-
-    fn field(&self, name: HeaderName) -> Option<&[u8]> {
-        headers::only(self.0.headers(), name).map(HeaderValue::as_bytes)
     }
 }
 

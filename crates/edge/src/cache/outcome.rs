@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use http::HeaderValue;
+use larkwire::Field;
 
 #[derive(Clone, Copy)]
 pub(super) enum Outcome {
@@ -45,8 +45,8 @@ impl Outcome {
         }
     }
 
-    pub(super) fn status(self) -> HeaderValue {
-        HeaderValue::from_static(match self {
+    pub(super) fn status(self) -> Field {
+        let value = match self {
             Self::Hit => "larkwire; hit",
             Self::StaleWhileRevalidate => "larkwire; hit; detail=stale-while-revalidate",
             Self::StaleIfError => "larkwire; fwd=stale; detail=stale-if-error",
@@ -54,7 +54,8 @@ impl Outcome {
             Self::Revalidated => "larkwire; fwd=stale; fwd-status=304",
             Self::Miss => "larkwire; fwd=miss",
             Self::Bypass => "larkwire; fwd=bypass",
-        })
+        };
+        Field::new("cache-status", value)
     }
 }
 

@@ -2,17 +2,16 @@
 
 use std::time::{Duration, SystemTime};
 
-use http::header::{
-    ACCEPT_ENCODING, AGE, CACHE_CONTROL, CONTENT_ENCODING, DATE, ETAG, EXPIRES, LAST_MODIFIED, SET_COOKIE,
-    VARY,
-};
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
-use http_cache_semantics::{CacheOptions, CachePolicy};
+use http::header::ACCEPT_ENCODING;
+use http::{HeaderName, StatusCode};
 use larkwire::safeguard::Safeguard;
-use larkwire::semantics;
+use larkwire::{Field, semantics};
 
-use super::directives::{Directive, directives, seconds};
-use crate::headers;
+use super::directives::{directives, seconds};
+use crate::fields::Fields;
+
+/// With no stated lifetime, a response is fresh for this part of the time since it last changed (RFC 9111 section 4.2.2).
+const HEURISTIC_DIVISOR: u64 = 10;
 
 /// On what terms a response is shared. Only [`Policy::of`] makes one, and nothing is stored without it.
 pub(super) struct Policy {
@@ -43,31 +42,46 @@ pub(super) enum Ground {
     Error,
 }
 
+/// What a response's `cache-control` says. Of a directive with a time, the first counts (RFC 9111 section 4.2.1).
+#[derive(Default)]
+struct Control {
+    is_public: bool,
+    s_maxage: Option<Duration>,
+    max_age: Option<Duration>,
+    stale_while_revalidate: Option<Duration>,
+    stale_if_error: Option<Duration>,
+    has_no_cache: bool,
+    /// A `no-cache` names some fields.
+    withholds_fields: bool,
+    must_revalidate: bool,
+}
+
 impl Policy {
     /// `None` for a response to a GET that is for its own caller alone, or that could never be used again.
-    pub(super) fn of(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Self> {
-        let has = |name| directive(fields, name).is_some();
-        let is_shareable = is_marked_shareable(fields) && !is_personal(fields);
-        if !is_shareable && Safeguard::Shareable.holds() || semantics::is_stream(fields) {
+    pub(super) fn of(status: StatusCode, fields: &[Field], arrival: Arrival) -> Option<Self> {
+        let control = Control::read(fields);
+        let is_shareable = control.marks_shareable() && !control.withholds_fields && !is_personal(fields);
+        let is_stream = fields.first_value("content-type").is_some_and(semantics::is_stream_type);
+        if !is_shareable && Safeguard::Shareable.holds() || is_stream || !is_ever_stored(status) {
             return None;
         }
         // `s-maxage` forbids only the stale use that the backend does not allow by name.
-        let may_be_stale = !has("no-cache") && !has("must-revalidate") && !has("proxy-revalidate");
-        let grace = |name| match directive(fields, name) {
-            Some(directive) if may_be_stale => directive.time(),
+        let grace = |stated: Option<Duration>| match stated {
+            Some(time) if !control.has_no_cache && !control.must_revalidate => time,
             _ => Duration::ZERO,
         };
+        let made = fields.first_value("date").and_then(date).unwrap_or(arrival.time);
         let policy = Self {
             vary: vary(fields)?,
-            initial_age: initial_age(fields, arrival),
-            lifetime: lifetime(status, fields, arrival)?,
-            stale_while_revalidate: grace("stale-while-revalidate"),
-            stale_if_error: grace("stale-if-error"),
+            initial_age: initial_age(fields, made, arrival),
+            lifetime: lifetime(&control, fields, made),
+            stale_while_revalidate: grace(control.stale_while_revalidate),
+            stale_if_error: grace(control.stale_if_error),
         };
         let is_of_use = policy.serves_others()
             || policy.allows(Ground::Error, policy.initial_age)
-            || fields.contains_key(ETAG)
-            || fields.contains_key(LAST_MODIFIED);
+            || fields.has("etag")
+            || fields.has("last-modified");
         is_of_use.then_some(policy)
     }
 
@@ -99,19 +113,48 @@ impl Policy {
     }
 }
 
-/// Of a 304's fields, those that other callers may have: all if it is itself marked, and else only those about caching.
-pub(super) fn shareable_news(mut news: HeaderMap) -> HeaderMap {
-    if !is_marked_shareable(&news) {
-        semantics::remove_in_order(&mut news, |name| {
-            ![AGE, CACHE_CONTROL, DATE, EXPIRES, VARY].contains(name)
-        });
+impl Control {
+    fn read(fields: &[Field]) -> Self {
+        let mut control = Self::default();
+        for directive in fields.values("cache-control").flat_map(directives) {
+            if directive.is("public") {
+                control.is_public = true;
+            } else if directive.is("max-age") {
+                control.max_age.get_or_insert(directive.time());
+            } else if directive.is("s-maxage") {
+                control.s_maxage.get_or_insert(directive.time());
+            } else if directive.is("stale-while-revalidate") {
+                control.stale_while_revalidate.get_or_insert(directive.time());
+            } else if directive.is("stale-if-error") {
+                control.stale_if_error.get_or_insert(directive.time());
+            } else if directive.is("no-cache") {
+                control.has_no_cache = true;
+                control.withholds_fields |= directive.argument.is_some();
+            } else if directive.is("must-revalidate") || directive.is("proxy-revalidate") {
+                control.must_revalidate = true;
+            }
+        }
+        control
     }
-    news
+
+    /// Any field may hold credentials, so every request counts as one with `authorization` (RFC 9111 section 3.5).
+    fn marks_shareable(&self) -> bool {
+        self.is_public || self.s_maxage.is_some()
+    }
+}
+
+/// Of a 304's fields, those that other callers may have: all if it is itself marked, and else only those about caching.
+pub(super) fn shareable_news(news: &[Field]) -> Vec<Field> {
+    let is_marked = Control::read(news).marks_shareable();
+    let is_about_caching =
+        |name: &[u8]| matches!(name, b"age" | b"cache-control" | b"date" | b"expires" | b"vary");
+    news.iter().filter(|field| is_marked || is_about_caching(&field.name)).cloned().collect()
 }
 
 /// Whether a response's body has a content coding, such as gzip.
-pub(super) fn is_coded(fields: &HeaderMap) -> bool {
-    headers::list(fields, CONTENT_ENCODING)
+pub(super) fn is_coded(fields: &(impl Fields + ?Sized)) -> bool {
+    fields
+        .list("content-encoding")
         .any(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
 }
 
@@ -120,40 +163,24 @@ pub(super) fn date(value: &[u8]) -> Option<SystemTime> {
     httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
 }
 
-fn all_directives(fields: &HeaderMap) -> impl Iterator<Item = Directive<'_>> {
-    fields.get_all(CACHE_CONTROL).into_iter().flat_map(|line| directives(line.as_bytes()))
-}
-
-/// The first of its name counts (RFC 9111 section 4.2.1).
-fn directive<'a>(fields: &'a HeaderMap, name: &str) -> Option<Directive<'a>> {
-    all_directives(fields).find(|directive| directive.is(name))
-}
-
-/// Any field may hold credentials, so every request counts as one with `authorization` (RFC 9111 section 3.5).
-fn is_marked_shareable(fields: &HeaderMap) -> bool {
-    all_directives(fields).any(|directive| directive.is("public") || directive.is("s-maxage"))
-}
-
 /// Whether any of it is meant for one caller. The words count wherever they stand, so no slip in a field's syntax hides them.
-fn is_personal(fields: &HeaderMap) -> bool {
+fn is_personal(fields: &[Field]) -> bool {
     let says = |name: &str, words: &[&str]| {
         let is_between_words = |&byte: &u8| !byte.is_ascii_alphanumeric() && byte != b'-';
-        let mut said =
-            fields.get_all(name).into_iter().flat_map(|line| line.as_bytes().split(is_between_words));
+        let mut said = fields.values(name).flat_map(|line| line.split(is_between_words));
         said.any(|said| words.iter().any(|word| said.eq_ignore_ascii_case(word.as_bytes())))
     };
     says("cache-control", &["private", "no-store"])
         // What a backend forbids a CDN (RFC 9213) holds here too. What it allows one may rely on that CDN's purges.
         || says("cdn-cache-control", &["private", "no-store", "no-cache"])
         || says("surrogate-control", &["no-store"])
-        || all_directives(fields).any(|directive| directive.is("no-cache") && directive.argument.is_some())
-        || fields.contains_key(SET_COOKIE)
-        || fields.contains_key("authentication-info")
+        || fields.has("set-cookie")
+        || fields.has("authentication-info")
 }
 
 /// `None` if no other request can be shown to match (RFC 9111 section 4.1).
-fn vary(fields: &HeaderMap) -> Option<Vec<HeaderName>> {
-    let names = headers::list(fields, VARY).filter(|name| !name.is_empty());
+fn vary(fields: &[Field]) -> Option<Vec<HeaderName>> {
+    let names = fields.list("vary").filter(|name| !name.is_empty());
     let names = names.map(|name| if name == b"*" { None } else { HeaderName::from_bytes(name).ok() });
     let mut names = names.collect::<Option<Vec<_>>>()?;
     // Some servers compress without saying that they chose to, as nginx does by default.
@@ -164,38 +191,34 @@ fn vary(fields: &HeaderMap) -> Option<Vec<HeaderName>> {
 }
 
 /// RFC 9111 section 4.2.3.
-fn initial_age(fields: &HeaderMap, arrival: Arrival) -> Duration {
-    let made = fields.get(DATE).and_then(|value| date(value.as_bytes()));
-    let apparent = made.and_then(|made| arrival.time.duration_since(made).ok()).unwrap_or_default();
+fn initial_age(fields: &[Field], made: SystemTime, arrival: Arrival) -> Duration {
+    let apparent = arrival.time.duration_since(made).unwrap_or_default();
     // A date is cut to whole seconds, so a fraction is no sign of age.
     let apparent = Duration::from_secs(apparent.as_secs());
-    match headers::list(fields, AGE).next().and_then(seconds) {
+    match fields.list("age").next().and_then(seconds) {
         Some(stated) => apparent.max(stated + arrival.delay),
         // It has passed through no cache, so the delay is the time that it took to make.
         None => apparent,
     }
 }
 
-/// `None` if a response of this status is never stored (RFC 9111 sections 3 and 4.2.1).
-///
-/// The library reads only lower-case directives with no quoted commas, and one form of date, so it is given those.
-fn lifetime(status: StatusCode, fields: &HeaderMap, arrival: Arrival) -> Option<Duration> {
-    let stated = directive(fields, "s-maxage").or_else(|| directive(fields, "max-age"));
-    let control = match stated {
-        _ if directive(fields, "no-cache").is_some() => "public, no-cache".to_owned(),
-        Some(stated) => format!("public, max-age={}", stated.time().as_secs()),
-        None => "public".to_owned(),
-    };
-    let mut response = Response::new(());
-    *response.status_mut() = status;
-    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::try_from(control).expect("it is ASCII"));
-    for name in [DATE, EXPIRES, LAST_MODIFIED] {
-        if let Some(value) = fields.get(&name) {
-            let date = date(value.as_bytes()).map(httpdate::fmt_http_date).unwrap_or_default();
-            response.headers_mut().insert(name, date.try_into().expect("it is ASCII"));
-        }
+/// RFC 9111 section 3. These are the final statuses that the edge understands, less those of a part.
+fn is_ever_stored(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200 | 203 | 204 | 300..=303 | 307 | 308 | 404 | 405 | 410 | 414 | 501)
+}
+
+/// RFC 9111 section 4.2.1. A date that cannot be read lies in the past (section 5.3).
+fn lifetime(control: &Control, fields: &[Field], made: SystemTime) -> Duration {
+    if control.has_no_cache {
+        return Duration::ZERO;
     }
-    let policy =
-        CachePolicy::new_options(&Request::new(()), &response, arrival.time, CacheOptions::default());
-    policy.is_storable().then(|| policy.time_to_live(arrival.time))
+    if let Some(stated) = control.s_maxage.or(control.max_age) {
+        return stated;
+    }
+    if let Some(expires) = fields.first_value("expires") {
+        return date(expires).and_then(|expires| expires.duration_since(made).ok()).unwrap_or_default();
+    }
+    let modified = fields.first_value("last-modified").and_then(date);
+    let unchanged = modified.and_then(|modified| made.duration_since(modified).ok()).unwrap_or_default();
+    Duration::from_secs(unchanged.as_secs() / HEURISTIC_DIVISOR)
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use http::StatusCode;
+use larkwire::Sensitivity;
 use prost::Message;
 
 /// One stored response. Its body follows it.
@@ -66,14 +67,15 @@ pub(super) struct ScopeRecord {
 }
 
 impl Record {
-    pub(super) fn head(&self) -> Option<(StatusCode, HeaderMap)> {
-        let mut fields = HeaderMap::new();
-        for field in &self.fields {
-            let mut value = HeaderValue::from_bytes(&field.value).ok()?;
-            value.set_sensitive(field.is_sensitive);
-            fields.try_append(HeaderName::try_from(&field.name).ok()?, value).ok()?;
+    /// The fields begin with `:status`, and have yet to be checked.
+    pub(super) fn head(&self) -> Option<(StatusCode, Vec<larkwire::Field>)> {
+        let status = StatusCode::from_u16(self.status.try_into().ok()?).ok()?;
+        let mut fields = vec![larkwire::Field::new(":status", status.as_str().to_owned())];
+        for Field { name, value, is_sensitive } in &self.fields {
+            let sensitivity = if *is_sensitive { Sensitivity::NeverIndex } else { Sensitivity::Normal };
+            fields.push(larkwire::Field::new(name.clone(), value.clone()).with_sensitivity(sensitivity));
         }
-        Some((StatusCode::from_u16(self.status.try_into().ok()?).ok()?, fields))
+        Some((status, fields))
     }
 
     pub(super) fn stored_for(&self) -> Duration {
@@ -81,8 +83,12 @@ impl Record {
     }
 }
 
-impl From<(&HeaderName, &HeaderValue)> for Field {
-    fn from((name, value): (&HeaderName, &HeaderValue)) -> Self {
-        Self { name: name.to_string(), value: value.as_bytes().into(), is_sensitive: value.is_sensitive() }
+impl From<&larkwire::Field> for Field {
+    fn from(field: &larkwire::Field) -> Self {
+        Self {
+            name: String::from_utf8_lossy(&field.name).into(),
+            value: field.value.to_vec(),
+            is_sensitive: field.sensitivity == Sensitivity::NeverIndex,
+        }
     }
 }

@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+const FIRST_GROWTH_BYTES: usize = 4096;
+
 pub(super) struct Room {
     budget: usize,
     used: AtomicUsize,
@@ -48,6 +50,14 @@ impl Room {
     pub(super) fn keep(self: &Arc<Self>, capacity: usize) -> Result<Kept, Full> {
         Ok(Kept { charge: self.charge(capacity)?, data: Vec::with_capacity(capacity) })
     }
+
+    /// Charges for `data`, which is copied only if it shares its memory or has some to spare.
+    pub(super) fn adopt(self: &Arc<Self>, data: Bytes) -> Result<Bytes, Bytes> {
+        match self.charge(data.len()) {
+            Ok(charge) => Ok(Kept { charge, data: data.into() }.into_bytes()),
+            Err(Full) => Err(data),
+        }
+    }
 }
 
 impl Charge {
@@ -76,17 +86,18 @@ impl Drop for Charge {
 }
 
 impl Kept {
-    /// Adds `data`, unless that would make more than `most` bytes.
-    pub(super) fn push(&mut self, data: &[u8], most: usize) -> Result<(), Full> {
-        let needed = self.data.len() + data.len();
-        if needed > most {
+    /// To be filled up to its capacity, which is charged.
+    pub(super) fn block(&mut self) -> &mut Vec<u8> {
+        &mut self.data
+    }
+
+    /// Doubles its capacity, but to no more than `most` bytes.
+    pub(super) fn grow(&mut self, most: usize) -> Result<(), Full> {
+        if self.charge.bytes >= most {
             return Err(Full);
         }
-        if needed > self.charge.bytes {
-            self.charge.grow_to(needed.next_power_of_two().min(most))?;
-            self.data.reserve_exact(self.charge.bytes - self.data.len());
-        }
-        self.data.extend_from_slice(data);
+        self.charge.grow_to((2 * self.charge.bytes).max(FIRST_GROWTH_BYTES).min(most))?;
+        self.data.reserve_exact(self.charge.bytes - self.data.len());
         Ok(())
     }
 

@@ -90,6 +90,9 @@ pub(super) struct Ticket {
 /// Says that a fetch is still wanted.
 pub(super) struct Interest(watch::Receiver<()>);
 
+/// Tells whether anyone has an [`Interest`] in a fetch.
+pub(super) struct Demand(watch::Sender<()>);
+
 pub(super) enum Turn {
     Lead(Ticket),
     Wait(Interest),
@@ -280,12 +283,9 @@ impl Ticket {
         Interest(self.end.subscribe())
     }
 
-    pub(super) fn is_wanted(&self) -> bool {
-        !self.end.is_closed()
-    }
-
-    pub(super) async fn unwanted(&self) {
-        self.end.closed().await;
+    /// It must not outlast the ticket, or those who wait are not woken.
+    pub(super) fn demand(&self) -> Demand {
+        Demand(self.end.clone())
     }
 
     /// Stores the response to `request`, which is the head that the backend was sent.
@@ -339,6 +339,16 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.store.rights.lock().end_fetch(self.resource, self.id, &self.key, &self.end);
+    }
+}
+
+impl Demand {
+    pub(super) fn is_gone(&self) -> bool {
+        self.0.is_closed()
+    }
+
+    pub(super) async fn gone(&self) {
+        self.0.closed().await;
     }
 }
 

@@ -33,7 +33,7 @@ impl Wish {
         if !head.profile.is_harmless() || head.is_open_ended() {
             return None;
         }
-        if head.method_overrides().next().is_some() {
+        if head.overrides_method() {
             return None;
         }
         let mut wish = Self { max_age: Duration::MAX, min_fresh: None, extent: Extent::Whole };

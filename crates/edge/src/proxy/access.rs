@@ -5,23 +5,21 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::request::Parts;
-use http::{HeaderName, Method, Response, StatusCode, Uri};
+use http::{Method, StatusCode, Uri};
 use http_body::{Body as _, Frame, SizeHint};
-use larkwire::payment::Verdict;
-use larkwire::server::{Allowance, Peer};
-use larkwire::{Body, Error};
+use larkwire::payment::{VERDICT, Verdict};
+use larkwire::server::{Allowance, Peer, Protocol, RequestHead};
+use larkwire::{Body, Error, message};
 
-use super::route;
+use crate::fields::Fields;
+use crate::outgoing::Outgoing;
 use crate::trail::Trail;
-
-const TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
 
 /// It is written when it is dropped.
 pub(super) struct Line {
     started: Instant,
     peer: Peer,
-    allowance: Option<Allowance>,
+    allowance: Allowance,
     method: Method,
     uri: Uri,
     trace_id: Option<String>,
@@ -53,14 +51,14 @@ struct Logged {
 }
 
 impl Line {
-    pub(super) fn begin(peer: Peer, request: &Parts) -> Box<Self> {
+    pub(super) fn begin(peer: Peer, request: &RequestHead) -> Box<Self> {
         Box::new(Self {
             started: Instant::now(),
             peer,
-            allowance: request.extensions.get().cloned(),
+            allowance: request.allowance.clone(),
             method: request.method.clone(),
             uri: request.uri.clone(),
-            trace_id: route::values(request, &TRACEPARENT).next().and_then(trace_id),
+            trace_id: request.fields.first_value("traceparent").and_then(trace_id),
             trail: Trail::default(),
             head: None,
             bytes: 0,
@@ -69,19 +67,25 @@ impl Line {
     }
 
     /// The line lasts for as long as the response's body. `reason` is that of a refusal.
-    pub(super) fn follow(
-        mut self: Box<Self>,
-        response: Response<Body>,
-        reason: Option<&'static str>,
-    ) -> Response<Body> {
-        let verdict = Verdict::from_headers(response.headers());
-        self.head =
-            Some(ResponseHead { status: response.status(), verdict, reason, waited: self.started.elapsed() });
-        if response.body().is_end_stream() || self.method == Method::HEAD {
+    pub(super) fn follow(mut self: Box<Self>, response: Outgoing, reason: Option<&'static str>) -> Outgoing {
+        let verdicts =
+            message::header_map_of(response.head.fields().filter(|it| it.name == VERDICT.as_str()));
+        let verdict = verdicts.ok().and_then(|verdicts| Verdict::from_headers(&verdicts));
+        let status = response.head.status();
+        self.head = Some(ResponseHead { status, verdict, reason, waited: self.started.elapsed() });
+        if response.body.is_end_stream() || self.method == Method::HEAD {
             self.end = End::Whole;
             return response;
         }
-        response.map(|body| Body::new(Logged { body, line: self }))
+        // HTTP/3 takes such a body with its head.
+        if let Some(whole) = response.body.as_bytes()
+            && self.peer.protocol == Protocol::Http3
+        {
+            self.bytes = whole.len() as u64;
+            self.end = End::Whole;
+            return response;
+        }
+        response.map_body(|body| Body::new(Logged { body, line: self }))
     }
 }
 
@@ -113,7 +117,7 @@ impl Drop for Line {
             end = match self.end {
                 End::Whole => "whole",
                 End::Cut => "cut",
-                End::Abandoned if self.allowance.as_ref().is_some_and(Allowance::is_cut_off) => "closed",
+                End::Abandoned if self.allowance.is_cut_off() => "closed",
                 End::Abandoned => "abandoned",
             },
         );

@@ -4,10 +4,9 @@
 //! another to an edge that took it. So its status is 501, which says nothing of other copies, and which balancers do not
 //! count against the edge's health.
 
-use http::HeaderName;
-use http::request::Parts;
+use http::{HeaderMap, HeaderName};
 use larkwire::payment::{Drawn, QUERY, READING, SECRET, STAMP};
-use larkwire::server::Software;
+use larkwire::server::{RequestHead, Software};
 use larkwire::whole_writes::UPLOAD;
 
 use crate::refusal::Refusal;
@@ -20,19 +19,19 @@ const PROXY_SIGNS: [HeaderName; 2] =
 /// By this, a third party that sends stamps shows that it is no old phone. Its value is not read.
 const CLIENT: HeaderName = HeaderName::from_static("larkwire-client");
 
-pub(super) fn admit(request: &Parts) -> Result<(), Refusal> {
-    if PROXY_SIGNS.iter().any(|name| request.headers.contains_key(name)) {
+/// `headers` are those of the request's fields that belong to Larkwire's own protocol.
+pub(super) fn admit(request: &RequestHead, headers: &HeaderMap) -> Result<(), Refusal> {
+    if PROXY_SIGNS.iter().any(|name| headers.contains_key(name)) {
         return Err(Refusal::THROUGH_PROXY);
     }
-    if is_too_old(request) {
+    if is_too_old(request, headers) {
         return Err(Refusal::CLIENT_TOO_OLD);
     }
     Ok(())
 }
 
 /// Whether the request has something that 0.5.0 never sends.
-fn is_too_old(request: &Parts) -> bool {
-    let headers = &request.headers;
+fn is_too_old(request: &RequestHead, headers: &HeaderMap) -> bool {
     if request.method.is_safe() {
         return headers.get(QUERY).is_some_and(|query| query == "key");
     }
@@ -43,7 +42,7 @@ fn is_too_old(request: &Parts) -> bool {
     if !has_handle || headers.contains_key(CLIENT) {
         return false;
     }
-    match request.extensions.get().expect("the server adds it to every write") {
+    match request.software.expect("the server adds it to every write") {
         Software::Larkwire(_) => false,
         Software::Unversioned => match Drawn::from_headers(headers) {
             None => true,

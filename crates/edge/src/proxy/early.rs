@@ -1,8 +1,7 @@
 //! A read that has come before the end of its handshake, and so may be a copy (RFC 8470).
 
-use http::request::Parts;
-use larkwire::server::EarlyData;
-use larkwire::{Field, HeaderList};
+use larkwire::Field;
+use larkwire::server::{EarlyData, RequestHead};
 
 use super::finish::{Shelf, Turn};
 
@@ -11,8 +10,8 @@ const EARLY_DATA: &str = "early-data";
 /// Tries the read at once, with the mark, if by its route it `may_run_twice`. Otherwise, or if its backend finds it too
 /// early, it goes as an ordinary request once the handshake has ended.
 pub(super) async fn serve<A: Future>(
-    proxy: impl Fn(Parts, Turn) -> A,
-    head: Parts,
+    proxy: impl Fn(RequestHead, Turn) -> A,
+    head: RequestHead,
     early: EarlyData,
     may_run_twice: bool,
 ) -> A::Output {
@@ -31,8 +30,8 @@ pub(super) async fn serve<A: Future>(
 }
 
 /// Says whether the request had the mark already.
-fn mark(head: &mut Parts) -> bool {
-    let HeaderList(fields) = head.extensions.get_mut().expect("only HTTP/3 has early data");
+fn mark(head: &mut RequestHead) -> bool {
+    let fields = &mut head.fields;
     let was_marked = fields.iter().any(|field| field.name == EARLY_DATA);
     fields.retain(|field| field.name != EARLY_DATA);
     fields.push(Field::new(EARLY_DATA, "1"));

@@ -1,25 +1,27 @@
-//! The last phase: every answer, whoever made it, is dated, counted and logged here.
+//! The last phase: every answer, whoever made it, is counted and logged here.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use http::request::Parts;
-use http::{Response, StatusCode};
+use http::{HeaderName, HeaderValue, Response, StatusCode};
 use larkwire::payment::Verdict;
-use larkwire::server::Peer;
+use larkwire::server::{Peer, RequestHead};
 use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
-use larkwire::{Body, Timeouts};
+use larkwire::{Body, Field, Timeouts};
 
 use super::access::Line;
-use crate::backend::UploadAtRisk;
+use crate::fields;
 use crate::head::{Flow, Head};
-use crate::headers;
 use crate::metrics::Metrics;
+use crate::outgoing::{Outgoing, Told};
 use crate::payments::Payments;
-use crate::refusal::{Answer, Refusal};
+use crate::refusal::Refusal;
 use crate::routes::Route;
+
+static WHOLE: (HeaderName, HeaderValue) = (UPLOAD, OVER);
+static STREAMED: (HeaderName, HeaderValue) = (STREAM, FLAG);
 
 /// What is kept of a request until it is answered.
 pub(super) struct Visit {
@@ -60,36 +62,34 @@ impl Visit {
     }
 
     /// Gives it a line in the access log.
-    pub(super) fn log(&mut self, peer: Peer, request: &Parts) {
+    pub(super) fn log(&mut self, peer: Peer, request: &RequestHead) {
         self.line.get_or_insert_with(|| Line::begin(peer, request));
     }
 
-    pub(super) fn finish(mut self, answer: Answer, payments: &Payments, metrics: &Metrics) -> Response<Body> {
-        let answer = match (answer, self.shelf.take()) {
-            (Ok(response), Some(shelf)) if response.status() == StatusCode::TOO_EARLY => {
+    pub(super) fn finish(mut self, told: Told, payments: &Payments, metrics: &Metrics) -> Outgoing {
+        let told = match (told, self.shelf.take()) {
+            (Ok(response), Some(shelf)) if response.head.status() == StatusCode::TOO_EARLY => {
                 shelf.set(Some(self));
                 return response;
             }
-            (answer, _) => answer,
+            (told, _) => told,
         };
-        let reason = answer.as_ref().err().map(|refusal| refusal.reason);
-        let mut response = answer.unwrap_or_else(|refusal| refuse(refusal, payments, metrics));
-        headers::date(response.headers_mut());
-        if reason.is_none() {
-            let is_at_risk = response.extensions().get::<UploadAtRisk>().is_some();
-            response.headers_mut().extend(match self.write {
-                Some(Flow::Whole) if !is_at_risk => Some((UPLOAD, OVER)),
-                Some(Flow::Stream) => Some((STREAM, FLAG)),
-                Some(Flow::Whole) | None => None,
-            });
+        let reason = told.as_ref().err().map(|refusal| refusal.reason);
+        let mut response = told.unwrap_or_else(|refusal| refuse(refusal, payments, metrics).into());
+        let promise = match self.write {
+            Some(_) if reason.is_some() => None,
+            Some(Flow::Whole) if !response.is_upload_at_risk => Some(&WHOLE),
+            Some(Flow::Stream) => Some(&STREAMED),
+            Some(Flow::Whole) | None => None,
+        };
+        if let Some((name, value)) = promise {
+            fields::update(response.head.edit(), &[Field::new(name.as_str(), value.as_bytes())]);
         }
-        let status = response.status();
-        let waited = self.started.elapsed();
         if let Some(route) = &self.route {
-            route.meter.record(status, waited);
+            route.meter.record(response.head.status(), self.started.elapsed());
             let timeouts =
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
-            response.extensions_mut().get_or_insert(timeouts);
+            response.head.timeouts.get_or_insert(timeouts);
         }
         match self.line {
             Some(line) => line.follow(response, reason),

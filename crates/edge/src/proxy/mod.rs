@@ -1,4 +1,4 @@
-//! The service that each worker runs: one request in, one response out, through five phases.
+//! What each worker does with a request: one in, one response out, through five phases.
 //!
 //! | Phase | Where | Gives |
 //! | --- | --- | --- |
@@ -8,37 +8,40 @@
 //! | Upstream | [`upstream`], and `backend` below it | The backend's response |
 //! | Finish | [`finish`] | The response, counted and logged |
 //!
-//! Any phase may end a request with a [`Refusal`], which goes straight to the last.
+//! Any phase may end a request with a [`Refusal`](crate::refusal::Refusal), which goes straight to the last.
+//!
+//! HTTP/3 and TCP differ only in [`doors`]. Whatever needs no waiting, such as a hit, is answered by [`Proxy::begin`]
+//! itself. A read that needs a backend is a [`Read`], which the worker keeps in place.
 
 mod access;
 mod body;
 mod clients;
+mod doors;
 mod early;
 mod finish;
 mod forwarded;
 mod route;
 mod upstream;
 
-use std::convert::Infallible;
-use std::future::ready;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 
-use http::request::Parts;
-use http::{Request, Response, StatusCode};
-use larkwire::Body;
-use larkwire::server::EarlyData;
+use http::{Response, StatusCode};
+use larkwire::server::RequestHead;
+use larkwire::{Body, semantics};
 use parking_lot::Mutex;
 
 use self::finish::{Turn, Visit};
 use self::route::Job;
-use crate::cache::{Cache, Lookup};
+use crate::cache::{Cache, Lookup, Miss};
 use crate::config::Networks;
 use crate::directory::Published;
+use crate::fields::Fields;
 use crate::head::Head;
+use crate::inbound::Inbound;
 use crate::metrics::Metrics;
+use crate::outgoing::{Outgoing, Told};
 use crate::payments::{Keyed, Payments};
 use crate::rate_limit::Arrival;
 use crate::refusal::Answer;
@@ -47,8 +50,6 @@ use crate::streams::Streams;
 
 #[derive(Clone)]
 pub(crate) struct Proxy(Rc<Worker>);
-
-type Answering = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
 
 /// What a reload swaps. Each worker has its own, so the lock is free.
 #[derive(Default)]
@@ -69,6 +70,31 @@ struct Worker {
     metrics: Arc<Metrics>,
 }
 
+/// How far a request gets without waiting.
+#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
+enum Begun {
+    Answered(Outgoing),
+    Waiting(Waiting),
+}
+
+#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
+enum Waiting {
+    Read(Read),
+    /// It is boxed, so that a read does not carry the room for a payment.
+    Other(Pin<Box<dyn Future<Output = Outgoing>>>),
+}
+
+/// A read that needs a backend, or another read's fetch.
+struct Read {
+    /// Taken when it ends.
+    visit: Option<Visit>,
+    head: Head,
+    body: Body,
+    route: Arc<Route>,
+    /// Present if the route has a cache for it.
+    miss: Option<Miss>,
+}
+
 impl Proxy {
     pub(crate) fn new(
         live: Arc<Mutex<Live>>,
@@ -80,43 +106,25 @@ impl Proxy {
     ) -> Self {
         Self(Rc::new(Worker { live, cache, streams, directory, payments, metrics }))
     }
-}
 
-impl tower_service::Service<Request<Body>> for Proxy {
-    type Response = Response<Body>;
-    type Error = Infallible;
-    type Future = Answering;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: Request<Body>) -> Answering {
-        let (parts, body) = request.into_parts();
-        self.serve(parts, body, Turn::Only)
-    }
-}
-
-impl Proxy {
-    /// Each job has a future of its own, so that a read does not carry the room for a payment.
-    fn serve(&self, mut parts: Parts, body: Body, turn: Turn) -> Answering {
-        let worker = self.0.clone();
-        let live = worker.live.lock();
-        let (peer, arrival) = route::client(&parts, &live.balancers);
-        let route = route::find(&live.routes, &mut parts);
-        if let Some(early) = parts.extensions.remove::<EarlyData>() {
+    fn begin(&self, head: RequestHead, body: Body, turn: Turn) -> Begun {
+        let mut request = Inbound::new(head);
+        let live = self.0.live.lock();
+        let (peer, arrival) = route::client(&request, &live.balancers);
+        let route = route::find(&live.routes, &mut request);
+        if let Some(early) = request.head.early.take() {
             let may_run_twice = route.is_ok_and(|route| route.rules.hedge);
             let proxy = self.clone();
-            let serve = move |parts, turn| proxy.serve(parts, Body::empty(), turn);
-            return Box::pin(early::serve(serve, parts, early, may_run_twice));
+            let serve = move |head, turn| proxy.answer(head, Body::empty(), turn);
+            return Begun::later(early::serve(serve, request.head, early, may_run_twice));
         }
         let arrival = if matches!(turn, Turn::Repeat(_)) { Arrival::Counted } else { arrival };
         let mut visit = Visit::begin(route.as_ref().ok().cloned(), turn);
         if live.access_log {
-            visit.log(peer, &parts);
+            visit.log(peer, &request.head);
         }
         drop(live);
-        let mut job = route::job(&mut parts, &body, &peer, arrival, route);
+        let mut job = route::job(request, &body, &peer, arrival, route);
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
         }
@@ -125,40 +133,83 @@ impl Proxy {
         {
             crate::streams::limit_silence(head, **limit);
         }
-        match job {
-            Err(refusal) => Box::pin(ready(worker.finish(visit, Err(refusal)))),
-            Ok(Job::Stamp) => Box::pin(ready(worker.finish(visit, worker.stamp()))),
-            Ok(Job::Padding) => Box::pin(ready(worker.finish(visit, Ok(padding())))),
-            Ok(Job::Directory(question)) => {
-                Box::pin(ready(worker.finish(visit, worker.directory.answer(question))))
-            }
+        let answer = match job {
+            Err(refusal) => Err(refusal),
+            Ok(Job::Stamp) => self.0.stamp(),
+            Ok(Job::Padding) => Ok(padding()),
+            Ok(Job::Directory(question)) => self.0.directory.answer(question),
             Ok(Job::Status(keyed)) => {
-                Box::pin(async move { worker.finish(visit, worker.payments.status(&keyed).await) })
+                return self.later(visit, async move |worker| worker.payments.status(&keyed).await);
             }
             Ok(Job::Pay(keyed, head, route)) => {
-                Box::pin(async move { worker.finish(visit, worker.pay(keyed, head, body, route).await) })
-            }
-            Ok(Job::Forward(head, route)) if Cache::covers(&head, &route) => {
-                match worker.cache.look_up(&head, &body, &route) {
-                    Lookup::Answered(response) => Box::pin(ready(worker.finish(visit, Ok(response)))),
-                    Lookup::Missed(miss) => Box::pin(async move {
-                        let forward = async || read(&head, body, &route).await;
-                        let answer = worker.cache.fetch(miss, &head, &route, forward).await;
-                        worker.finish_read(visit, &head, answer)
-                    }),
-                }
+                return self.later(visit, async |worker| worker.pay(keyed, head, body, route).await);
             }
             Ok(Job::Forward(head, route)) if head.is_read() => {
-                Box::pin(async move { worker.finish_read(visit, &head, read(&head, body, &route).await) })
+                return self.0.begin_read(visit, head, body, route);
             }
             Ok(Job::Forward(head, route)) => {
-                Box::pin(async move { worker.finish(visit, worker.write(head, body, route).await) })
+                return self.later(visit, async |worker| worker.write(head, body, route).await);
+            }
+        };
+        Begun::Answered(self.0.finish(visit, answer.map(Outgoing::from)))
+    }
+
+    /// Begins a request now, and gives its response in time.
+    fn answer(&self, head: RequestHead, body: Body, turn: Turn) -> impl Future<Output = Outgoing> + use<> {
+        let mut begun = self.begin(head, body, turn);
+        let proxy = self.clone();
+        async move {
+            match begun {
+                Begun::Answered(response) => response,
+                Begun::Waiting(ref mut waiting) => proxy.0.wait(waiting).await,
             }
         }
+    }
+
+    fn later(&self, visit: Visit, job: impl AsyncFnOnce(&Worker) -> Answer + 'static) -> Begun {
+        let worker = self.0.clone();
+        Begun::later(async move {
+            let answer = job(&worker).await;
+            worker.finish(visit, answer.map(Outgoing::from))
+        })
+    }
+}
+
+impl Begun {
+    fn later(response: impl Future<Output = Outgoing> + 'static) -> Self {
+        Self::Waiting(Waiting::Other(Box::pin(response)))
     }
 }
 
 impl Worker {
+    fn begin_read(&self, visit: Visit, head: Head, body: Body, route: Arc<Route>) -> Begun {
+        let mut miss = None;
+        if Cache::covers(&head, &route) {
+            match self.cache.look_up(&head, &body, &route) {
+                Lookup::Answered(response) => return Begun::Answered(self.finish(visit, Ok(response))),
+                Lookup::Missed(missed) => miss = Some(missed),
+            }
+        }
+        Begun::Waiting(Waiting::Read(Read { visit: Some(visit), head, body, route, miss }))
+    }
+
+    async fn wait(&self, waiting: &mut Waiting) -> Outgoing {
+        let Read { visit, head, body, route, miss } = match waiting {
+            Waiting::Other(response) => return response.await,
+            Waiting::Read(read) => read,
+        };
+        let mut forward = async || {
+            let upload = body::take(std::mem::take(body), head, route).await?;
+            upstream::read(head, upload, route).await
+        };
+        let told = match miss.take() {
+            Some(miss) => self.cache.fetch(miss, head, route, forward).await,
+            None => forward().await,
+        };
+        let visit = visit.take().expect("a read ends once");
+        self.finish(visit, told.map(|response| self.follow_stream(head, response)))
+    }
+
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let write = self.cache.begin_write(&head, &route)?;
         let body = body::take_whole(body, &head, &route).await?;
@@ -178,12 +229,15 @@ impl Worker {
         Ok(response)
     }
 
-    fn finish_read(&self, visit: Visit, head: &Head, answer: Answer) -> Result<Response<Body>, Infallible> {
-        self.finish(visit, answer.map(|response| self.streams.follow(head, response)))
+    fn follow_stream(&self, request: &Head, response: Outgoing) -> Outgoing {
+        let may_be_stream = response.body.as_bytes().is_none()
+            && (request.is_open_ended()
+                || response.head.first_value("content-type").is_some_and(semantics::is_stream_type));
+        if may_be_stream { self.streams.follow(request, response.into_response()).into() } else { response }
     }
 
-    fn finish(&self, visit: Visit, answer: Answer) -> Result<Response<Body>, Infallible> {
-        Ok(visit.finish(answer, &self.payments, &self.metrics))
+    fn finish(&self, visit: Visit, told: Told) -> Outgoing {
+        visit.finish(told, &self.payments, &self.metrics)
     }
 }
 
@@ -195,9 +249,4 @@ fn no_content() -> Response<Body> {
     let mut response = Response::new(Body::empty());
     *response.status_mut() = StatusCode::NO_CONTENT;
     response
-}
-
-async fn read(head: &Head, body: Body, route: &Route) -> Answer {
-    let upload = body::take(body, head, route).await?;
-    upstream::send(head, upload, route).await
 }

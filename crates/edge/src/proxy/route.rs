@@ -4,28 +4,28 @@
 
 use std::sync::Arc;
 
-use http::header::{EXPECT, HOST};
-use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderName, Method, Response, StatusCode, Uri};
+use http::{HeaderMap, HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::directory::Question;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
-use larkwire::server::{Interim, Peer, UploadLimit};
+use larkwire::server::Peer;
 use larkwire::whole_writes;
-use larkwire::{Body, HeaderList, semantics};
+use larkwire::{Body, semantics};
 
 use super::{body, clients, forwarded};
 use crate::admission::{self, Kind};
 use crate::config::Networks;
+use crate::fields::Fields;
 use crate::head::{Flow, Head};
 use crate::headers;
+use crate::inbound::Inbound;
 use crate::payments::{Keyed, Proof};
 use crate::rate_limit::Arrival;
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
-const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
+const FORWARDED_FOR: &str = "x-forwarded-for";
 /// Where a `URLRequest` keeps its payment, until Larkwire's client makes a key of it.
 const HANDLE: HeaderName = HeaderName::from_static("larkwire-handle");
 
@@ -43,21 +43,25 @@ pub(super) enum Job {
 }
 
 /// Makes the request's URI absolute, and finds its route.
-pub(super) fn find(routes: &Routes, parts: &mut Parts) -> Result<Arc<Route>, Refusal> {
-    let host = make_absolute(parts)?;
-    let route = routes.find(&parts.method, &host, parts.uri.path(), |name| values(parts, name).next())?;
+pub(super) fn find(routes: &Routes, request: &mut Inbound) -> Result<Arc<Route>, Refusal> {
+    make_absolute(request)?;
+    let head = &request.head;
+    let host = head.uri.authority().filter(|host| is_host_and_port(host)).ok_or(Refusal::BAD_HOST)?;
+    let route =
+        routes.find(&head.method, host, head.uri.path(), |name| head.fields.first_value(name.as_str()))?;
     // The route's limits are the only ones, as they are over TCP.
-    if let Some(limit) = parts.extensions.get::<UploadLimit>() {
+    if let Some(limit) = &head.upload_limit {
         limit.lift();
     }
     Ok(route)
 }
 
 /// Who sent the request: the connection's peer, or the client that one of the `balancers` names.
-pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
-    let mut peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
+pub(super) fn client(request: &Inbound, balancers: &Networks) -> (Peer, Arrival) {
+    let mut peer = request.head.peer;
+    let lines = request.stopping(FORWARDED_FOR).iter().filter(|field| field.name == FORWARDED_FOR);
     if balancers.contains(peer.addr.ip())
-        && let Some(client) = forwarded::client(values(parts, &FORWARDED_FOR), balancers)
+        && let Some(client) = forwarded::client(lines.map(|field| &field.value[..]), balancers)
     {
         peer.addr.set_ip(client);
         return (peer, Arrival::Forwarded);
@@ -65,66 +69,60 @@ pub(super) fn client(parts: &Parts, balancers: &Networks) -> (Peer, Arrival) {
     (peer, Arrival::Direct)
 }
 
-/// The values of a header. Over HTTP/3 only the list is sure to have them.
-pub(super) fn values<'a>(parts: &'a Parts, name: &HeaderName) -> impl DoubleEndedIterator<Item = &'a [u8]> {
-    let (listed, mapped) = match parts.extensions.get() {
-        Some(HeaderList(fields)) => (&fields[..], None),
-        None => (&[][..], Some(parts.headers.get_all(name))),
-    };
-    let listed = listed.iter().filter(move |field| field.name == name.as_str()).map(|field| &field.value[..]);
-    listed.chain(mapped.into_iter().flatten().map(|value| value.as_bytes()))
-}
-
 /// Checks a request against its route's rules, and cleans its head.
 pub(super) fn job(
-    parts: &mut Parts,
+    request: Inbound,
     content: &Body,
     peer: &Peer,
     arrival: Arrival,
     route: Result<Arc<Route>, Refusal>,
 ) -> Result<Job, Refusal> {
-    clients::admit(parts)?;
-    let query = query(parts);
+    let own = request.own_fields()?;
+    let method = &request.head.method;
+    clients::admit(&request.head, &own)?;
+    let query = if method == Query::METHOD { Query::from_headers(&own) } else { None };
     if query == Some(Query::Stamp) {
         return Ok(Job::Stamp);
     }
     if query == Some(Query::Padding) {
         return Ok(Job::Padding);
     }
-    if let Some(question) = Question::from_head(parts) {
+    if let Some(question) = Question::read(method, &request.head.uri, &own) {
         return Ok(Job::Directory(question));
     }
     let route = route?;
-    if headers::has_other_coding(&parts.headers) {
+    if headers::has_other_coding(request.items("transfer-encoding")) {
         return Err(Refusal::BAD_CODING);
     }
-    let is_query = parts.headers.contains_key(QUERY);
+    let is_query = own.contains_key(QUERY);
     if is_query && query.is_none() {
         return Err(Refusal::BAD_QUERY);
     }
-    if !is_query && !route.pool.has_room_for(&parts.uri) {
+    if !is_query && !route.pool.has_room_for(&request.head.uri) {
         return Err(Refusal::LONG_TARGET);
     }
-    if parts.headers.contains_key(HANDLE) {
+    if own.contains_key(HANDLE) {
         return Err(Refusal::STRAY_HANDLE);
     }
-    let honours_key = !semantics::is_surely_safe(parts.method.as_str().as_bytes());
+    let honours_key = !semantics::is_surely_safe(method.as_str().as_bytes());
     // A key counts on every route, because clients retry on the strength of it.
-    let keyed = is_query || (honours_key && parts.headers.contains_key(KEY));
+    let keyed = is_query || (honours_key && own.contains_key(KEY));
     // Its client takes it for a payment, and would send it again.
-    if !keyed
-        && !parts.method.is_safe()
-        && [SECRET, STAMP].iter().any(|name| parts.headers.contains_key(name))
-    {
+    if !keyed && !method.is_safe() && [SECRET, STAMP].iter().any(|name| own.contains_key(name)) {
         return Err(Refusal::BAD_HANDLE);
     }
-    let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
-    let flow = if keyed { Flow::Whole } else { flow(parts, &route) };
-    let head = Head::forward(parts, peer, flow);
+    let proof = keyed.then(|| Proof::read(&own)).transpose()?;
+    let flow = if keyed { Flow::Whole } else { flow(&request, &own, &route) };
+    let expects_continue = request.expects_continue();
+    let head = Head::forward(request, peer, flow);
+    // From here on the head is as a backend will get it, and no store has been asked. The route's steps run in this
+    // order for every job and protocol, and those on a response in `Visit::finish`.
     admission::admit(&route.gates, &head, Kind::of(&head, content, keyed), arrival)?;
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
-        invite_body(parts);
+        if expects_continue {
+            invite_body(&head);
+        }
     }
     Ok(match proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()? {
         Some(keyed) if is_query => Job::Status(keyed),
@@ -134,35 +132,33 @@ pub(super) fn job(
 }
 
 /// How a request with no key crosses the edge.
-fn flow(request: &Parts, route: &Route) -> Flow {
-    let fields = &request.headers;
-    let is_flagged = route.rules.streaming || whole_writes::is_flagged(fields);
-    if semantics::is_stream(fields) || is_flagged && !request.method.is_safe() {
-        Flow::Stream
-    } else {
-        Flow::Whole
-    }
+fn flow(request: &Inbound, own: &HeaderMap, route: &Route) -> Flow {
+    let is_flagged = route.rules.streaming || whole_writes::is_flagged(own);
+    let is_stream = request.head.fields.first_value("content-type").is_some_and(semantics::is_stream_type);
+    if is_stream || is_flagged && !request.head.method.is_safe() { Flow::Stream } else { Flow::Whole }
 }
 
 /// Moves an HTTP/1.1 `host` into the URI, so that one name decides the route, the key's scope and what
 /// the backend is told. A name in the URI wins (RFC 9112 section 3.2.2).
-fn make_absolute(head: &mut Parts) -> Result<Authority, Refusal> {
+fn make_absolute(request: &mut Inbound) -> Result<(), Refusal> {
+    let head = &request.head;
     if head.method == Method::CONNECT {
         return Err(Refusal::BAD_METHOD);
     }
     if !head.uri.path().starts_with('/') {
         return Err(Refusal::BAD_PATH);
     }
-    if head.headers.get_all(HOST).iter().nth(1).is_some() {
+    let hosts = request.stopping("host");
+    if hosts.values("host").nth(1).is_some() {
         return Err(Refusal::BAD_HOST);
     }
     if head.uri.authority().is_none() {
-        let host = head.headers.get(HOST).ok_or(Refusal::BAD_HOST)?;
+        let host = hosts.first_value("host").ok_or(Refusal::BAD_HOST)?;
         let path = head.uri.path_and_query().map_or(PathAndQuery::from_static("/"), Clone::clone);
-        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(host.as_bytes()).path_and_query(path);
-        head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
+        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(host).path_and_query(path);
+        request.head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
     }
-    head.uri.authority().filter(|host| is_host_and_port(host)).cloned().ok_or(Refusal::BAD_HOST)
+    Ok(())
 }
 
 /// RFC 9110 section 7.2. `http` also takes a user, no name, and any text as a port, which the route would
@@ -177,18 +173,9 @@ fn is_host_and_port(authority: &Authority) -> bool {
         }
 }
 
-fn query(head: &Parts) -> Option<Query> {
-    (head.method == Query::METHOD).then(|| Query::from_headers(&head.headers))?
-}
-
 /// Answers `expect: 100-continue` (RFC 9110 section 10.1.1). Over HTTP/1.1 hyper does, and over HTTP/2 it cannot.
-fn invite_body(head: &Parts) {
-    if head
-        .headers
-        .get(EXPECT)
-        .is_some_and(|value| value.as_bytes().trim_ascii().eq_ignore_ascii_case(b"100-continue"))
-        && let Some(interim) = head.extensions.get::<Interim>()
-    {
+fn invite_body(head: &Head) {
+    if let Some(interim) = &head.interim {
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::CONTINUE;
         interim.send(response);

@@ -5,11 +5,16 @@ use std::sync::Arc;
 use crate::backend::{Caretaker, Delivery, Upload};
 use crate::cache::Write;
 use crate::head::{Flow, Head};
+use crate::outgoing::Told;
 use crate::refusal::Answer;
 use crate::routes::Route;
 
 /// Dropping this, or its response, cancels the request.
-pub(super) async fn send(head: &Head, upload: Upload, route: &Route) -> Answer {
+pub(super) async fn read(head: &Head, upload: Upload, route: &Route) -> Told {
+    Ok(route.exchange(head, upload, Delivery::of(head)).await?.into())
+}
+
+async fn send(head: &Head, upload: Upload, route: &Route) -> Answer {
     Ok(route.send(head, upload, Delivery::of(head)).await?.response)
 }
 

@@ -74,3 +74,20 @@ async fn from_an_http2_backend_to_a_phone_and_in_a_replay() {
     let replay = site.ask(payment()).await;
     assert_eq!([marks(&replay.headers)[0], marks(&replay.trailers.unwrap())[0]], [MARKS[0]; 2]);
 }
+
+#[tokio::test]
+async fn in_the_plain_head_of_a_long_response_and_from_the_cache() {
+    let (site, mut backend) = Backend::with_site("cache = true").await;
+    let long = "t".repeat(50_000);
+    for (target, control) in [("/own", "private"), ("/shared", "public, max-age=600")] {
+        let answer = site.send(get(target));
+        let (_request, mut respond) = backend.next().await;
+        let head = Response::builder().header("cache-control", control).header("content-length", long.len());
+        let mut head = head.body(()).unwrap();
+        head.headers_mut().extend(fields());
+        respond.send_response(head, false).unwrap().send_data(long.clone().into(), true).unwrap();
+        assert_eq!(marks(&answer.await.unwrap().headers), MARKS);
+    }
+    let hit = site.ask(get("/shared")).await;
+    assert_eq!((marks(&hit.headers), &hit.body), (MARKS.into(), &long));
+}

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use http::request::Parts;
-use http::{Request, Uri};
+use http::{HeaderMap, Method, Request, Uri};
 
 use super::Edition;
 use crate::payment::{QUERY, Query};
@@ -29,10 +29,14 @@ impl Question {
     }
 
     pub fn from_head(head: &Parts) -> Option<Self> {
-        if head.method != Query::METHOD || head.headers.get(QUERY)? != NAME {
+        Self::read(&head.method, &head.uri, &head.headers)
+    }
+
+    pub fn read(method: &Method, uri: &Uri, headers: &HeaderMap) -> Option<Self> {
+        if method != Query::METHOD || headers.get(QUERY)? != NAME {
             return None;
         }
-        let mut words = head.uri.query()?.split('&');
+        let mut words = uri.query()?.split('&');
         let dialled = words.next()?.parse().ok()?;
         let known = words.next().and_then(|word| u32::from_str_radix(word, 16).ok());
         Some(Self { dialled, known: known.map(Edition) })

@@ -1,0 +1,73 @@
+//! A response as its client will get it. It has this one form for HTTP/3 and TCP, whoever made it.
+
+use http::Response;
+use larkwire::Body;
+use larkwire::server::{Content, Responder, ResponseHead};
+
+use crate::backend::{Reply, ReplyBody, UploadAtRisk};
+use crate::headers;
+use crate::refusal::Refusal;
+
+/// What a client is told.
+pub(crate) type Told = Result<Outgoing, Refusal>;
+
+/// It has a date.
+pub(crate) struct Outgoing {
+    pub(crate) head: ResponseHead,
+    pub(crate) body: Body,
+    /// See [`UploadAtRisk`].
+    pub(crate) is_upload_at_risk: bool,
+}
+
+impl Outgoing {
+    pub(crate) fn new(head: ResponseHead, body: impl Into<Body>) -> Self {
+        Self { head, body: body.into(), is_upload_at_risk: false }
+    }
+
+    pub(crate) fn map_body(self, change: impl FnOnce(Body) -> Body) -> Self {
+        Self { body: change(self.body), ..self }
+    }
+
+    /// Over HTTP/3. A body in memory is written with its head, and any other is returned.
+    pub(crate) fn send(self, responder: &mut Responder) -> Option<Body> {
+        let Self { head, body, .. } = self;
+        let content = match body.as_bytes() {
+            Some(whole) => Content::Whole(whole.clone()),
+            None => Content::of(&body),
+        };
+        responder.respond(head, content).then_some(body)
+    }
+
+    pub(crate) fn into_response(self) -> Response<Body> {
+        match self.head.to_response() {
+            Ok(head) => head.map(|()| self.body),
+            Err(_) => Refusal::BACKEND_FAILED.into(),
+        }
+    }
+}
+
+impl From<Reply> for Outgoing {
+    /// For a read, which has no upload to lose.
+    fn from(reply: Reply) -> Self {
+        let mut head = ResponseHead::new(reply.status, reply.fields);
+        match reply.body {
+            ReplyBody::Whole(bytes) => Self::new(head, bytes),
+            ReplyBody::Coming(download) => {
+                head.timeouts = Some(download.timeouts());
+                Self::new(head, download.into_body())
+            }
+        }
+    }
+}
+
+impl From<Response<Body>> for Outgoing {
+    fn from(mut response: Response<Body>) -> Self {
+        headers::date(response.headers_mut());
+        let (head, body) = response.into_parts();
+        Self {
+            head: (&head).into(),
+            body,
+            is_upload_at_risk: head.extensions.get::<UploadAtRisk>().is_some(),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The two ways by which a request comes in and its response goes out. No rule lives here.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use http::{Request, Response};
+use larkwire::Body;
+use larkwire::server::{Handler, RequestHead, Responder};
+
+use super::finish::Turn;
+use super::{Begun, Proxy, Waiting};
+
+/// What is left of an HTTP/3 request after its connection's visit.
+#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
+enum Rest {
+    Answer(Proxy, Waiting),
+    Body(Body),
+}
+
+/// HTTP/3.
+impl Handler for Proxy {
+    fn handle(
+        &self,
+        head: RequestHead,
+        body: Body,
+        mut responder: Responder,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let mut rest = match self.begin(head, body, Turn::Only) {
+            Begun::Answered(response) => Rest::Body(response.send(&mut responder)?),
+            Begun::Waiting(waiting) => Rest::Answer(self.clone(), waiting),
+        };
+        Some(async move {
+            if let Rest::Answer(proxy, waiting) = &mut rest {
+                let response = responder.unless_cancelled(pin!(proxy.0.wait(waiting))).await;
+                let Some(body) = response.and_then(|response| response.send(&mut responder)) else { return };
+                // A stream may last for hours, and needs nothing of its request.
+                rest = Rest::Body(body);
+            }
+            if let Rest::Body(body) = &mut rest {
+                poll_fn(|cx| responder.poll_body(cx, Pin::new(&mut *body))).await;
+            }
+        })
+    }
+}
+
+/// HTTP/2 and HTTP/1.1.
+impl tower_service::Service<Request<Body>> for Proxy {
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let (parts, body) = request.into_parts();
+        match self.begin(RequestHead::of_tcp(parts), body, Turn::Only) {
+            Begun::Answered(response) => Box::pin(std::future::ready(Ok(response.into_response()))),
+            Begun::Waiting(mut waiting) => {
+                let worker = self.0.clone();
+                Box::pin(async move { Ok(worker.wait(&mut waiting).await.into_response()) })
+            }
+        }
+    }
+}
