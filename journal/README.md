@@ -46,6 +46,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | Entry | Question |
 | --- | --- |
 | [failover](failover.md) | What becomes of the requests that a failing edge catches? |
+| [call-machine](call-machine.md) | What owns "may it have run?", and how is every order of events searched? |
 | [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |
 | [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
 | [edge-choice](edge-choice.md) | Which of 400 edges should a phone use, and would 0-RTT get it there sooner? |

@@ -15,6 +15,7 @@ mod link;
 mod logging;
 mod process;
 mod qpack;
+mod record;
 mod reload;
 mod request;
 mod scenario;

@@ -1,9 +1,9 @@
 //! `larkwire request`: one request, in curl's manner.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -13,14 +13,14 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{ForeignHost, Keyed, NoIndexing, NotAnEdge, SavedState, Status};
+use larkwire::client::{ForeignHost, Keyed, NoIndexing, NotAnEdge, Recorder, SavedState, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
 use larkwire::{Body, Client, ErrorKind, MaxSilence, Outcome, Timeouts};
 use tempfile::{NamedTempFile, PersistError};
 
-use crate::{process, values};
+use crate::{process, record, values};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
@@ -91,6 +91,9 @@ pub(crate) struct Args {
     /// [default: 3 with --subscribe]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     max_silence: Option<Duration>,
+    /// Print what became of the request to standard error, as a line of JSON: its attempts, times and sizes
+    #[arg(long)]
+    record: bool,
     /// Never fall back to TCP
     #[arg(long)]
     http3_only: bool,
@@ -100,7 +103,10 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let (client, request) = (args.client()?, args.request()?);
+    let client = args.client()?;
+    let mut request = args.request()?;
+    let recorder = Recorder::default();
+    request.extensions_mut().insert(recorder.clone());
     let runtime = process::runtime()?;
     let ended = runtime.block_on(async {
         let ended = match args.subscribe {
@@ -116,6 +122,11 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         client.close().await;
         ended
     });
+    if args.record
+        && let Some(record) = recorder.read()
+    {
+        eprintln!("{}", record::to_json(&record));
+    }
     // A DNS lookup that hangs must not hold up the exit.
     runtime.shutdown_background();
     match ended.map_err(anyhow::Error::downcast::<larkwire::Error>) {
@@ -187,8 +198,13 @@ impl Args {
         Ok(builder.tls(tls.with_key_log()).standard(self.standard).tcp_fallback(!self.http3_only).build()?)
     }
 
-    fn request(&self) -> Result<Request<Vec<u8>>> {
-        let mut request = Request::new(self.data.clone().map(read_body).transpose()?.unwrap_or_default());
+    fn request(&self) -> Result<Request<Body>> {
+        let body = match self.data.clone() {
+            None => Body::empty(),
+            Some(data) if self.subscribe => read_body(data)?.into(),
+            Some(data) => open_body(data)?,
+        };
+        let mut request = Request::new(body);
         let implied = match self.data {
             Some(_) => Method::POST,
             None if self.head => Method::HEAD,
@@ -214,8 +230,8 @@ impl Args {
     }
 }
 
-async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -> Result<ExitCode> {
-    let has_body = !request.body().is_empty();
+async fn exchange(args: &Args, client: &Client, mut request: Request<Body>) -> Result<ExitCode> {
+    let has_body = !request.body().as_bytes().is_some_and(|bytes| bytes.is_empty());
     let is_stream = declares_stream(request.headers());
     let sent = args.handle.as_deref().map(load_handle).transpose()?.flatten();
     let response = match &args.handle {
@@ -323,6 +339,16 @@ fn store_handle(path: &Path, handle: Handle, persist: Persist) -> Result<()> {
         File::open(folder)?.sync_all()
     };
     store().with_context(|| format!("cannot store {}", path.display()))
+}
+
+/// A regular file is read as it is sent. Any other, such as a pipe, can be read only once, and so is read first.
+fn open_body(data: OsString) -> Result<Body> {
+    if let Some(path) = data.as_bytes().strip_prefix(b"@").filter(|path| *path != b"-")
+        && let Ok(file) = Body::from_file(OsStr::from_bytes(path))
+    {
+        return Ok(file);
+    }
+    Ok(read_body(data)?.into())
 }
 
 pub(crate) fn read_body(data: OsString) -> Result<Vec<u8>> {

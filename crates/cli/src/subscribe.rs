@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use http::Request;
-use larkwire::Client;
 use larkwire::client::{Event, StreamState};
+use larkwire::{Body, Client};
 use tokio::sync::{mpsc, watch};
 
 use crate::process;
 
-pub(crate) async fn follow(client: &Client, request: Request<Vec<u8>>) -> Result<ExitCode> {
+pub(crate) async fn follow(client: &Client, request: Request<Body>) -> Result<ExitCode> {
     let stop = process::stop_signal()?;
     let mut subscription = client.subscribe(request);
     tokio::spawn(report_trouble(subscription.state()));

@@ -36,6 +36,8 @@ mod one_phone;
 mod order;
 #[path = "client/payments.rs"]
 mod payments;
+#[path = "client/records.rs"]
+mod records;
 #[path = "client/restarts.rs"]
 mod restarts;
 #[path = "client/rests.rs"]
@@ -60,6 +62,8 @@ mod suspension;
 mod suspicion;
 #[path = "client/tcp_edge.rs"]
 mod tcp_edge;
+#[path = "client/transfers.rs"]
+mod transfers;
 #[path = "client/tunnels.rs"]
 mod tunnels;
 #[path = "client/world.rs"]

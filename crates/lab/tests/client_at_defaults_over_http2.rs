@@ -10,6 +10,8 @@ mod failover;
 mod network;
 #[path = "client/payments.rs"]
 mod payments;
+#[path = "client/records.rs"]
+mod records;
 #[path = "client/retries.rs"]
 mod retries;
 #[path = "client/scope.rs"]
@@ -20,6 +22,8 @@ mod suspension;
 mod suspicion;
 #[path = "client/tcp_edge.rs"]
 mod tcp_edge;
+#[path = "client/transfers.rs"]
+mod transfers;
 #[path = "client/world.rs"]
 mod world;
 #[path = "client/writes.rs"]

@@ -3,12 +3,11 @@
 pub mod client;
 
 mod connection;
+mod controls;
 mod deadline;
 mod max_silence;
 mod networks;
 mod progress;
-mod sick_notice;
-mod stream_limit;
 mod urgency;
 
 pub use larkwire_h3 as proto;

@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::Extensions;
 use larkwire_h3::OnSilence;
 use parking_lot::Mutex;
 
@@ -48,15 +47,6 @@ impl MaxSilence {
         let mut followers = self.0.lock();
         followers.limit = limit;
         followers.attempts.retain(|apply| apply(limit));
-    }
-
-    /// The limit that a request has stated, and what follows from it.
-    pub(crate) fn of(extensions: &Extensions) -> Option<(Self, OnSilence)> {
-        let limit = extensions.get::<Self>()?.clone();
-        match extensions.get::<Subscribed>() {
-            Some(Subscribed) => Some((limit, OnSilence::Notice)),
-            None => Some((limit, OnSilence::Fail)),
-        }
     }
 
     /// Calls `apply` now and at each change, until it says that its attempt has ended.

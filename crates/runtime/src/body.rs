@@ -2,6 +2,8 @@
 
 use std::any::Any;
 use std::fmt;
+use std::io;
+use std::path::Path;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -9,6 +11,7 @@ use bytes::{Buf, Bytes};
 use http_body::{Frame, SizeHint};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 
+use crate::file::Snapshot;
 use crate::{BoxError, Error, ErrorKind, Outcome};
 
 /// A stream of bytes, perhaps followed by trailers.
@@ -20,6 +23,8 @@ pub struct Body(Source);
 
 enum Source {
     Memory(Bytes),
+    /// None of it has been read.
+    File(Snapshot),
     Boxed(Pin<Box<dyn http_body::Body<Data = Bytes, Error = Error> + Send>>),
 }
 
@@ -44,6 +49,23 @@ impl Body {
             return Self::empty();
         };
         Self(Source::Boxed(Box::pin(Adapted { body })))
+    }
+
+    /// The content of a regular file, which is read as it is sent.
+    ///
+    /// A client can send it again at any size, if its request may be repeated. The file may be renamed or removed meanwhile.
+    /// If it changes, the request fails with [`ErrorKind::Body`], and no server gets its end.
+    pub fn from_file(path: impl AsRef<Path>) -> io::Result<Self> {
+        let file = Snapshot::open(path.as_ref())?;
+        Ok(if file.length() == 0 { Self::empty() } else { Self(Source::File(file)) })
+    }
+
+    #[doc(hidden)]
+    pub fn as_file(&self) -> Option<&Snapshot> {
+        match &self.0 {
+            Source::File(file) => Some(file),
+            _ => None,
+        }
     }
 
     /// The whole body, if it is in memory and so can be sent more than once.
@@ -78,6 +100,10 @@ impl http_body::Body for Body {
         match &mut self.0 {
             Source::Memory(bytes) if bytes.is_empty() => Poll::Ready(None),
             Source::Memory(bytes) => Poll::Ready(Some(Ok(Frame::data(std::mem::take(bytes))))),
+            Source::File(file) => {
+                *self = file.read(drop);
+                self.poll_frame(cx)
+            }
             Source::Boxed(body) => body.as_mut().poll_frame(cx),
         }
     }
@@ -85,6 +111,7 @@ impl http_body::Body for Body {
     fn is_end_stream(&self) -> bool {
         match &self.0 {
             Source::Memory(bytes) => bytes.is_empty(),
+            Source::File(_) => false,
             Source::Boxed(body) => body.is_end_stream(),
         }
     }
@@ -92,6 +119,7 @@ impl http_body::Body for Body {
     fn size_hint(&self) -> SizeHint {
         match &self.0 {
             Source::Memory(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            Source::File(file) => SizeHint::with_exact(file.length()),
             Source::Boxed(body) => body.size_hint(),
         }
     }

@@ -40,6 +40,8 @@ pub mod whole_writes;
 
 mod body;
 mod error;
+#[doc(hidden)]
+pub mod file;
 
 pub use self::body::Body;
 pub use self::error::{BoxError, Error, ErrorKind, Outcome};

@@ -166,3 +166,25 @@ async fn no_indexing_has_every_field_come_never_indexed() {
         assert_eq!(request(&stage, server.local_addr(), "/links/7", &args).await.1, printed);
     }
 }
+
+#[tokio::test]
+async fn a_record_is_printed_whether_or_not_the_request_succeeds() {
+    let (_folder, stage) = stage();
+    let backend =
+        stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
+    let mut edge = stage.edge(ANY_PORT, backend.address(), stage.file("ledger"));
+    let edge = stage.serve("edge", &mut edge).await.unwrap();
+    let record = |error: &str| error.lines().next().unwrap().parse::<serde_json::Value>().unwrap();
+
+    std::fs::write(stage.file("video"), vec![7; 1_000_000]).unwrap();
+    let data = format!("@{}", stage.file("video").display());
+    let (code, _, error) = request(&stage, edge.address(), "/videos", &["-d", &data, "--record"]).await;
+    let sent = record(&error);
+    assert!(code == 0 && sent["ending"] == "complete" && sent["request_body_bytes"] == 1_000_000, "{error}");
+    assert_eq!(sent["attempts"][0]["edge"], edge.address().to_string());
+
+    let silent = UdpSocket::bind(ANY_PORT).unwrap();
+    let args = ["--timeout", "0.5", "--http3-only", "--record"];
+    let (code, _, error) = request(&stage, silent.local_addr().unwrap(), "/", &args).await;
+    assert!(code == 3 && record(&error)["ending"] == "not_processed", "{error}");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use http::request::Parts;
+use http::Uri;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
@@ -39,11 +39,6 @@ pub(super) fn name_of(host: &str) -> Option<ServerName<'static>> {
     ServerName::try_from(host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase()).ok()
 }
 
-/// Refuses a settled head whose host the server behind `link` has no right to answer for.
-pub(super) fn check(head: &Parts, link: &Link, context: &Context) -> Result<(), Error> {
-    check_server(head, &link.target, || link.certificates(), context)
-}
-
 /// Whether to see if the edge has a newer certificate than `link` shows. A resumed session shows that of its first handshake.
 pub(super) fn is_worth_a_handshake(link: &Link, context: &Context) -> bool {
     if context.stats.lock().connections <= 1 && link.connected_at.elapsed() < CURRENT[0] {
@@ -60,17 +55,18 @@ pub(super) fn is_worth_a_handshake(link: &Link, context: &Context) -> bool {
     true
 }
 
-pub(super) fn check_server(
-    head: &Parts,
+/// Refuses a settled URI whose host the server at `target` has no right to answer for.
+pub(super) fn check(
+    uri: &Uri,
     target: &Target,
     certificates: impl Fn() -> Vec<CertificateDer<'static>>,
     context: &Context,
 ) -> Result<(), Error> {
     // With no edges the server is the one that the app's own URI names.
-    if !context.has_edges || head.extensions.get::<EdgeHost>().is_some() {
+    if !context.has_edges {
         return Ok(());
     }
-    let host = head.uri.host().unwrap_or_default();
+    let host = uri.host().unwrap_or_default();
     let edge = context.server_name.as_deref().unwrap_or(&target.host.name);
     // The handshake has checked the edge's own name, perhaps by the app's own rules.
     if host.eq_ignore_ascii_case(edge) {

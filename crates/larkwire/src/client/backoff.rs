@@ -15,5 +15,9 @@ pub(super) fn jittered(wait: Duration) -> Duration {
 }
 
 pub(super) fn jittered_by(random: &mut impl Rng, wait: Duration) -> Duration {
-    wait.mul_f64(random.random_range(0.75..1.25))
+    wait.mul_f64(jitter(random))
+}
+
+pub(super) fn jitter(random: &mut impl Rng) -> f64 {
+    random.random_range(0.75..1.25)
 }

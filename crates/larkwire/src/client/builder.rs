@@ -232,6 +232,7 @@ impl Builder {
             connectivity: Default::default(),
             prepared: Default::default(),
             names: Default::default(),
+            readers: Default::default(),
             stats: Default::default(),
         };
         Ok(Routes::new(context, edges, self.saved))

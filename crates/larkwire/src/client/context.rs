@@ -12,6 +12,7 @@ use super::latest::Names;
 use super::metrics::Stats;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
+use super::record::Readers;
 use crate::{ConnectOptions, Timeouts};
 
 pub(super) struct Context {
@@ -32,5 +33,6 @@ pub(super) struct Context {
     pub(super) connectivity: Connectivity,
     pub(super) prepared: PreparedRequests,
     pub(super) names: Names,
+    pub(super) readers: Readers,
     pub(super) stats: Mutex<Stats>,
 }

@@ -29,8 +29,8 @@ use super::rest::{Proof, Usage};
 use super::server_time::ServerTime;
 use super::tcp::{FirstDial, LeftOut, Tcp};
 use crate::connection::{EarlyRequest, LastId};
+use crate::controls::Controls;
 use crate::directory::Edition;
-use crate::max_silence::Subscribed;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -148,16 +148,19 @@ impl Link {
     pub(super) async fn send(
         &self,
         head: &Parts,
+        controls: &Controls,
         profile: larkwire_h3::Profile,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         self.overload.check_ration(&head.headers, profile)?;
         if !profile.can_wait() {
-            return self.send_now(head, body, timeouts).await;
+            return self.send_now(head, controls, body, timeouts).await;
         }
         self.overload
-            .send(timeouts.head, |left| self.send_now(head, body, Timeouts { head: left, ..timeouts }))
+            .send(timeouts.head, |left| {
+                self.send_now(head, controls, body, Timeouts { head: left, ..timeouts })
+            })
             .await
     }
 
@@ -165,7 +168,11 @@ impl Link {
     /// for it, so its delay is no reason to look for another edge.
     pub(super) async fn ask(&self, head: &Parts, most_bytes: usize) -> Option<Bytes> {
         let _counted = Counted::new(&self.own_requests);
-        let response = self.quic()?.exchange(head, Body::empty(), Timeouts::default()).await.ok()?;
+        let response = self
+            .quic()?
+            .exchange(head, &Controls::default(), Body::empty(), Timeouts::default())
+            .await
+            .ok()?;
         if response.status() != StatusCode::OK {
             return None;
         }
@@ -177,16 +184,17 @@ impl Link {
         &self,
         early: EarlyRequest,
         head: &Parts,
+        controls: &Controls,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         let began = Instant::now();
         let counted = self.on_request(head);
-        match early.response(head, timeouts).await? {
-            Some(response) => Ok(self.on_response(head, response)),
+        match early.response(head, controls, timeouts).await? {
+            Some(response) => Ok(self.on_response(controls, response)),
             None => {
                 drop(counted);
                 let left = timeouts.head.saturating_sub(began.elapsed());
-                self.send_now(head, Body::empty(), Timeouts { head: left, ..timeouts }).await
+                self.send_now(head, controls, Body::empty(), Timeouts { head: left, ..timeouts }).await
             }
         }
     }
@@ -199,8 +207,8 @@ impl Link {
         counted
     }
 
-    fn on_response(&self, head: &Parts, mut response: Response<Body>) -> Response<Body> {
-        if head.extensions.get::<Subscribed>().is_some() {
+    fn on_response(&self, controls: &Controls, mut response: Response<Body>) -> Response<Body> {
+        if controls.is_subscribed {
             response.extensions_mut().insert(ServedBy(self.clone()));
         }
         self.overload.hear(response.headers());
@@ -208,17 +216,23 @@ impl Link {
         response
     }
 
-    async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
+    async fn send_now(
+        &self,
+        head: &Parts,
+        controls: &Controls,
+        body: Body,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
         let _counted = self.on_request(head);
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 connection.pause_repair(self.overload.pauses_repair());
                 connection
-                    .exchange(head, body, timeouts)
+                    .exchange(head, controls, body, timeouts)
                     .await
                     .inspect_err(|error| self.overload.hear_of(error))
             }
-            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts))
+            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), controls, timeouts))
                 .await
                 .and_then(|response| {
                     if overload::is_shed(response.headers()) && self.speaks_for_itself() {
@@ -229,7 +243,7 @@ impl Link {
                 }),
         };
         match response {
-            Ok(response) => Ok(self.on_response(head, response)),
+            Ok(response) => Ok(self.on_response(controls, response)),
             // A proxy's GOAWAY can leave out a request that it has passed on.
             Err(error) if self.kind == PeerKind::Plain && !head.method.is_safe() && is_left_out(&error) => {
                 Err(error.with_outcome(Outcome::OutcomeUnknown))
@@ -280,6 +294,13 @@ impl Link {
         match &self.wire {
             Wire::Quic(connection) => Some(connection),
             Wire::Tcp(_) => None,
+        }
+    }
+
+    pub(super) fn protocol(&self) -> http::Version {
+        match &self.wire {
+            Wire::Quic(_) => http::Version::HTTP_3,
+            Wire::Tcp(tcp) => tcp.protocol(),
         }
     }
 

@@ -1,12 +1,11 @@
 //! What an app can measure: each response's timings and sizes, and a client's counts.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use http::Version;
-use parking_lot::Mutex;
-use tokio::time::Instant;
+
+use super::record::{Ending, Log, Record};
 
 /// A response extension that gives the request's [`Metrics`]. A clone goes on counting while the body is read.
 ///
@@ -18,12 +17,9 @@ use tokio::time::Instant;
 /// # Ok(()) }
 /// ```
 #[derive(Clone, Debug)]
-pub struct Meter {
-    accepted: Instant,
-    metrics: Arc<Mutex<Metrics>>,
-}
+pub struct Meter(Log);
 
-/// How one request went. Each time runs from when the client accepted the request.
+/// A summary of an answered request's [`Record`]. Each time runs from when the client accepted the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Metrics {
@@ -52,27 +48,38 @@ pub struct Metrics {
 }
 
 impl Meter {
-    pub(super) fn new(accepted: Instant, metrics: Metrics) -> Self {
-        Self { accepted, metrics: Arc::new(Mutex::new(metrics)) }
+    pub(super) fn of(log: Log) -> Self {
+        Self(log)
     }
 
     /// The figures so far.
     pub fn read(&self) -> Metrics {
-        *self.metrics.lock()
+        let record = self.0.record();
+        let (Some(answered_by), Some(head)) = (record.answered_by, record.head) else {
+            unreachable!("only a response has a meter")
+        };
+        Metrics {
+            edge: record.attempts[answered_by].edge,
+            protocol: record.attempts[answered_by].protocol,
+            attempts: record.attempts.len() as u32,
+            reused_connection: record.attempts[0].reused_connection,
+            sent: record.attempts[0].connected,
+            head,
+            finished: match record.ending {
+                None | Some(Ending::Complete) => record.ended,
+                Some(Ending::Failed(..) | Ending::Cancelled) => None,
+            },
+            request_header_bytes: record.request_header_bytes,
+            request_body_bytes: record.request_body_bytes,
+            response_header_bytes: record.response_header_bytes,
+            response_body_bytes: record.response_body_bytes,
+        }
     }
 
-    pub(super) fn update(&self, change: impl FnOnce(&mut Metrics)) {
-        change(&mut self.metrics.lock());
+    /// All that is known of the request so far, with each of its attempts.
+    pub fn record(&self) -> Record {
+        self.0.record().clone()
     }
-
-    pub(super) fn finish(&self) {
-        self.metrics.lock().finished.get_or_insert_with(|| self.accepted.elapsed());
-    }
-}
-
-/// Names plus values.
-pub(super) fn raw_size(headers: &http::HeaderMap) -> u64 {
-    headers.iter().map(|(name, value)| (name.as_str().len() + value.len()) as u64).sum()
 }
 
 /// A response extension: how many attempts it took to get the response's head.

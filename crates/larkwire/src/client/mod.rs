@@ -26,10 +26,8 @@ mod builder;
 mod call;
 mod connectivity;
 mod context;
-mod declared;
 mod download;
 mod early;
-mod hedge;
 mod host;
 mod latest;
 mod link;
@@ -45,21 +43,17 @@ mod payments;
 mod peer_kind;
 mod prepared;
 mod proxy;
-mod read_ahead;
-mod repeat;
+mod record;
 mod rest;
-mod retry;
 mod route;
 mod saved_state;
 mod server_time;
 mod shed;
-mod sources;
 mod subscription;
 mod success;
 mod tcp;
 mod timeouts;
 mod upload;
-mod worth;
 
 use std::fmt;
 use std::sync::Arc;
@@ -69,11 +63,13 @@ use futures_util::future::{BoxFuture, join_all};
 use http::{Request, Response};
 pub use larkwire_h3::qpack::Minter;
 pub use larkwire_h3::quic::SecondPath;
+pub use larkwire_runtime::file::UnsendableFile;
 use tokio::time::Instant;
 
 pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
+pub use self::call::SafeToRunLate;
 pub use self::latest::Latest;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
@@ -85,7 +81,8 @@ pub use self::peer_kind::NotAnEdge;
 pub use self::prepared::HandleUnused;
 use self::prepared::Prepared;
 pub use self::proxy::ProxyRefused;
-pub use self::repeat::SafeToRunLate;
+pub use self::record::{Attempt, AttemptResult, Ending, Record, Recorder, Records};
+use self::record::{Closer, Log};
 use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::subscription::{Event, FreshHeaders, MAX_EVENT_BYTES, Reopening, StreamState, Subscription};
@@ -119,8 +116,30 @@ impl Client {
     /// run, unless it is [`SafeToRunLate`]. Only the app makes it a payment: see [`Keyed`].
     /// Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
-        let call = Call::new(&self.routes, request.map(Into::into)).await?;
-        download::fetch(call).await
+        let mut request = request.map(Into::into);
+        let log = Log::new(request.method(), request.uri());
+        if let Some(recorder) = request.extensions_mut().remove::<Recorder>() {
+            recorder.follow(&log);
+        }
+        let closer = Closer::new(log.clone(), self.routes.shared_context());
+        closer.follow(match Call::new(&self.routes, request, log).await {
+            Ok(call) => download::fetch(call).await,
+            Err(error) => Err(error),
+        })
+    }
+
+    /// The [`Record`] of each request that ends from now on, failed and cancelled ones too.
+    ///
+    /// ```no_run
+    /// # async fn run(client: larkwire::Client) {
+    /// let mut records = client.records();
+    /// while let Some(record) = records.next().await {
+    ///     println!("{} {:?} after {:?}", record.uri.path(), record.ending, record.ended);
+    /// }
+    /// # }
+    /// ```
+    pub fn records(&self) -> Records {
+        self.routes.context().readers.add()
     }
 
     /// The extension for a request that carries the newest value of `name`, and so replaces older ones.
@@ -140,7 +159,7 @@ impl Client {
             return Ok(prepared.handle().clone());
         }
         let key = request.headers().get(payment::KEY).cloned();
-        let prepared = Call::bodiless(&self.routes, request)?.prepare(key).await?;
+        let prepared = Call::for_handle(&self.routes, request)?.prepare(key).await?;
         let handle = prepared.handle().clone();
         request.extensions_mut().insert(prepared);
         Ok(handle)
@@ -188,8 +207,7 @@ impl Client {
     ///
     /// It fails with [`ForeignHost`] as the request would. A later attempt may meet another server: see [`CheckPeer`].
     pub async fn peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
-        let link = Call::bodiless(&self.routes, request)?.link().await?;
-        Ok(Peer::of(&link, self.routes.context()))
+        Call::bodiless(&self.routes, request)?.peer().await
     }
 
     /// The same, but for a read that can go as early data it gives that data's server, and waits for no handshake.
@@ -209,7 +227,9 @@ impl Client {
         if !link.takes_requests() || link.may_have_idled_out() || self.is_offline() {
             return None;
         }
-        authority::check(head, &link, self.routes.context()).ok()?;
+        if head.extensions.get::<EdgeHost>().is_none() {
+            authority::check(&head.uri, &link.target, || link.certificates(), self.routes.context()).ok()?;
+        }
         Some(Peer::of(&link, self.routes.context()))
     }
 

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use http::request::Parts;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 
@@ -60,20 +59,11 @@ impl CheckPeer {
 
 /// Runs the request's [`CheckPeer`], if it has one.
 pub(super) async fn check(
-    head: &Parts,
-    link: &Link,
-    context: &Context,
-    deadline: tokio::time::Instant,
-) -> Result<(), Error> {
-    check_server(head, || Peer::of(link, context), deadline).await
-}
-
-pub(super) async fn check_server(
-    head: &Parts,
+    check: Option<&CheckPeer>,
     peer: impl FnOnce() -> Peer,
     deadline: tokio::time::Instant,
 ) -> Result<(), Error> {
-    let Some(CheckPeer(check)) = head.extensions.get() else { return Ok(()) };
+    let Some(CheckPeer(check)) = check else { return Ok(()) };
     let unsent = |kind, cause| Error::new(Outcome::NotProcessed, kind, cause);
     match Box::pin(Deadline::at(deadline).bound(check(peer()))).await {
         Some(verdict) => verdict.map_err(|cause| unsent(ErrorKind::Tls, cause)),
@@ -91,9 +81,7 @@ impl SentHandle {
         self.0.lock().clone()
     }
 
-    pub(super) fn note(head: &Parts, handle: &Handle) {
-        if let Some(Self(slot)) = head.extensions.get() {
-            *slot.lock() = Some(handle.clone());
-        }
+    pub(super) fn note(&self, handle: &Handle) {
+        *self.0.lock() = Some(handle.clone());
     }
 }

@@ -5,10 +5,11 @@ use http::request::Parts;
 use http::{Request, Response, StatusCode, Uri};
 
 use super::announcement::{Announcement, LastReading};
+use super::call::{Failure, edge_error};
 use super::link::Link;
 use super::peer_kind::PeerKind;
 use super::prepared::Prepared;
-use super::retry::{Failure, Remedy, edge_error};
+use crate::controls::Controls;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
@@ -68,14 +69,14 @@ pub(super) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<B
 }
 
 /// The handle of a request for which the app has prepared none, if the app has marked it as a payment.
-pub(super) fn implicit_handle(head: &Parts) -> Option<Handle> {
+pub(super) fn implicit_handle(head: &Parts, is_keyed: bool) -> Option<Handle> {
     if head.method.is_safe() {
         return None;
     }
     if let Some(key) = head.headers.get(payment::KEY) {
         return Some(Handle::with_key(key.clone(), None).at(&head.uri));
     }
-    head.extensions.get::<Keyed>().map(|Keyed| Handle::new(None).at(&head.uri))
+    is_keyed.then(|| Handle::new(None).at(&head.uri))
 }
 
 /// The handle that goes with `response`. A redirect that has freed the key moves the payment to its host.
@@ -169,17 +170,10 @@ impl Question {
         head.uri = self.uri;
         head.headers.insert(payment::QUERY, Query::Stamp.into());
         let profile = crate::semantics::profile(&head.method, &head.headers);
-        let answer = link.send(&head, profile, body, self.timeouts).await;
+        let answer = link.send(&head, &Controls::default(), profile, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
-        match Verdict::from_headers(answer.headers()) {
-            Some(Verdict::Unavailable) => return Err(Failure::unavailable(answer, true).await),
-            Some(_) => {
-                return Err(Failure {
-                    error: edge_error(Outcome::NotProcessed, answer).await,
-                    remedy: Remedy::None,
-                });
-            }
-            None => {}
+        if Verdict::from_headers(answer.headers()).is_some() {
+            return Err(Failure::of_question(answer).await);
         }
         if let Some(stamp) = hear_stamp(&link, &answer) {
             return Ok(Some(stamp));
@@ -188,7 +182,7 @@ impl Question {
         if matches!(status.as_u16(), 414 | 431) {
             let cause = "the request's URI is too long for its server";
             let error = Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(status);
-            return Err(Failure { error, remedy: Remedy::None });
+            return Err(Failure::lasting(error));
         }
         *link.announcement.lock() = Some(Announcement::new(None));
         Ok(None)

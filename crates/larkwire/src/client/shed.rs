@@ -3,6 +3,8 @@
 //! However many wait, one is tried at a time, every few seconds. Each that is served calls two more, so all follow
 //! within a few round trips of the overload's end, and only as long as the edge goes on serving them.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkwire_h3::Profile;
@@ -52,5 +54,30 @@ impl Line {
         for _ in 0..FOLLOWERS {
             self.is_called.notify_one();
         }
+    }
+}
+
+/// Holds the retries of shed requests to one for every ten responses, after a burst of five. Turning a request
+/// away costs an edge a good part of serving it, so free retries would keep it overloaded.
+#[derive(Default)]
+pub(super) struct RetryBudget {
+    /// How many responses it will take to pay for the retries so far.
+    deficit: AtomicU32,
+}
+
+impl RetryBudget {
+    const RETRY: u32 = 10;
+    const MAX_DEFICIT: u32 = 5 * Self::RETRY;
+
+    pub(super) fn has_room(&self) -> bool {
+        self.deficit.load(Relaxed) + Self::RETRY <= Self::MAX_DEFICIT
+    }
+
+    pub(super) fn spend(&self) {
+        self.deficit.fetch_add(Self::RETRY, Relaxed);
+    }
+
+    pub(super) fn earn(&self) {
+        _ = self.deficit.fetch_update(Relaxed, Relaxed, |deficit| deficit.checked_sub(1));
     }
 }

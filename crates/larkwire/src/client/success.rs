@@ -17,7 +17,6 @@ use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
 use tokio::time::Instant;
 
-use super::latest::Latest;
 use crate::deadline::{Deadline, after};
 use crate::delivery::{Delivered, Delivery, Moved};
 use crate::payment::KEY;
@@ -83,13 +82,19 @@ struct Held {
 
 impl Write {
     /// `None` for a read.
-    pub(super) fn of(head: &Parts, body: &Body, began: Instant, limit: Duration) -> Option<Self> {
+    pub(super) fn of(
+        head: &Parts,
+        body: &Body,
+        is_latest: bool,
+        began: Instant,
+        limit: Duration,
+    ) -> Option<Self> {
         (!head.method.is_safe()).then(|| Self {
             is_stream: whole_writes::declares_stream(&head.headers),
             is_grpc: semantics::is_grpc(&head.headers),
             is_in_memory: body.as_bytes().is_some(),
             has_key: head.headers.contains_key(KEY),
-            is_latest: head.extensions.get::<Latest>().is_some(),
+            is_latest,
             began,
             limit,
         })

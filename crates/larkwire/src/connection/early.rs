@@ -11,6 +11,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::Connection;
 use super::task::Shared;
+use crate::controls::Controls;
 use crate::driver::{Phase, Receiver};
 use crate::{Body, Error, message};
 
@@ -84,10 +85,12 @@ impl EarlyRequest {
     pub(crate) async fn response(
         self,
         head: &Parts,
+        controls: &Controls,
         timeouts: Timeouts,
     ) -> Result<Option<Response<Body>>, Error> {
         let response =
-            super::request::response(self.receiver, self.header_bytes, head, false, timeouts).await?;
+            super::request::response(self.receiver, self.header_bytes, head, controls, false, timeouts)
+                .await?;
         Ok((response.status() != StatusCode::TOO_EARLY).then_some(response))
     }
 }

@@ -24,6 +24,7 @@ pub(crate) use self::early::{EarlyConnection, EarlyRequest};
 pub use self::options::ConnectOptions;
 pub(crate) use self::race::race;
 use self::task::Shared;
+use crate::controls::Controls;
 use crate::deadline::Deadline;
 use crate::driver::{self, Phase, State};
 use crate::{Body, Error, ErrorKind, Outcome};
@@ -103,19 +104,21 @@ impl Connection {
         &self,
         request: Request<Body>,
     ) -> impl Future<Output = Result<Response<Body>, Error>> + Send + use<> {
-        let (connection, (head, body)) = (self.clone(), request.into_parts());
+        let (connection, (mut head, body)) = (self.clone(), request.into_parts());
         let timeouts = head.extensions.get().copied().unwrap_or_default();
-        async move { connection.exchange(&head, body, timeouts).await }
+        let controls = Controls::take(&mut head.extensions);
+        async move { connection.exchange(&head, &controls, body, timeouts).await }
     }
 
     /// [`send`](Self::send), for a caller that keeps the head for another attempt.
     pub(crate) fn exchange(
         &self,
         head: &Parts,
+        controls: &Controls,
         body: Body,
         timeouts: Timeouts,
     ) -> impl Future<Output = Result<Response<Body>, Error>> {
-        self.0.exchange(head, body, timeouts)
+        self.0.exchange(head, controls, body, timeouts)
     }
 
     /// Waits for the connection to end, and says why it did.

@@ -10,30 +10,29 @@ use larkwire_h3::{HeaderBytes, Timeouts};
 
 use super::task::Shared;
 use super::waiting::Unsent;
+use crate::controls::Controls;
 use crate::delivery::Delivery;
 use crate::driver::{self, Receiver};
-use crate::sick_notice::SickNotice;
-use crate::stream_limit::StreamLimit;
-use crate::untimed::UntimedBody;
-use crate::urgency::UrgencyHandle;
-use crate::{Body, Error, ErrorKind, MaxSilence, Outcome, UploadProgress, message};
+use crate::{Body, Error, ErrorKind, Outcome, message};
 
 impl Shared {
     pub(super) async fn exchange(
         &self,
         head: &Parts,
+        controls: &Controls,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         let owes_delivery = Delivery::is_owed_for(&body);
-        let (receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
-        response(receiver, header_bytes, head, owes_delivery, timeouts).await
+        let (receiver, header_bytes) = self.open_stream(head, controls, body, timeouts).await?;
+        response(receiver, header_bytes, head, controls, owes_delivery, timeouts).await
     }
 
     /// Waits for a stream, writes the head to it, and sets the body going.
     async fn open_stream(
         &self,
         head: &Parts,
+        controls: &Controls,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<(Receiver, HeaderBytes), Error> {
@@ -43,7 +42,7 @@ impl Shared {
 
         let request = Unsent { fields, content, timeouts, accepted: driver::now() };
         let started = self.control.waiting.start(&self.session, request).await?;
-        if let Some(progress) = head.extensions.get::<UploadProgress>() {
+        if let Some(progress) = &controls.progress {
             let (session, id) = started.receiver.session();
             self.control.uploads.follow(&session.lock().h3, id, progress.clone());
         }
@@ -63,22 +62,20 @@ pub(super) async fn response(
     mut receiver: Receiver,
     header_bytes: HeaderBytes,
     head: &Parts,
+    controls: &Controls,
     owes_delivery: bool,
     timeouts: Timeouts,
 ) -> Result<Response<Body>, Error> {
     let is_head = head.method == Method::HEAD;
-    let is_untimed = head.extensions.get::<UntimedBody>().is_some();
-    let stream_limit = head.extensions.get::<StreamLimit>();
-    if let Some(urgency) = head.extensions.get::<UrgencyHandle>() {
+    if let Some(urgency) = &controls.urgency {
         urgency.follow(&receiver);
     }
-    if let Some((limit, on_silence)) = MaxSilence::of(&head.extensions) {
+    if let Some((limit, on_silence)) = controls.silence() {
         limit.follow_stream(&receiver, on_silence);
     }
-    let sick_notice = head.extensions.get::<SickNotice>();
     let head = poll_fn(|cx| {
         let head = receiver.poll_head(cx);
-        if let Some(SickNotice(notice)) = sick_notice
+        if let Some(notice) = &controls.sick_notice
             && head.is_pending()
             && receiver.take_sick_notice()
         {
@@ -88,14 +85,14 @@ pub(super) async fn response(
     })
     .await?;
     let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
-    if let Some(timeouts) = stream_limit.and_then(|limit| limit.after(response.headers(), timeouts)) {
+    if let Some(timeouts) = controls.timeouts_after(response.headers(), timeouts) {
         receiver.set_timeouts(timeouts);
     }
     response.extensions_mut().insert(header_bytes);
     if owes_delivery {
         response.extensions_mut().insert(receiver.delivery());
     }
-    if is_untimed {
+    if controls.is_untimed {
         response.extensions_mut().insert(receiver.lift_limit());
     }
     // These declare the length of a body that they do not carry (RFC 9110 section 8.6).

@@ -5,41 +5,51 @@
 
 use std::future::pending;
 
+use http::Version;
 use tokio::time::Instant;
 
-use super::Call;
+use super::machine::{AttemptId, Plan};
+use super::outgoing::Outgoing;
 use crate::client::authority;
 use crate::client::link::Link;
 use crate::client::oversight::{self, Peer};
 use crate::client::peer_kind::PeerKind;
-use crate::client::repeat::Past;
+use crate::client::record::Attempt;
 use crate::connection::EarlyRequest;
 use crate::{Error, Timeouts};
 
-impl Call {
-    /// [`link`](Self::link), with the read that is open on it already, if there is one.
-    pub(super) async fn link_and_early_request(&mut self) -> Result<(Link, Option<EarlyRequest>), Error> {
+/// A read that has left as early data.
+pub(super) struct Early {
+    pub(super) id: AttemptId,
+    pub(super) request: EarlyRequest,
+}
+
+impl Outgoing {
+    /// [`link`](Self::link), with the read that has left meanwhile, if one has.
+    pub(super) async fn link_and_early_read(&mut self, plan: Plan) -> (Result<Link, Error>, Option<Early>) {
         let has_link =
             || self.route.current().is_some_and(|link| link.takes_requests() && !link.may_have_idled_out());
         if !self.may_go_early() || has_link() {
-            return Ok((self.link().await?, None));
+            return (self.link(plan).await, None);
         }
-        Box::pin(self.go_early()).await
+        Box::pin(self.go_early(plan)).await
     }
 
-    pub(in crate::client) async fn early_peer(mut self) -> Result<Peer, Error> {
+    pub(super) async fn early_peer(mut self, plan: Plan) -> Result<Peer, Error> {
         let route = self.route.clone();
         let head = self.head.clone();
+        let is_listed = self.options.is_edge_host;
         let remembered = async {
             let (target, connection) = route.early_dial().invitation().await;
             let certificates = || connection.certificates.to_vec();
-            authority::check_server(&head, &target, certificates, &route.context).ok()?;
-            Some(Peer::new(&target, certificates(), &route.context))
+            let has_authority =
+                is_listed || authority::check(&head.uri, &target, certificates, &route.context).is_ok();
+            has_authority.then(|| Peer::new(&target, certificates(), &route.context))
         };
         let may_go_early = self.may_go_early();
         tokio::select! {
             biased;
-            link = self.link() => Ok(Peer::of(&link?, &route.context)),
+            link = self.link(plan) => Ok(Peer::of(&link?, &route.context)),
             Some(peer) = remembered, if may_go_early => Ok(peer),
         }
     }
@@ -48,50 +58,53 @@ impl Call {
         // A latest value must stay replaceable until it has a link.
         self.profile.may_go_early()
             && self.handle.is_none()
-            && self.latest.is_none()
-            && !self.has_body
+            && self.options.latest.is_none()
+            && self.body.is_empty()
             && self.detour.is_none()
     }
 
-    async fn go_early(&mut self) -> Result<(Link, Option<EarlyRequest>), Error> {
+    async fn go_early(&mut self, plan: Plan) -> (Result<Link, Error>, Option<Early>) {
         let route = self.route.clone();
         let head = self.head.clone();
-        let deadline = self.deadline;
+        let log = self.log.clone();
         let timeouts = self.timeouts;
+        let is_listed = self.options.is_edge_host;
+        let check_peer = self.options.check_peer.clone();
+        let began = log.elapsed();
         let mut early = None;
         let send = async {
             let (target, connection) = route.early_dial().invitation().await;
-            let peer = || Peer::new(&target, connection.certificates.to_vec(), &route.context);
+            let certificates = || connection.certificates.to_vec();
+            let peer = || Peer::new(&target, certificates(), &route.context);
             if PeerKind::admit(connection.peer_is_larkwire, target.address, &route.context).is_ok()
-                && authority::check_server(
-                    &head,
-                    &target,
-                    || connection.certificates.to_vec(),
-                    &route.context,
-                )
-                .is_ok()
-                && oversight::check_server(&head, peer, deadline).await.is_ok()
+                && (is_listed || authority::check(&head.uri, &target, certificates, &route.context).is_ok())
+                && oversight::check(check_peer.as_ref(), peer, plan.deadline).await.is_ok()
             {
-                let now = Instant::now();
-                let timeouts = Timeouts { head: deadline.saturating_duration_since(now), ..timeouts };
-                early = connection.send(&head, timeouts).map(|request| (request, now));
+                let timeouts =
+                    Timeouts { head: plan.deadline.saturating_duration_since(Instant::now()), ..timeouts };
+                early = connection.send(&head, timeouts).map(|request| {
+                    let sent = log.elapsed();
+                    let attempt = Attempt {
+                        edge: target.address,
+                        protocol: Version::HTTP_3,
+                        round_trip: None,
+                        reused_connection: false,
+                        began,
+                        connected: sent,
+                        sent,
+                        ended: None,
+                        result: None,
+                    };
+                    Early { id: AttemptId(log.add(attempt)), request }
+                });
             }
             pending().await
         };
         let link = tokio::select! {
             biased;
-            link = self.link() => link,
+            link = self.link(plan) => link,
             never = send => never,
         };
-        let Some((early, sent_at)) = early else { return Ok((link?, None)) };
-        self.first_link.get_or_insert((sent_at, false));
-        // Whatever this server says, another may have read a copy.
-        self.past = self.past.max(Past::MayHaveRun);
-        let link = link.map_err(|error| self.fail(error))?;
-        if link.quic().is_some_and(|connection| early.is_open_on(connection)) {
-            return Ok((link, Some(early)));
-        }
-        self.attempts += 1;
-        Ok((link, None))
+        (link, early)
     }
 }

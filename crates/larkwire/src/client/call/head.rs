@@ -38,6 +38,20 @@ pub(super) fn settle(head: &mut Parts) -> Result<(), Error> {
     Ok(())
 }
 
+/// Refuses a handle's headers on a request that came with no handle.
+pub(super) fn check_has_no_handle(head: &Parts) -> Result<(), Error> {
+    if head.headers.contains_key(payment::STAMP) {
+        let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
+        return Err(invalid(cause).with_outcome(Outcome::OutcomeUnknown));
+    }
+    if !head.method.is_safe() && head.headers.contains_key(payment::SECRET) {
+        return Err(invalid(
+            "the client draws each payment's `larkwire-secret` itself: keep a handle from `Client::prepare` instead",
+        ));
+    }
+    Ok(())
+}
+
 /// Refuses a settled head that stands for another payment than `handle` does.
 pub(super) fn check_against(head: &Parts, handle: &Handle) -> Result<(), Error> {
     if head.method.is_safe() && !is_query(head) {

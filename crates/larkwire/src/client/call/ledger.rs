@@ -1,76 +1,124 @@
 //! Fits a payment's handle to the ledger of the edge that it is about to meet.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use http::Response;
+use http::request::Parts;
 use larkwire_runtime::payment::drawn_at;
 
-use super::{Call, before_sending};
+use super::failure::Failure;
+use super::head::is_query;
+use super::machine::{MayChange, Plan, Remedy, Ruling, Slots};
+use super::outgoing::{Outgoing, before_sending};
 use crate::client::link::Link;
 use crate::client::payments::{self, Freshness, Question};
 use crate::client::peer_kind::PeerKind;
-use crate::client::retry::{Failure, Remedy};
-use crate::payment::{Handle, Stamp};
-use crate::{Error, ErrorKind, Outcome};
+use crate::payment::{self, Drawn, Handle, Stamp};
+use crate::{Body, Error, ErrorKind, Outcome};
 
-impl Call {
+impl Outgoing {
     /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
-    pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        if self.prepared.is_some() {
-            check_takes_handles(link).map_err(|error| Failure { error, remedy: Remedy::None })?;
+    pub(super) async fn fit_handle(&mut self, link: &Link, plan: Plan) -> Result<(), Failure> {
+        if self.options.prepared.is_some() {
+            check_takes_handles(link).map_err(Failure::lasting)?;
         }
-        let freshness = if self.may_restamp() { Freshness::Unexpired } else { Freshness::Any };
-        let stamp = self.ledger_of(link, freshness).await?;
-        if self.should_redraw(link) || stamp.is_some_and(|stamp| self.should_date_key(stamp)) {
-            self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
-        } else if self.may_restamp() {
-            self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
-        } else if stamp.is_none() && self.handle.as_ref().and_then(Handle::stamp).is_some() {
-            let cause = format!("{} keeps no ledger, so it could run the request twice", link.target.address);
-            let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause);
-            return Err(Failure { error, remedy: Remedy::BackOff(Duration::ZERO) });
+        let is_fixed = plan.may_change == MayChange::Nothing;
+        let stamp =
+            self.ledger_of(link, if is_fixed { Freshness::Any } else { Freshness::Unexpired }, plan).await?;
+        let needs_another_key = self.is_shut_out(link) || stamp.is_some_and(|stamp| self.lacks_date(stamp));
+        let handle = self.handle.as_mut().expect("only a payment is fitted");
+        if is_fixed {
+            if stamp.is_none() && handle.stamp().is_some() {
+                let cause =
+                    format!("{} keeps no ledger, so it could run the request twice", link.target.address);
+                let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause);
+                return Err(Failure { error, remedy: Remedy::BackOff(Duration::ZERO) });
+            }
+            // A retry carries all that was heard from the edge at which the payment may have run. A ledger that lacks any
+            // of that may lack the payment too, however old its stamp is.
+            if let Some(last) = &self.last_reading
+                && let Some(later) = &*last.lock()
+            {
+                handle.catch_up(later);
+            }
+            return Ok(());
         }
-        self.update_reading(link);
+        let fitted = if needs_another_key && plan.may_change == MayChange::KeyAndStamp {
+            Handle::within(payments::open_slots(link), stamp).at(&self.head.uri)
+        } else {
+            handle.clone().restamped(stamp)
+        };
+        let reading = self.last_reading.insert(payments::last_reading(link)).lock().clone();
+        *handle = fitted.with_reading(reading);
         Ok(())
     }
 
-    /// A retry carries all that was heard from the edge at which the payment may have run. A ledger that lacks any of that
-    /// may lack the payment too, however old its stamp is.
-    fn update_reading(&mut self, link: &Link) {
-        if self.may_restamp() {
-            let reading = self.last_reading.insert(payments::last_reading(link)).lock().clone();
-            self.handle = self.handle.take().map(|handle| handle.with_reading(reading));
-        } else if let (Some(handle), Some(last)) = (&mut self.handle, &self.last_reading)
-            && let Some(later) = &*last.lock()
-        {
-            handle.catch_up(later);
-        }
-    }
-
-    pub(super) fn may_restamp(&self) -> bool {
-        self.prepared.is_none() && !(self.may_have_run() && crate::safeguard::Safeguard::LastingKey.holds())
-    }
-
-    /// A new key is a new payment, so the old one must be known to nobody and must never run.
-    pub(super) fn should_redraw(&self, link: &Link) -> bool {
-        let is_shut_out =
-            |handle: &Handle| payments::open_slots(link).is_some_and(|open| !open.take(handle.key()));
-        self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
+    fn is_shut_out(&self, link: &Link) -> bool {
+        let Some(handle) = &self.handle else { return false };
+        payments::open_slots(link).is_some_and(|open| !open.take(handle.key()))
     }
 
     /// A key that was drawn before its stamp was known could run again once it has expired.
-    fn should_date_key(&self, stamp: Stamp) -> bool {
-        let lacks_date =
-            |handle: &Handle| drawn_at(handle.key().as_bytes()).is_none_or(|time| time > stamp.time);
-        self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(lacks_date)
+    fn lacks_date(&self, stamp: Stamp) -> bool {
+        let Some(handle) = &self.handle else { return false };
+        drawn_at(handle.key().as_bytes()).is_none_or(|time| time > stamp.time)
+    }
+
+    /// The head of an attempt on `link`. The key `is_new` if the client has drawn it, and no attempt may have run.
+    pub(super) fn head_for(&self, link: &Link, is_new: bool) -> Arc<Parts> {
+        let mut head = self.head.clone();
+        let Some(handle) = &self.handle else { return head };
+        let prepared = self.options.prepared.as_ref();
+        debug_assert!(self.options.latest.is_none(), "no payment stands in for another");
+        debug_assert!(
+            link.kind == PeerKind::Edge || handle.stamp().is_none() && prepared.is_none(),
+            "a plain server gets only the key"
+        );
+        debug_assert!(
+            prepared.is_none_or(|app| app.handle().key() == handle.key()),
+            "the key of a handle that the app holds never changes"
+        );
+        if let Some(sent) = &self.options.sent_handle {
+            sent.note(handle);
+        }
+        let headers = &mut Arc::make_mut(&mut head).headers;
+        handle.apply(headers);
+        if is_new && handle.stamp().is_some() {
+            let can_draw_again = prepared.is_none() && self.body.is_sure_to_be_kept();
+            headers
+                .insert(payment::DRAWN, if can_draw_again { Drawn::Steerable } else { Drawn::Fixed }.into());
+        }
+        head
     }
 
     pub(super) async fn ledger_of(
-        &mut self,
+        &self,
         link: &Link,
         freshness: Freshness,
+        plan: Plan,
     ) -> Result<Option<Stamp>, Failure> {
-        let question = Question { uri: self.head.uri.clone(), timeouts: self.remaining() };
+        let question = Question { uri: self.head.uri.clone(), timeouts: self.timeouts_until(plan.deadline) };
         before_sending(link, question.answer(link, freshness)).await
+    }
+
+    /// Whether a verdict would be the server's own. That may take a question.
+    pub(super) async fn heeds_verdicts(&self, link: &Link, plan: Plan) -> bool {
+        link.kind == PeerKind::Edge
+            && (link.speaks_for_itself()
+                || is_query(&self.head)
+                // It says so even before it has reached its ledger.
+                || link.quic().is_some_and(|it| it.peer_setting(payment::SETTING_LEDGER_ID).is_some())
+                || matches!(self.ledger_of(link, Freshness::Any, plan).await, Ok(Some(_))))
+    }
+
+    /// Notes what an edge's own answer says about its ledger, and adds what that means for this key.
+    pub(super) fn hear(&self, link: &Link, response: &Response<Body>, ruling: Ruling) -> Ruling {
+        payments::hear(link, response);
+        if ruling.slots == Slots::Named && self.is_shut_out(link) {
+            return Ruling { slots: Slots::ShutKeyOut, ..ruling };
+        }
+        ruling
     }
 }
 

@@ -52,6 +52,8 @@ struct Silence {
     round: Round,
     /// In how many rounds other edges have answered, since this one last did.
     rounds_alone: u32,
+    /// Which of the other edges is asked first. It moves on while none answers, since they may be dead too.
+    witness: usize,
     /// Since when the device has been in reach of an edge, and when that was last seen.
     in_reach: Option<(Instant, Instant)>,
     /// A kernel's retransmissions back off for about as long as an outage has lasted. Until then TCP's silence means nothing.
@@ -145,6 +147,7 @@ impl Silence {
             is_rebound: false,
             round: Round { began: now, ends: now, own_answers: false, others_answer: false },
             rounds_alone: 0,
+            witness: 0,
             in_reach: has_failed.then_some((in_reach_since, now)),
             excused_until: if hearing.transport == Transport::Tcp && follows_a_tunnel {
                 now + silent_for
@@ -195,9 +198,16 @@ impl Silence {
             board.act(Action::Ping(link));
             let own = board.target(link).clone();
             let others = board.edges.targets(now, Some(&own)).into_iter().map(|target| target.address);
-            let others = others.filter(|address| *address != own.address);
+            let mut others = Vec::from_iter(others.filter(|address| *address != own.address));
+            if !self.round.others_answer && self.round.began < self.round.ends {
+                self.witness += 1;
+            }
+            let first = self.witness.checked_rem(others.len()).unwrap_or(0);
+            others.rotate_left(first);
             let is_urgent = vitals.is_watched_for_death && self.in_reach.is_some();
-            for edge in [own.address].into_iter().chain(others.take(if is_urgent { 2 } else { 1 })) {
+            for edge in
+                [own.address].into_iter().chain(others.into_iter().take(if is_urgent { 2 } else { 1 }))
+            {
                 board.act(Action::Probe(edge));
             }
         }

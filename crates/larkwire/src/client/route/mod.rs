@@ -34,9 +34,8 @@ use super::link::Link;
 use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
 use super::order::Numbers;
 use super::oversight::Peer;
-use super::retry::RetryBudget;
 use super::saved_state::SavedState;
-use super::shed::ShedRequests;
+use super::shed::{RetryBudget, ShedRequests};
 use crate::{Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
@@ -62,6 +61,10 @@ impl Routes {
 
     pub(super) fn context(&self) -> &Context {
         &self.context
+    }
+
+    pub(super) fn shared_context(&self) -> Arc<Context> {
+        self.context.clone()
     }
 
     pub(super) fn to_edges(&self) -> Option<&Arc<Route>> {

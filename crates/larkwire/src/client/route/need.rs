@@ -24,7 +24,7 @@ pub(in crate::client) struct Need {
 }
 
 /// Which links a request keeps off. What is not sent can still end as not processed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::client) enum Caution {
     /// It waits only while the device is offline, so that the radio stays quiet and what matters leaves first.
     Repeatable,

@@ -10,8 +10,8 @@ use http_body::Body as _;
 
 use super::follower::Miss;
 use super::{FreshHeaders, Reopening};
+use crate::client::call::retry_after;
 use crate::client::link::{Link, ServedBy};
-use crate::client::retry::retry_after;
 use crate::client::route::Route;
 use crate::client::timeouts;
 use crate::deadline::Deadline;

@@ -28,12 +28,12 @@ use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::receipts::RoundTrip;
 use super::{Answer, Dialer, Stream};
+use crate::controls::Controls;
 use crate::delivery::Delivery;
 use crate::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use crate::http2::sections::observe_http2;
 use crate::http2::send::{STALLED, send_in_turn};
 use crate::http2::{has_declined, mark_never_indexed, receive};
-use crate::sick_notice::SickNotice;
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// What a server is taken to allow until it has said. It would refuse any that are past its limit.
@@ -213,6 +213,7 @@ impl Sender {
     pub(super) async fn exchange(
         self,
         request: Request<Body>,
+        controls: &Controls,
         stall: Duration,
         is_edge: bool,
     ) -> Result<Answer, Error> {
@@ -220,7 +221,7 @@ impl Sender {
         head.headers.values_mut().for_each(semantics::trim);
         let is_head = head.method == Method::HEAD;
         let is_grpc = semantics::is_grpc(&head.headers);
-        let sick_notice = head.extensions.remove::<SickNotice>();
+        let sick_notice = controls.sick_notice.as_deref();
         if sick_notice.is_some() {
             head.headers.insert(SICK, TELL);
         }
@@ -313,9 +314,9 @@ async fn send_body(
 
 async fn final_response(
     mut response: ResponseFuture,
-    sick_notice: Option<SickNotice>,
+    sick_notice: Option<&Notify>,
 ) -> Result<Response<RecvStream>, h2::Error> {
-    while let Some(SickNotice(notice)) = &sick_notice
+    while let Some(notice) = sick_notice
         && let Some(interim) = poll_fn(|cx| response.poll_informational(cx)).await
     {
         if interim?.headers().contains_key(SICK) {

@@ -40,14 +40,14 @@ use self::progress::{Progress, WatchedBody};
 use self::silence::Silence;
 use super::context::Context;
 use super::peer_kind::PeerKind;
+use crate::controls::Controls;
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
 use crate::naming::{DIRECT_H2, release_name};
 use crate::net::Network;
-use crate::stream_limit::StreamLimit;
 use crate::tls::ClientTls;
-use crate::untimed::{LiftLimit, UntimedBody};
-use crate::{Body, Error, ErrorKind, MaxSilence, Outcome, Timeouts, UploadProgress, semantics};
+use crate::untimed::LiftLimit;
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts, semantics};
 
 /// A handshake whose round trips took longer may have waited out a tunnel or a suspension.
 const DOUBTFUL_RTT: Duration = Duration::from_secs(1);
@@ -137,6 +137,7 @@ impl Tcp {
     pub(super) async fn send(
         &self,
         mut request: Request<Body>,
+        controls: &Controls,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         state_length(&mut request)?;
@@ -147,13 +148,13 @@ impl Tcp {
         }
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
         let owes_delivery = Delivery::is_owed_for(request.body());
-        let is_untimed = request.extensions().get::<UntimedBody>().is_some();
-        let stream_limit = request.extensions().get::<StreamLimit>().copied();
-        let silence = MaxSilence::of(request.extensions())
-            .filter(|_| self.can_ping())
-            .map(|(limit, on_silence)| Silence { limit, on_silence, liveness: self.dialer.liveness.clone() });
+        let silence = controls.silence().filter(|_| self.can_ping()).map(|(limit, on_silence)| Silence {
+            limit,
+            on_silence,
+            liveness: self.dialer.liveness.clone(),
+        });
         let mut request = request.map(|body| progress.watch(body));
-        if let Some(upload) = request.extensions_mut().remove::<UploadProgress>() {
+        if let Some(upload) = controls.progress.clone() {
             // Another server may take frequent pings for abuse, and a body that leaves with its head is worth none.
             let edge = match &self.version {
                 Version::Http2(http2) if is_edge && owes_delivery => Some(http2.server()),
@@ -169,9 +170,12 @@ impl Tcp {
                     let connection = http1.place(request.method().is_safe(), &self.dialer).await?;
                     Either::Left(http1.exchange(connection, request, open))
                 }
-                Version::Http2(http2) => {
-                    Either::Right(http2.place(open).await?.exchange(request, timeouts.body_stall, is_edge))
-                }
+                Version::Http2(http2) => Either::Right(http2.place(open).await?.exchange(
+                    request,
+                    controls,
+                    timeouts.body_stall,
+                    is_edge,
+                )),
             })
         };
         let placed = progress.bound(timeouts.head, place).await;
@@ -192,12 +196,12 @@ impl Tcp {
         };
         let (mut response, delivered) = response.ok_or_else(late)??;
         self.dialer.liveness.on_answer_to(asked);
-        let timeouts = stream_limit.and_then(|it| it.after(response.headers(), timeouts)).unwrap_or(timeouts);
+        let timeouts = controls.timeouts_after(response.headers(), timeouts).unwrap_or(timeouts);
         if owes_delivery {
             let delivered = async { delivered.await.then_some(()).ok_or_else(undelivered) };
             response.extensions_mut().insert(Delivery::new(progress.moved(), delivered));
         }
-        let is_lifted = is_untimed.then(Arc::<AtomicBool>::default);
+        let is_lifted = controls.is_untimed.then(Arc::<AtomicBool>::default);
         if let Some(is_lifted) = is_lifted.clone() {
             response.extensions_mut().insert(LiftLimit(Arc::new(move || is_lifted.store(true, Relaxed))));
         }
@@ -220,6 +224,13 @@ impl Tcp {
 
     pub(super) fn liveness(&self) -> &Liveness {
         &self.dialer.liveness
+    }
+
+    pub(super) fn protocol(&self) -> http::Version {
+        match self.version {
+            Version::Http2(_) => http::Version::HTTP_2,
+            Version::Http1(_) => http::Version::HTTP_11,
+        }
     }
 
     pub(super) fn can_ping(&self) -> bool {

@@ -1,5 +1,8 @@
 //! A request body that can be sent more than once.
 
+mod declared;
+mod read_ahead;
+
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -9,14 +12,20 @@ use futures_util::stream;
 use http::HeaderMap;
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::StreamBody;
+use larkwire_runtime::file::Snapshot;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::metrics::Meter;
+use self::declared::held_to_its_length;
+use self::read_ahead::read_ahead;
+use super::call::Replay;
+use super::record::Log;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// The most bytes of a streamed body that are kept so that its request can be sent again.
 ///
-/// Past this, a request whose edge fails ends in an error. A request body in memory has no such limit.
+/// Past this, a request whose edge fails ends in an error. A body in memory or [from a file](Body::from_file)
+/// has no such limit.
 pub const REPLAY_LIMIT: usize = 256 * 1024;
 
 /// Neighbours that are this short together are kept as one, so that their handles take little.
@@ -32,8 +41,10 @@ impl Default for ReplayLimit {
     }
 }
 
+#[derive(Clone)]
 pub(super) enum Upload {
     Memory(Bytes),
+    File(Snapshot),
     /// A stream is passed on as it comes, and its first [`ReplayLimit`] bytes are kept.
     Stream(Arc<Mutex<Recording>>),
 }
@@ -46,7 +57,6 @@ pub(super) struct Recording {
     /// How much `source` has given.
     kept_bytes: usize,
     limit: usize,
-    meter: Option<Meter>,
     ended: bool,
     /// Only the latest attempt may read, or two would each get a part of the stream.
     attempt: u32,
@@ -60,10 +70,31 @@ enum Kept {
     Trailers(HeaderMap),
 }
 
+impl Default for Upload {
+    fn default() -> Self {
+        Self::Memory(Bytes::new())
+    }
+}
+
 impl Upload {
+    /// Holds `body` to its length, and takes it into memory where that is cheap.
+    pub(super) async fn settle(body: Body, headers: &HeaderMap, deadline: Instant) -> Result<Body, Error> {
+        if body.as_file().is_some_and(|file| file.length() > REPLAY_LIMIT as u64) {
+            return Ok(body);
+        }
+        let body = held_to_its_length(body, headers);
+        match (body.as_bytes(), body.size_hint().exact()) {
+            (None, Some(length)) => Box::pin(read_ahead(body, length, deadline)).await,
+            _ => Ok(body),
+        }
+    }
+
     pub(super) fn new(source: Body, ReplayLimit(limit): ReplayLimit) -> Self {
         if let Some(bytes) = source.as_bytes() {
             return Self::Memory(bytes.clone());
+        }
+        if let Some(file) = source.as_file() {
+            return Self::File(file.clone());
         }
         let length = source.size_hint().exact();
         let recording = Recording {
@@ -72,24 +103,11 @@ impl Upload {
             kept: Some(Vec::new()),
             kept_bytes: 0,
             limit,
-            meter: None,
             ended: false,
             attempt: 0,
             is_read: false,
         };
         Self::Stream(Arc::new(Mutex::new(recording)))
-    }
-
-    /// Has `meter` count the body's bytes, those to come too.
-    pub(super) fn report_to(&self, meter: &Meter) {
-        match self {
-            Self::Memory(bytes) => meter.update(|metrics| metrics.request_body_bytes = bytes.len() as u64),
-            Self::Stream(recording) => {
-                let mut recording = recording.lock();
-                recording.meter = Some(meter.clone());
-                recording.report();
-            }
-        }
     }
 
     /// Says that no further attempt will come. A stream's source is then dropped as soon as the last has let go of it,
@@ -100,10 +118,17 @@ impl Upload {
         }
     }
 
-    pub(super) fn can_replay(&self) -> bool {
-        match self {
-            Self::Memory(_) => true,
-            Self::Stream(recording) => recording.lock().kept.is_some(),
+    pub(super) fn is_empty(&self) -> bool {
+        matches!(self, Self::Memory(bytes) if bytes.is_empty())
+    }
+
+    pub(super) fn state(&self) -> Replay {
+        let Self::Stream(recording) = self else { return Replay::Shared };
+        let recording = recording.lock();
+        match recording.kept {
+            None => Replay::Gone,
+            Some(_) if recording.has_ended() => Replay::Shared,
+            Some(_) => Replay::Exclusive,
         }
     }
 
@@ -119,23 +144,40 @@ impl Upload {
     /// Whether the source has given all that it has, so that two attempts need not share it.
     pub(super) fn has_ended(&self) -> bool {
         match self {
-            Self::Memory(_) => true,
+            Self::Memory(_) | Self::File(_) => true,
             Self::Stream(recording) => recording.lock().has_ended(),
         }
     }
 
-    /// The body from its start, or `None` if its start is gone.
-    pub(super) fn replay(&self) -> Option<Body> {
+    /// The body from its start, unless that is gone. `log` is told how much of it is read.
+    pub(super) fn replay(&self, log: &Log) -> Result<Body, Error> {
         match self {
-            Self::Memory(bytes) => Some(bytes.clone().into()),
+            Self::Memory(bytes) => {
+                log.note_upload(bytes.len() as u64);
+                Ok(bytes.clone().into())
+            }
+            Self::File(file) => {
+                file.check().map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
+                let log = log.clone();
+                Ok(file.read(move |bytes| log.note_upload(bytes)))
+            }
             Self::Stream(shared) => {
                 let mut recording = shared.lock();
-                let backlog = recording.kept.clone()?.into_iter();
+                let Some(kept) = recording.kept.clone() else {
+                    let cause = "the body is too long to send again";
+                    return Err(Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause));
+                };
                 recording.attempt += 1;
                 recording.is_read = true;
-                let (attempt, remaining) = (recording.attempt, recording.length);
+                let reader = Reader {
+                    recording: shared.clone(),
+                    attempt: recording.attempt,
+                    backlog: kept.into_iter(),
+                    remaining: recording.length,
+                    log: log.clone(),
+                };
                 drop(recording);
-                Some(Body::new(Replay { recording: shared.clone(), attempt, backlog, remaining }))
+                Ok(Body::new(reader))
             }
         }
     }
@@ -156,12 +198,6 @@ impl Recording {
         }
     }
 
-    fn report(&self) {
-        if let Some(meter) = &self.meter {
-            meter.update(|metrics| metrics.request_body_bytes = self.kept_bytes as u64);
-        }
-    }
-
     fn has_ended(&self) -> bool {
         self.ended || self.source.is_end_stream()
     }
@@ -174,7 +210,6 @@ impl Recording {
                 Some(data) if data.is_empty() => return,
                 Some(data) => {
                     self.kept_bytes = self.kept_bytes.saturating_add(data.len());
-                    self.report();
                     (self.kept_bytes <= self.limit).then(|| Kept::Data(data.clone()))
                 }
                 None => frame.trailers_ref().cloned().map(Kept::Trailers),
@@ -193,14 +228,15 @@ impl Recording {
 }
 
 /// One attempt's view of a stream: what earlier attempts read, and then the rest.
-struct Replay {
+struct Reader {
     recording: Arc<Mutex<Recording>>,
     attempt: u32,
     backlog: std::vec::IntoIter<Kept>,
     remaining: Option<u64>,
+    log: Log,
 }
 
-impl Replay {
+impl Reader {
     fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
         match self.backlog.next() {
             Some(Kept::Data(data)) => return Poll::Ready(Some(Ok(Frame::data(data)))),
@@ -217,11 +253,12 @@ impl Replay {
         }
         let frame = ready!(Pin::new(&mut recording.source).poll_frame(cx));
         recording.keep(frame.as_ref());
+        self.log.note_upload(recording.kept_bytes as u64);
         Poll::Ready(frame)
     }
 }
 
-impl Drop for Replay {
+impl Drop for Reader {
     fn drop(&mut self) {
         Recording::update(&self.recording, |recording| {
             recording.is_read &= recording.attempt != self.attempt
@@ -229,7 +266,7 @@ impl Drop for Replay {
     }
 }
 
-impl http_body::Body for Replay {
+impl http_body::Body for Reader {
     type Data = Bytes;
     type Error = Error;
 

@@ -9,7 +9,7 @@ use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use tokio::time::Instant;
 
-use super::upload::REPLAY_LIMIT;
+use super::REPLAY_LIMIT;
 use crate::deadline::Deadline;
 use crate::{Body, Error, ErrorKind, Outcome};
 

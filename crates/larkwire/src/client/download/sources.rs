@@ -1,7 +1,8 @@
 //! The fetches of one response, read side by side.
 //!
 //! Each is checked against all that the app has read, and dropped if it differs. So whichever ends the body, what
-//! the app has read is exactly that one's response.
+//! the app has read is exactly that one's response. Past [`REPLAY_LIMIT`] a strong validator has to vouch for that, and
+//! only the last bytes are checked.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -12,20 +13,26 @@ use http::header::{AGE, ALT_SVC, CACHE_STATUS, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
-use super::link::Link;
-use super::upload::REPLAY_LIMIT;
+use super::ranges::{Fit, Version};
+use crate::client::link::Link;
+use crate::client::upload::REPLAY_LIMIT;
 use crate::payment::VERDICT;
 use crate::semantics;
 use crate::shedding::{FULL, SHEDDING};
 use crate::{Body, Error, ErrorKind, Outcome};
 
+/// How much of a long body is kept, and fetched twice. It may show a validator that two versions share, and it keeps the
+/// range from being empty.
+const OVERLAP_BYTES: usize = 4096;
+
 pub(super) struct Sources {
     /// Oldest first. All but the newest are on links that have been left.
     open: Vec<Source>,
     identity: Identity,
-    /// All that the app has read, or `None` once that cannot be matched against another response.
-    delivered: Option<Vec<Bytes>>,
-    delivered_bytes: usize,
+    /// All that the app has read, or the end of a long body. `None` once it cannot be matched against another response.
+    kept: Option<VecDeque<Bytes>>,
+    kept_bytes: usize,
+    delivered_bytes: u64,
 }
 
 /// What reading brought.
@@ -41,9 +48,13 @@ pub(super) enum Read {
 struct Source {
     link: Link,
     body: Body,
-    /// What the app has read and `body` has yet to repeat.
+    /// How much the app had read when it was added.
+    joined_at: u64,
+    /// How much `body` has yet to repeat that can no longer be checked.
+    unchecked: u64,
+    /// What the app has read after that, and `body` has yet to repeat.
     to_skip: VecDeque<Bytes>,
-    /// What is left of the length that the app was told, where `body` has stated none of its own.
+    /// What is left of the length that it must have, where no `content-length` holds it to that.
     owed: Option<u64>,
     /// Whether it is read to its end first. Passing any of it on would drop an older source, which may be the only
     /// one of the right length.
@@ -59,16 +70,18 @@ pub(super) struct Identity {
     headers: HeaderMap,
     /// An edge adds it if it happens to have read the whole response, so one fetch may have it and another not.
     length: Option<u64>,
+    /// With it, the bytes of a long body are the same whatever the other fields are.
+    version: Option<Version>,
 }
 
 impl Identity {
-    pub(super) fn of(response: &Response<Body>) -> Self {
+    pub(super) fn of(response: &Response<Body>, version: Option<Version>) -> Self {
         let mut headers = response.headers().clone();
         for name in [DATE, AGE, ALT_SVC, CACHE_STATUS, FULL, SHEDDING, VERDICT] {
             headers.remove(name);
         }
         let length = headers.remove(CONTENT_LENGTH).as_ref().and_then(semantics::number);
-        Self { status: response.status(), headers, length }
+        Self { status: response.status(), headers, length, version }
     }
 
     fn admits(&self, other: &Self) -> bool {
@@ -79,8 +92,8 @@ impl Identity {
 
 impl Sources {
     pub(super) fn new(identity: Identity, body: Body, link: Link, is_repeatable: bool) -> Self {
-        let open = vec![Source::new(link, body, VecDeque::new(), None)];
-        Self { open, identity, delivered: is_repeatable.then(Vec::new), delivered_bytes: 0 }
+        let open = vec![Source::new(link, body)];
+        Self { open, identity, kept: is_repeatable.then(VecDeque::new), kept_bytes: 0, delivered_bytes: 0 }
     }
 
     /// The link of the newest source, unless none is left.
@@ -90,16 +103,67 @@ impl Sources {
 
     /// Whether another fetch could still be checked.
     pub(super) fn takes_more(&self) -> bool {
-        self.delivered.is_some()
+        self.kept.is_some()
+    }
+
+    pub(super) fn delivered_bytes(&self) -> u64 {
+        self.delivered_bytes
+    }
+
+    /// Where the bytes begin that another fetch is checked against.
+    fn kept_from(&self) -> u64 {
+        self.delivered_bytes - self.kept_bytes as u64
+    }
+
+    /// The headers for another fetch. A short response is asked for whole, which any cache can answer.
+    pub(super) fn ask_for_the_rest(&self) -> HeaderMap {
+        match &self.identity.version {
+            Some(version) if self.kept_from() > 0 => version.ask_from(self.kept_from()),
+            _ => HeaderMap::new(),
+        }
     }
 
     pub(super) fn add(&mut self, response: Response<Body>, link: Link) -> Result<(), Error> {
-        let identity = Identity::of(&response);
-        let delivered = self.delivered.as_ref().filter(|_| self.identity.admits(&identity));
-        let to_skip = delivered.ok_or_else(changed)?.iter().cloned().collect();
-        let owed = self.identity.length.filter(|_| identity.length.is_none());
-        self.open.push(Source::new(link, response.into_body(), to_skip, owed));
+        let other = Identity::of(&response, Version::of(&response));
+        let fit = self.fit(&other).ok_or_else(changed)?;
+        let to_skip = self.kept.clone().ok_or_else(changed)?;
+        let unchecked = self.kept_from().checked_sub(fit.start).ok_or_else(changed)?;
+        let owed = if other.length.is_some() && other.length == fit.length { None } else { fit.length };
+        let is_a_part = fit.start > 0;
+        if is_a_part {
+            // It need not catch up, and two would share the link.
+            self.open.clear();
+        }
+        self.open.push(Source {
+            joined_at: self.delivered_bytes,
+            unchecked,
+            to_skip,
+            owed,
+            is_on_trial: !is_a_part && owed.is_some_and(|length| length <= REPLAY_LIMIT as u64),
+            ..Source::new(link, response.into_body())
+        });
         Ok(())
+    }
+
+    /// A short response is often made for one request, so its whole head must match, whatever its validator says.
+    fn fit(&self, other: &Identity) -> Option<Fit> {
+        if self.kept_from() == 0 && self.identity.admits(other) {
+            return Some(Fit { start: 0, length: self.identity.length.or(other.length) });
+        }
+        if self.identity.length.unwrap_or(self.delivered_bytes) <= REPLAY_LIMIT as u64 {
+            return None;
+        }
+        self.identity.version.as_ref()?.fit(other.version.as_ref()?)
+    }
+
+    /// Drops the sources that an older one has left far behind, and says whether there were any.
+    pub(super) fn drop_the_outrun(&mut self) -> bool {
+        let is_outrun = |source: &Source| self.delivered_bytes - source.joined_at > REPLAY_LIMIT as u64;
+        let any = self.open.iter().skip(1).any(is_outrun);
+        if any {
+            self.open.truncate(1);
+        }
+        any
     }
 
     /// Pending for ever while there is no source.
@@ -125,14 +189,23 @@ impl Sources {
     /// Notes that the source at `index` has got ahead of the others with `frame`.
     fn record(&mut self, index: usize, frame: &Frame<Bytes>) {
         self.open.drain(..index);
-        self.delivered_bytes = self.delivered_bytes.saturating_add(frame.data_ref().map_or(0, Bytes::len));
-        match (&mut self.delivered, frame.data_ref()) {
-            (Some(delivered), Some(data)) if self.delivered_bytes <= REPLAY_LIMIT => {
-                delivered.push(data.clone());
+        self.delivered_bytes += frame.data_ref().map_or(0, Bytes::len) as u64;
+        let is_long = self.delivered_bytes > REPLAY_LIMIT as u64;
+        match (&mut self.kept, frame.data_ref()) {
+            (Some(kept), Some(data)) if !is_long || self.identity.version.is_some() => {
+                kept.push_back(data.clone());
+                self.kept_bytes += data.len();
+                while is_long && self.kept_bytes > OVERLAP_BYTES {
+                    let first = kept.front_mut().expect("the bytes are in it");
+                    let surplus = first.len().min(self.kept_bytes - OVERLAP_BYTES);
+                    first.advance(surplus);
+                    self.kept_bytes -= surplus;
+                    kept.pop_front_if(|first| first.is_empty());
+                }
                 self.open[1..].iter_mut().for_each(|newer| newer.to_skip.push_back(data.clone()));
             }
             _ => {
-                self.delivered = None;
+                self.kept = None;
                 self.open.truncate(1);
             }
         }
@@ -140,9 +213,17 @@ impl Sources {
 }
 
 impl Source {
-    fn new(link: Link, body: Body, to_skip: VecDeque<Bytes>, owed: Option<u64>) -> Self {
-        let is_on_trial = owed.is_some_and(|length| length <= REPLAY_LIMIT as u64);
-        Self { link, body, to_skip, owed, is_on_trial, read_ahead: VecDeque::new() }
+    fn new(link: Link, body: Body) -> Self {
+        Self {
+            link,
+            body,
+            joined_at: 0,
+            unchecked: 0,
+            to_skip: VecDeque::new(),
+            owed: None,
+            is_on_trial: false,
+            read_ahead: VecDeque::new(),
+        }
     }
 
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Read> {
@@ -189,6 +270,9 @@ impl Source {
 
     /// Returns the part of `data` that the app has not read, or `None` if the other part differs.
     fn skip(&mut self, mut data: Bytes) -> Option<Bytes> {
+        let unchecked = self.unchecked.min(data.len() as u64);
+        self.unchecked -= unchecked;
+        data.advance(unchecked as usize);
         while let Some(old) = self.to_skip.front_mut().filter(|_| !data.is_empty()) {
             let overlap = old.len().min(data.len());
             if old.split_to(overlap) != data[..overlap] {

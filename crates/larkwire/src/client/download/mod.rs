@@ -2,7 +2,10 @@
 //!
 //! A download's head arrives long before its last byte, so most requests that a dying edge catches have already
 //! been handed to the app. Such a request is sent again, and goes on where it stopped if the new response matches.
-//! The first stays open until then, since an edge that is only suspected may yet finish it.
+//! A long one with a strong validator asks only for its rest. The first stays open until then, since an edge that is only suspected may yet finish it.
+
+mod ranges;
+mod sources;
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -13,31 +16,33 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::Response;
+use http::{Method, Response};
 use http_body::{Body as _, Frame, SizeHint};
 use tokio::time::Instant;
 use tokio_util::sync::ReusableBoxFuture;
 
-use super::call::{Call, conclude};
-use super::hedge::Answer;
+use self::ranges::Version;
+use self::sources::{Identity, Read, Sources, changed};
+use super::call::{Again, Call, Reply, conclude, left_behind};
 use super::link::Link;
-use super::metrics::Meter;
-use super::retry::left_behind;
 use super::route::{Need, Route};
-use super::sources::{Identity, Read, Sources, changed};
 use super::success;
 use crate::deadline::{Deadline, after};
 use crate::payment::{Handle, Verdict};
 use crate::semantics;
 use crate::{Body, Error, ErrorKind, Outcome};
 
+/// A download that has got so much further since its last failure starts to count its failures anew.
+const ADVANCE_BYTES: u64 = 64 * 1024;
+
 type Next = Option<Result<Frame<Bytes>, Error>>;
 
 /// Runs `call` to its response.
 pub(super) async fn fetch(call: Call) -> Result<Response<Body>, Error> {
-    let Some((latest, departure)) = call.latest.clone() else { return fetch_now(call).await };
-    let meanwhile = keep_a_link(call.route.clone(), call.deadline);
-    Box::pin(latest.in_turn(&departure, call.deadline, meanwhile, fetch_now(call))).await
+    let Some((latest, departure)) = call.latest() else { return fetch_now(call).await };
+    let deadline = call.deadline();
+    let meanwhile = keep_a_link(call.route().clone(), deadline);
+    Box::pin(latest.in_turn(&departure, deadline, meanwhile, fetch_now(call))).await
 }
 
 /// A request on a dead link is given up only while another link answers, so one that waits behind it needs that link.
@@ -51,36 +56,35 @@ async fn keep_a_link(route: Arc<Route>, deadline: Instant) -> Infallible {
 async fn fetch_now(mut call: Call) -> Result<Response<Body>, Error> {
     let answer = call.run().await?;
     // A server with a ledger takes a payment whole, and no close cancels it there.
-    let meets_ledger = call.handle.as_ref().and_then(Handle::stamp).is_some();
-    let progress = call.progress_unless_a_stream(&answer.0);
+    let meets_ledger = call.handle().and_then(Handle::stamp).is_some();
+    let progress = call.progress_unless_a_stream(&answer.0).map(|progress| (progress, call.log().clone()));
     let response = match call.write {
         Some(write) if !meets_ledger => {
-            let handle = call.handle.clone();
+            let handle = call.handle().cloned();
             let settled = write.settle(outliving(call, answer)).await;
-            settled.map_err(|error| conclude(error, true, handle.as_ref()))
+            settled.map_err(|error| conclude(error, Outcome::OutcomeUnknown, handle.as_ref()))
         }
         Some(_) => Ok(success::without_announcement(outliving(call, answer))),
         None => Ok(outliving(call, answer)),
     }?;
     // The response can come before the last acknowledgement.
-    if let (Some(progress), Some(meter)) = (progress, response.extensions().get::<Meter>())
+    if let Some((progress, log)) = progress
         && response.status().is_success()
     {
-        let whole = meter.read().request_body_bytes;
+        let whole = log.record().request_body_bytes;
         progress.advance(whole, whole);
     }
     Ok(response)
 }
 
-fn outliving(call: Call, (response, link): Answer) -> Response<Body> {
-    let meter = response.extensions().get::<Meter>().expect("a call measures its response").clone();
+fn outliving(call: Call, (response, link): Reply) -> Response<Body> {
     if response.body().is_end_stream() {
-        meter.finish();
         return response;
     }
     let is_event_stream = semantics::is_event_stream(response.headers());
     let is_refusal = Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
-    let identity = Identity::of(&response);
+    let version = if call.head().method == Method::GET { Version::of(&response) } else { None };
+    let identity = Identity::of(&response, version);
     response.map(|body| {
         let remaining = body.size_hint().exact();
         let download = Box::new(Download {
@@ -88,15 +92,15 @@ fn outliving(call: Call, (response, link): Answer) -> Response<Body> {
             // A refusal leaves the key free, so a second fetch could run what the app has just seen refused.
             sources: Sources::new(identity, body, link, !is_event_stream && !is_refusal),
             is_event_stream,
-            handle: call.handle.clone(),
-            stall_limit: call.timeouts.body_stall,
+            handle: call.handle().cloned(),
+            stall_limit: call.stall_limit(),
             call: Some(call),
             refetch: None,
-            has_refetched: false,
+            refetched_at: None,
             has_failed_once: false,
             failure: None,
         });
-        Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining, meter })
+        Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining })
     })
 }
 
@@ -107,8 +111,9 @@ struct Download {
     stall_limit: Duration,
     /// `None` while `refetch` has it, and once nothing more can be fetched.
     call: Option<Call>,
-    refetch: Option<BoxFuture<'static, (Call, Result<Answer, Error>)>>,
-    has_refetched: bool,
+    refetch: Option<BoxFuture<'static, (Call, Result<Reply, Error>)>>,
+    /// How much the app had read when the last further fetch began.
+    refetched_at: Option<u64>,
     /// Another fetch has been of no use, so suspicion alone starts no more.
     has_failed_once: bool,
     /// Why it was, unless the body has advanced since.
@@ -117,13 +122,17 @@ struct Download {
 
 enum Event {
     Read(Read),
-    Refetched(Box<(Call, Result<Answer, Error>)>),
+    Refetched(Box<(Call, Result<Reply, Error>)>),
     Suspected(Link),
 }
 
 impl Download {
     async fn next(mut self: Box<Self>) -> (Box<Self>, Next) {
-        let next = self.read().await.map_err(|error| conclude(error, true, self.handle.as_ref())).transpose();
+        let next = self
+            .read()
+            .await
+            .map_err(|error| conclude(error, Outcome::OutcomeUnknown, self.handle.as_ref()))
+            .transpose();
         if matches!(next, Some(Err(_))) && !crate::safeguard::Safeguard::CutBody.holds() {
             return (self, None);
         }
@@ -136,6 +145,7 @@ impl Download {
             match self.event(stalled_at).await? {
                 Event::Read(Read::Next(frame)) => {
                     self.failure = None;
+                    self.has_failed_once |= self.sources.drop_the_outrun();
                     if !self.sources.takes_more() {
                         (self.call, self.refetch) = (None, None);
                     }
@@ -149,8 +159,9 @@ impl Download {
                 Event::Refetched(refetched) => {
                     let (call, answer) = *refetched;
                     (self.call, self.refetch) = (Some(call), None);
-                    if let Err(error) = answer.and_then(|(response, link)| self.sources.add(response, link)) {
-                        self.note_failure(error);
+                    match answer.and_then(|(response, link)| self.sources.add(response, link)) {
+                        Ok(()) => self.has_failed_once = false,
+                        Err(error) => self.note_failure(error),
                     }
                 }
             }
@@ -161,7 +172,7 @@ impl Download {
     }
 
     async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
-        let Self { sources, is_event_stream, call, refetch, has_refetched, has_failed_once, .. } = self;
+        let Self { sources, is_event_stream, call, refetch, refetched_at, has_failed_once, .. } = self;
         let is_watched = *is_event_stream
             || (sources.takes_more() && !*has_failed_once && call.as_ref().is_some_and(Call::may_duplicate));
         let watched = sources.link().filter(|_| is_watched).cloned();
@@ -185,15 +196,17 @@ impl Download {
             refetched = refetched => Ok(Event::Refetched(refetched)),
             suspicion = suspicion => suspicion,
             // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
-            () = async { Box::pin(Deadline::at(stalled_at)).await }, if *has_refetched => Err(stalled()),
+            () = async { Box::pin(Deadline::at(stalled_at)).await }, if refetched_at.is_some() => Err(stalled()),
         }
     }
 
     fn fetch_again(&mut self, link: Link, error: Error, deadline: Instant) {
-        self.has_refetched = true;
+        let read = self.sources.delivered_bytes();
+        let has_advanced = self.refetched_at.replace(read).is_some_and(|last| read > last + ADVANCE_BYTES);
+        let again = Again { deadline, has_advanced, headers: self.sources.ask_for_the_rest() };
         self.refetch = self.call.take().map(|mut call| -> BoxFuture<'static, _> {
             Box::pin(async move {
-                let answer = call.run_again(&link, error, deadline).await;
+                let answer = call.run_again(&link, error, again).await;
                 (call, answer)
             })
         });
@@ -214,7 +227,6 @@ struct Resumable {
     /// `None` once the body has ended or failed.
     next: Option<ReusableBoxFuture<'static, (Box<Download>, Next)>>,
     remaining: Option<u64>,
-    meter: Meter,
 }
 
 impl http_body::Body for Resumable {
@@ -229,21 +241,13 @@ impl http_body::Body for Resumable {
                 future.set(download.next());
                 let read = frame.data_ref().map_or(0, |data| data.len() as u64);
                 self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(read));
-                self.meter.update(|metrics| metrics.response_body_bytes += read);
-                // A reader that knows the length may stop here.
-                if self.remaining == Some(0) {
-                    self.meter.finish();
-                }
             }
             // A reader that polls on after an error must not find what looks like the body's end.
             Some(Err(error)) => {
                 let error = error.clone();
                 future.set(async move { (download, Some(Err(error))) });
             }
-            None => {
-                self.next = None;
-                self.meter.finish();
-            }
+            None => self.next = None,
         }
         Poll::Ready(next)
     }
