@@ -37,6 +37,7 @@ mod payment_streams;
 mod payments;
 mod plain_servers;
 mod pools;
+mod protocols;
 mod redirects;
 mod relays;
 mod resets;
