@@ -5,11 +5,12 @@ use std::process::{Output, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use larkwire_lab::stage::{Process, Stage};
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 
 use crate::{ANY_PORT, stage, text};
@@ -43,11 +44,16 @@ impl Site {
     }
 
     fn pay(&self, edge: &Process) -> Child {
+        self.payment(edge).spawn().unwrap()
+    }
+
+    fn payment(&self, edge: &Process) -> Command {
         let url = format!("https://{}/pay", edge.address());
         let mut command =
             self.stage.command(["request", &url, "-d", "10 EUR", "-H", "authorization: Bearer ann"]);
         command.arg("-H").arg(format!("idempotency-key: {KEY}")).arg("--ca").arg(self.stage.certificate());
-        command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+        command
     }
 
     async fn pay_and_check(&self, edge: &Process, backend: &Process) {
@@ -165,4 +171,27 @@ async fn on_format_2_the_setting_is_ignored_visibly_until_the_migration() {
     until_metric(&edge, "larkwire_settle_path_ignored{route=\"/\"} 0").await;
     // The success that named no attempt came before the setting counted.
     assert!(text(&site.ledger("voids").await.stdout).contains("No route's"));
+}
+
+#[tokio::test]
+async fn a_payment_at_an_edge_that_has_lost_all_its_backends_is_settled_by_another() {
+    let settle = async |has_run: bool| {
+        let site = Site::new();
+        let lost = site.backend("lost", if has_run { 4000 } else { 600_000 }).await;
+        let backend = site.backend("backend", 0).await;
+        let cut_off = site.edge("cut-off", &lost).await;
+        let other = site.edge("other", &backend).await;
+        other.signal(Signal::SIGSTOP).unwrap();
+        // The first edge's own limit is twice as long.
+        let edges = [&cut_off, &other].map(|edge| format!("--edge={}", edge.address()));
+        let phone = site.payment(&cut_off).args(edges).arg("--timeout=30").spawn().unwrap();
+        eventually(async || site.has_claim().await && (!has_run || executions(&lost).await[KEY] == 1)).await;
+        lost.signal(Signal::SIGSTOP).unwrap();
+        other.signal(Signal::SIGCONT).unwrap();
+
+        let output = phone.wait_with_output().await.unwrap();
+        assert_eq!(text(&output.stdout), "/pay", "{output:?}");
+        assert_eq!(executions(&backend).await, json!({ KEY: 1 }));
+    };
+    tokio::join!(settle(true), settle(false));
 }

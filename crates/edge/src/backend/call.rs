@@ -228,6 +228,7 @@ impl Call {
             backend: attempt.backend().condition(),
             has_peer: route.pool.has_healthy_besides(attempt.backend()),
             is_pool_sick: route.pool.is_sick(),
+            can_be_settled: self.upload.reports_stall(),
             has_hedge: self.hedge.is_some(),
             has_fallback: self.fallback.is_some(),
         };

@@ -60,6 +60,10 @@ impl Upload {
         Self { stall: Some(stall), ..self }
     }
 
+    pub(super) fn reports_stall(&self) -> bool {
+        self.stall.is_some()
+    }
+
     pub(super) fn report_stall(&self) {
         if let Some(stall) = &self.stall {
             stall.notify_one();

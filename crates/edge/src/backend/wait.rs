@@ -59,6 +59,8 @@ pub(super) struct Sight {
     pub(super) has_peer: bool,
     /// Whether none of the pool's backends is expected to answer.
     pub(super) is_pool_sick: bool,
+    /// Whether it is a payment that another edge could settle.
+    pub(super) can_be_settled: bool,
     pub(super) has_hedge: bool,
     /// Whether a hedge has had an answer that this attempt may yet better.
     pub(super) has_fallback: bool,
@@ -148,8 +150,9 @@ impl Wait {
         if is_in_vain && sight.sent.is_none() && !self.rules.is_trial {
             return Step::Leave;
         }
-        // A read stays where it is, since no other edge may be better off.
-        let say_sick = self.rules.is_harmless && sight.is_pool_sick && !self.has_said_sick;
+        // The request stays where it is, since no other edge may be better off.
+        let may_go_elsewhere = self.rules.is_harmless || sight.can_be_settled;
+        let say_sick = may_go_elsewhere && sight.is_pool_sick && !self.has_said_sick;
         self.has_said_sick |= say_sick;
         let age = now - self.started;
         let is_late = age >= hedges.delay();

@@ -88,6 +88,7 @@ fn whatever_is_seen_a_sent_request_is_never_left_and_only_a_read_is_hedged() {
             },
             has_peer: random.random(),
             is_pool_sick: random.random(),
+            can_be_settled: false,
             has_hedge: false,
             has_fallback: false,
         });

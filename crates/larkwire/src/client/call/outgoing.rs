@@ -26,7 +26,7 @@ use crate::client::timeouts;
 use crate::client::upload::Upload;
 use crate::connection::EarlyRequest;
 use crate::order::ORDER;
-use crate::payment::Handle;
+use crate::payment::{Handle, KEY};
 use crate::whole_writes::{FLAG, STREAM};
 use crate::{Body, Error, Outcome, Timeouts, semantics, untimed};
 
@@ -70,7 +70,8 @@ impl Outgoing {
             options.controls.stream_limit = Some(timeouts::STREAM);
             timeouts::default_for(&head.headers)
         });
-        if routes.context().has_edges && head.method.is_safe() {
+        let has_key = options.is_keyed || options.prepared.is_some() || head.headers.contains_key(KEY);
+        if routes.context().has_edges && (head.method.is_safe() || has_key) {
             options.controls.sick_notice = Some(Arc::default());
         }
         Ok(Self {

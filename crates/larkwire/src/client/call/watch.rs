@@ -101,7 +101,7 @@ impl Outgoing {
         }
     }
 
-    /// The first attempt stays open, and the client moves only if the other edge serves the read. So no read fails, and no
+    /// The first attempt stays open, and the client moves only if the other edge serves the request. So none fails, and no
     /// client hops, when the backends of all edges are sick.
     async fn way_round_sickness(&self, link: &Link, watch: Watch, plan: Plan) -> Option<Arc<Detour>> {
         let Some(notice) = &self.options.controls.sick_notice else { return pending().await };
