@@ -20,6 +20,8 @@ OVERHEAD = 32 * MIB
 PACKET_BYTES = 1000
 # For this long after an app wakes, its connections end no request, so as to read what has arrived.
 WAKING_SECONDS = 2
+# A connection is promised to work again this long after an outage.
+RECOVERY_SECONDS = 1.5
 STORED_BYTES = 64 << 10
 # The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
 PAYMENT_SECONDS = 4
@@ -169,10 +171,17 @@ def payments_once(record: Record) -> Cases:
 
 
 def resumable(record: Record) -> Cases:
-    """A payment whose outcome is unknown comes with a handle, whether or not the app had marked it."""
+    """A payment whose outcome is unknown comes with a handle, unless the app's own key was turned away."""
     for send in record.sends:
         if send.order.kind == "payment" and send.outcome == "OutcomeUnknown":
-            yield unless("handle" in send.ending, send)
+            yield unless("handle" in send.ending or is_own_key_turned_away(record, send), send)
+
+
+def is_own_key_turned_away(record: Record, send: Send) -> bool:
+    """Such a call ends as unknown only because an earlier one may have paid, and the app resumes it by that key."""
+    has_own_key = send.order.verb == "send" and "idempotency-key" in dict(send.order.headers)
+    is_refused = "the edge answered 503 Service Unavailable: ledger_down" in send.ending.get("error", "")
+    return has_own_key and is_refused and all(run["send"] != send.order.send for run in record.runs_of[send.order.call])
 
 
 def posts_once(record: Record) -> Cases:
@@ -427,7 +436,7 @@ def nothing_fails(record: Record) -> Cases:
     """Restarts, tunnels and an upgrade fail no request, the ledger none but payments, and one edge's loss no read."""
     marks = record.facts["marks"]
     for send in record.sends:
-        if send.order.deadline < DEADLINE:
+        if send.order.deadline < DEADLINE or had_no_link(record, send):
             continue
         # A payment that is sent with an expired token, or that a thief got to first, is rightly refused.
         if send.order.kind == "payment" and "calm" in marks and send.order.verb in ("keyed", "prepare"):
@@ -439,6 +448,15 @@ def nothing_fails(record: Record) -> Cases:
         # A response that differs from run to run cannot go on from another edge, once its head has come.
         elif send.order.kind in ("tile", "ride") and "failover" in marks:
             yield unless(send.answered or "status" in send.ending, send)
+
+
+def had_no_link(record: Record, send: Send) -> bool:
+    """It waited out its deadline in tunnels, and no gap between them gave it the time that a link has to recover."""
+    start, end = send.began, send.began + send.order.deadline
+    tunnels = sorted((it["start"], it["end"]) for it in record.facts["faults"] if it["name"] == "tunnel")
+    gaps = zip([start, *(ends for _, ends in tunnels)], [*(starts for starts, _ in tunnels), end], strict=True)
+    longest = max(min(closes, end) - max(opens, start) for opens, closes in gaps)
+    return "before the deadline" in send.ending.get("error", "") and longest < RECOVERY_SECONDS
 
 
 def payments_resume(record: Record) -> Cases:

@@ -67,6 +67,13 @@ def inflate(record: Record) -> None:
         send.ending["compression"] = 0.11
 
 
+def miss_gap(record: Record) -> None:
+    send = answered(record, "ride")
+    send.ending.update(outcome="OutcomeUnknown", error="outcome unknown: no answer came before the deadline")
+    for start, end in ((-1, 10), (12, send.order.deadline + 1)):
+        record.facts["faults"].append({"name": "tunnel", "start": send.began + start, "end": send.began + end})
+
+
 def dawdle(record: Record) -> None:
     record.facts["marks"] = ["ledger-only"]
     for send in record.sends:
@@ -123,6 +130,13 @@ def fail_gateway(
 
 def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
+
+
+def lose_own_keys_handle(record: Record) -> None:
+    send = answered(record, "payment")
+    send.order = replace(send.order, verb="send", headers=[*send.order.headers, ["idempotency-key", "own"]])
+    error = "outcome unknown: the edge answered 503 Service Unavailable: ledger_down"
+    send.endings = [{"outcome": "OutcomeUnknown", "error": error}]
 
 
 def share(control: str = "public, max-age=9", age: float = 0, purged: bool = False, **changes: object) -> Seed:
@@ -185,6 +199,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.payments_once, "under two keys", lambda r: r.runs.append(run_of(r, "payment") | {"key": "steered"})),
     (rules.payments_once, "a key twice", lambda r: r.runs.append(run_of(r, "payment") | {"call": "other"})),
     (rules.resumable, "no handle", lose_handle),
+    (rules.resumable, "no handle for an own key that ran before it was turned away", lose_own_keys_handle),
     (rules.posts_once, "a hedged POST", lambda r: r.runs.append(run_of(r, "post"))),
     (rules.writes_keep_order, "a write undone", undo_write),
     (rules.latest_values, "an older value last", undo_position),
@@ -224,6 +239,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.silence_limit, "32 s", black_out),
     (rules.ejections, "a healthy backend", eject),
     (rules.nothing_fails, "a ride fails", lambda r: answered(r, "ride").ending.update(outcome="OutcomeUnknown")),
+    (rules.nothing_fails, "a deadline passes, with 2 s between tunnels", miss_gap),
     (rules.payments_resume, "46 s", dawdle),
 ]
 
