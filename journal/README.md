@@ -45,6 +45,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 
 | Entry | Question |
 | --- | --- |
+| [subscriptions](subscriptions.md) | How do events outlive their edge, and why do phones move with no fault? |
+| [outbox](outbox.md) | How is a payment stored with no network, and still run once? |
 | [failover](failover.md) | What becomes of the requests that a failing edge catches? |
 | [call-machine](call-machine.md) | What owns "may it have run?", and how is every order of events searched? |
 | [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |

@@ -4,6 +4,7 @@ mod allocator;
 mod backend;
 mod check;
 mod check_backend;
+mod client_flags;
 mod container;
 mod demo;
 mod drill;
@@ -13,6 +14,7 @@ mod fleet;
 mod ledger;
 mod link;
 mod logging;
+mod outbox;
 mod process;
 mod qpack;
 mod record;
@@ -49,6 +51,8 @@ enum Command {
     Edge(edge::Args),
     /// Send one request, in curl's manner
     Request(request::Args),
+    /// Store payments with no network, and send them later
+    Outbox(outbox::Args),
     /// Find and settle payments in doubt
     Ledger(ledger::Args),
     /// Test your backends against the contract for settling payments. It makes real payments
@@ -83,6 +87,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::run(args),
         Command::Edge(args) => edge::run(args),
         Command::Request(args) => request::run(args),
+        Command::Outbox(args) => outbox::run(args),
         Command::Ledger(args) => ledger::run(args),
         Command::CheckBackend(args) => check_backend::run(args),
         Command::Backend(args) => backend::run(args),

@@ -13,13 +13,13 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{ForeignHost, Keyed, NoIndexing, NotAnEdge, Recorder, SavedState, Status};
+use larkwire::client::{Keyed, NoIndexing, Recorder, Status};
 use larkwire::payment::{Handle, Verdict};
-use larkwire::tls::ClientTls;
 use larkwire::whole_writes::declares_stream;
-use larkwire::{Body, Client, ErrorKind, MaxSilence, Outcome, Timeouts};
+use larkwire::{Body, Client, MaxSilence, Outcome};
 use tempfile::{NamedTempFile, PersistError};
 
+use crate::client_flags::{ClientFlags, exit_code, explain};
 use crate::{process, record, values};
 
 #[derive(clap::Args)]
@@ -27,21 +27,8 @@ use crate::{process, record, values};
                         and 4 if its outcome is unknown. With --subscribe it exits with 0 at a 204 or a signal, \
                         and with 1 if the server refuses the subscription.")]
 pub(crate) struct Args {
-    /// An https URL
-    #[arg(value_parser = parse_url)]
-    url: Uri,
-    /// Trust these certificates in place of the system's
-    #[arg(long, value_name = "PEM")]
-    ca: Option<PathBuf>,
-    /// The method [default: GET, or POST with -d]
-    #[arg(short = 'X', long = "request", value_name = "METHOD")]
-    method: Option<Method>,
-    /// A header, as 'name: value'. May be repeated
-    #[arg(short = 'H', long = "header", value_name = "HEADER", value_parser = values::header)]
-    headers: Vec<(HeaderName, HeaderValue)>,
-    /// The body. @FILE sends a file's exact bytes, and @- those of standard input
-    #[arg(short, long, value_name = "BODY", allow_hyphen_values = true)]
-    data: Option<OsString>,
+    #[command(flatten)]
+    message: Message,
     /// Print the response's status and headers too
     #[arg(short, long)]
     include: bool,
@@ -51,21 +38,6 @@ pub(crate) struct Args {
     /// Changes nothing, as there is no progress meter to hide
     #[arg(short, long)]
     silent: bool,
-    /// Send it through one of these edges, whose certificate must name the URL's host
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
-    edge: Vec<String>,
-    /// A host that the edges serve although their certificate does not name it
-    #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "edge")]
-    edge_host: Vec<String>,
-    /// Keep what is learned of the edges here, so that the next run starts at the nearest
-    #[arg(long, value_name = "FILE", requires = "edge")]
-    state: Option<PathBuf>,
-    /// Keep TLS tickets in this private folder, so that the next run's read is answered in one round trip
-    #[arg(long, value_name = "FOLDER")]
-    tickets: Option<PathBuf>,
-    /// The name that the certificate must be valid for [default: the host being dialled]
-    #[arg(long, value_name = "NAME")]
-    server_name: Option<String>,
     /// Store the payment's handle here before sending. If the file exists, resume that payment
     #[arg(long, value_name = "FILE")]
     handle: Option<PathBuf>,
@@ -75,35 +47,42 @@ pub(crate) struct Args {
     /// Send it as a payment, under a new idempotency key
     #[arg(long, conflicts_with = "handle")]
     keyed: bool,
-    /// Spell out the path and every header, so that their size reveals nothing. For text from a stranger
-    #[arg(long)]
-    no_indexing: bool,
-    /// How long to wait for the response's head, and for a stalled body [default: 75]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-    timeout: Option<Duration>,
-    /// Give up sooner, once nothing has answered for this long
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-    silence_limit: Option<Duration>,
     /// Follow server-sent events through any reconnection, and print a line of JSON for each
     #[arg(long, conflicts_with_all = ["data", "head", "include", "handle", "keyed"])]
     subscribe: bool,
     /// Ping, so as to notice a silence this long. A subscription then looks for another edge, and any other request fails
     /// [default: 3 with --subscribe]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     max_silence: Option<Duration>,
     /// Print what became of the request to standard error, as a line of JSON: its attempts, times and sizes
     #[arg(long)]
     record: bool,
-    /// Never fall back to TCP
+    #[command(flatten)]
+    client: ClientFlags,
+}
+
+/// What is sent.
+#[derive(clap::Args)]
+pub(crate) struct Message {
+    /// An https URL
+    #[arg(value_parser = parse_url)]
+    url: Uri,
+    /// The method [default: POST for an outbox or with -d, and otherwise GET]
+    #[arg(short = 'X', long = "request", value_name = "METHOD")]
+    method: Option<Method>,
+    /// A header, as 'name: value'. May be repeated
+    #[arg(short = 'H', long = "header", value_name = "HEADER", value_parser = values::header)]
+    headers: Vec<(HeaderName, HeaderValue)>,
+    /// The body. @FILE sends a file's exact bytes, and @- those of standard input
+    #[arg(short, long, value_name = "BODY", allow_hyphen_values = true)]
+    data: Option<OsString>,
+    /// Spell out the path and every header, so that their size reveals nothing. For text from a stranger
     #[arg(long)]
-    http3_only: bool,
-    /// Use neither compact blocks nor repair
-    #[arg(long)]
-    standard: bool,
+    no_indexing: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let client = args.client()?;
+    let client = args.client.client()?;
     let mut request = args.request()?;
     let recorder = Recorder::default();
     request.extensions_mut().insert(recorder.clone());
@@ -113,13 +92,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             true => crate::subscribe::follow(&client, request).await,
             false => exchange(&args, &client, request).await,
         };
-        if let Some(path) = &args.state
-            && let Err(error) = store_state(path, &client).await
-        {
-            // The exit code must still tell what became of the request.
-            eprintln!("larkwire: cannot write {}: {error}", path.display());
-        }
-        client.close().await;
+        args.client.finish(&client).await;
         ended
     });
     if args.record
@@ -132,96 +105,38 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match ended.map_err(anyhow::Error::downcast::<larkwire::Error>) {
         Ok(code) => Ok(code),
         Err(Err(other)) => Err(other),
-        Err(Ok(error)) => {
-            eprintln!("larkwire: {error}");
-            if error.kind() == ErrorKind::Tls && !error.cause().is::<NotAnEdge>() {
-                eprintln!("larkwire: --ca says whom to trust, and --server-name which name to expect");
-            }
-            if error.cause().is::<ForeignHost>() {
-                eprintln!("larkwire: --edge-host lists a host that the edges serve");
-            }
-            if let Some(handle) = error.handle() {
-                eprintln!("larkwire: its idempotency key is {}", handle.key().as_bytes().escape_ascii());
-            }
-            Ok(exit_code(error.outcome()))
-        }
+        Err(Ok(error)) => Ok(explain(&error)),
     }
-}
-
-async fn store_state(path: &Path, client: &Client) -> Result<()> {
-    _ = tokio::time::timeout(Duration::from_secs(10), client.settle()).await;
-    let mut file = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-    file.write_all(&serde_json::to_vec(&client.save())?)?;
-    file.persist(path)?;
-    Ok(())
-}
-
-fn load_state(path: &Path) -> Result<SavedState> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(SavedState::default()),
-        Ok(content) if content.is_empty() => Ok(SavedState::default()),
-        content => serde_json::from_slice(&content?)
-            .context("it holds something else: delete it, or name another file"),
-    }
-}
-
-fn exit_code(outcome: Outcome) -> ExitCode {
-    ExitCode::from(match outcome {
-        Outcome::NotProcessed => 3,
-        Outcome::OutcomeUnknown => 4,
-    })
 }
 
 impl Args {
-    fn client(&self) -> Result<Client> {
-        let tls = match &self.ca {
-            Some(path) => ClientTls::from_pem_file(path).context("cannot use --ca")?,
-            None => ClientTls::platform()?,
-        };
-        let mut builder = self.edge.iter().fold(Client::builder(), |builder, edge| builder.edge(edge));
-        builder = self.edge_host.iter().fold(builder, |builder, host| builder.edge_host(host));
-        if let Some(name) = &self.server_name {
-            builder = builder.server_name(name);
-        }
-        if let Some(path) = &self.state {
-            builder = builder.restore(load_state(path).context("cannot use --state")?);
-        }
-        if let Some(folder) = &self.tickets {
-            builder = builder.ticket_folder(folder);
-        }
-        if let Some(limit) = self.silence_limit {
-            builder = builder.silence_limit(limit);
-        }
-        if let Some(timeout) = self.timeout {
-            builder = builder.timeouts(Timeouts { head: timeout, body_stall: timeout });
-        }
-        Ok(builder.tls(tls.with_key_log()).standard(self.standard).tcp_fallback(!self.http3_only).build()?)
-    }
-
     fn request(&self) -> Result<Request<Body>> {
-        let body = match self.data.clone() {
-            None => Body::empty(),
-            Some(data) if self.subscribe => read_body(data)?.into(),
-            Some(data) => open_body(data)?,
-        };
-        let mut request = Request::new(body);
-        let implied = match self.data {
-            Some(_) => Method::POST,
-            None if self.head => Method::HEAD,
-            None => Method::GET,
-        };
+        let mut request =
+            self.message.request(if self.head { Method::HEAD } else { Method::GET }, open_body)?;
+        if self.keyed {
+            request.extensions_mut().insert(Keyed);
+        }
+        if let Some(limit) = self.max_silence {
+            request.extensions_mut().insert(MaxSilence::new(limit));
+        }
+        Ok(request)
+    }
+}
+
+impl Message {
+    pub(crate) fn request<B: Default>(
+        &self,
+        without_data: Method,
+        body: fn(OsString) -> Result<B>,
+    ) -> Result<Request<B>> {
+        let mut request = Request::new(self.data.clone().map(body).transpose()?.unwrap_or_default());
+        let implied = if self.data.is_some() { Method::POST } else { without_data };
         *request.method_mut() = self.method.clone().unwrap_or(implied);
         *request.uri_mut() = self.url.clone();
         request.headers_mut().extend(self.headers.iter().cloned());
         if self.data.is_some() {
             let form = HeaderValue::from_static("application/x-www-form-urlencoded");
             request.headers_mut().entry(CONTENT_TYPE).or_insert(form);
-        }
-        if self.keyed {
-            request.extensions_mut().insert(Keyed);
-        }
-        if let Some(limit) = self.max_silence {
-            request.extensions_mut().insert(MaxSilence::new(limit));
         }
         if self.no_indexing {
             request.extensions_mut().insert(NoIndexing);
@@ -373,9 +288,4 @@ fn parse_url(text: &str) -> Result<Uri> {
         bail!("HTTP/3 is always encrypted, so the URL must start with https://");
     }
     Ok(url)
-}
-
-pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
-    let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    time.filter(|time| !time.is_zero()).context("write a number of seconds above zero, such as 2.5")
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use http::{HeaderName, HeaderValue};
@@ -21,4 +22,9 @@ pub(crate) fn output_file(text: &str) -> anyhow::Result<PathBuf> {
     ensure!(!path.is_dir(), "this is a folder: name a file in it");
     ensure!(path.parent().is_some_and(Path::is_dir), "its folder does not exist");
     Ok(path)
+}
+
+pub(crate) fn seconds(text: &str) -> anyhow::Result<Duration> {
+    let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    time.filter(|time| !time.is_zero()).context("write a number of seconds above zero, such as 2.5")
 }

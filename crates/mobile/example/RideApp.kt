@@ -15,20 +15,28 @@ import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.callbackFlow
 import kotlinx.coroutines.flow.emptyFlow
+import kotlinx.coroutines.flow.onEach
 import kotlinx.coroutines.flow.retry
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
 import larkwire.Client
 import larkwire.Config
+import larkwire.Event
 import larkwire.Handle
+import larkwire.Header
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
+import larkwire.Outbox
+import larkwire.OutboxException
+import larkwire.OutboxReport
 import larkwire.Request
 import larkwire.RequestException
 import larkwire.UploadListener
 import larkwire.Urgency
 import larkwire.grpc.GrpcChannel
+import larkwire.send
+import larkwire.subscribe
 import okhttp3.MediaType.Companion.toMediaType
 import okhttp3.OkHttpClient
 import okhttp3.RequestBody
@@ -78,8 +86,16 @@ interface Api {
 interface Storage {
     operator fun get(key: String): String?
 
+    /** One that is never backed up, such as `noBackupFilesDir`. */
+    val folder: File
+
     /** It returns once the value is on disk. */
     operator fun set(key: String, value: String)
+}
+
+/** Who is signed in. */
+class Login(val user: String, private val token: suspend (mustRenew: Boolean) -> String) {
+    suspend fun headers(mustRenew: Boolean) = listOf(Header("authorization", "Bearer ${token(mustRenew)}"))
 }
 
 /** One for the process. */
@@ -97,7 +113,10 @@ class Phone(config: Config, builder: OkHttpClient.Builder, val storage: Storage)
     /** Call it from `registerDefaultNetworkCallback`. */
     fun onNewNetwork() = larkwire.networkChanged()
 
+    fun onForeground() = larkwire.setMaxSilence(3_000)
+
     fun onBackground() {
+        larkwire.setMaxSilence(20_000)
         storage["larkwire"] = larkwire.saveState()
     }
 }
@@ -134,7 +153,33 @@ class Rider(private val phone: Phone) {
     }
 }
 
-class Driver(private val phone: Phone) {
+class Driver(private val phone: Phone, private val login: Login) {
+    private val outbox = Outbox(phone.storage.folder.resolve("outbox").path, login.user)
+
+    /** It goes on from the last offer that was shown, also after a restart. */
+    fun offers(): Flow<Event> {
+        val place = "offer-${login.user}"
+        val last = listOfNotNull(phone.storage[place]?.let { Header("last-event-id", it) })
+        return phone.larkwire.subscribe(Request("https://$HOST/offers", headers = last), freshHeaders = login::headers)
+            .onEach { phone.storage[place] = it.id }
+    }
+
+    /** It needs no network. Run [sendTrips] next. */
+    suspend fun endTrip(ride: Ride) = outbox.enqueue(Request("https://$HOST/trips", "POST", body = ride.id.toByteArray()))
+
+    /** Run it at each launch too. While it gives false, run it again later. */
+    suspend fun sendTrips(show: (OutboxReport) -> Unit): Boolean {
+        for (mustRenew in listOf(false, true)) {
+            try {
+                outbox.send(phone.larkwire, login.headers(mustRenew)).collect(show)
+                return true
+            } catch (failure: OutboxException) {
+                if ((failure as? OutboxException.Stuck)?.status != 401) break
+            }
+        }
+        return false
+    }
+
     /** Launch it for each fix, from one thread. It fails if a newer fix replaces it, and that one stands in for any that fails. */
     suspend fun report(ride: Ride, metres: Int) {
         try {

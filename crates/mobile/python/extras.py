@@ -88,7 +88,7 @@ def _pickle_errors(module: dict[str, Any]) -> None:
         fields = inspect.signature(type(self)).parameters
         return type(self), tuple(getattr(self, field) for field in fields), vars(self)
 
-    for family in ("RequestError", "InvalidInput"):
+    for family in ("RequestError", "InvalidInput", "OutboxError"):
         for variant in module[family].__subclasses__():
             variant.__reduce__ = reduce
 

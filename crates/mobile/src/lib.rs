@@ -12,6 +12,7 @@ mod invalid_input;
 mod message;
 mod metrics;
 mod networks;
+mod outbox;
 mod peer;
 mod per_process;
 mod proxy;
@@ -38,6 +39,7 @@ pub use self::message::{Challenge, Head, Header, Latest, PaymentStatus, Request,
 pub use self::metrics::Metrics;
 use self::networks::NetworkSettings;
 pub use self::networks::{DeviceNetwork, SecondPath, SocketBinder};
+pub use self::outbox::{Fate, Outbox, OutboxEntry, OutboxError, OutboxReport, OutboxSender};
 pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
 use larkwire::client::{EdgeHost, HandleUnused, Keyed, NoIndexing, SafeToRunLate, Status, Streaming};
-use larkwire::{Body, Timeouts};
+use larkwire::{Body, MaxSilence, Timeouts};
 
-use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics, subscription};
+use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
 
 /// The longest body that is handed over in one piece.
 pub(crate) const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -214,7 +214,7 @@ impl Request {
         }
         *request.headers_mut() = header_map(self.headers)?;
         if let Some(limit) = self.max_silence_ms {
-            request.extensions_mut().insert(subscription::silence(limit).map_err(RequestError::invalid)?);
+            request.extensions_mut().insert(silence(limit).map_err(RequestError::invalid)?);
         }
         if let Some(urgency) = self.urgency {
             let urgency = check_urgency(urgency).map_err(RequestError::invalid)?;
@@ -252,7 +252,7 @@ impl Request {
 }
 
 impl Head {
-    pub(crate) fn of(response: &http::Response<Body>) -> Self {
+    pub(crate) fn of<B>(response: &http::Response<B>) -> Self {
         Self {
             status: response.status().as_u16().into(),
             http_version: metrics::major(response.version()),
@@ -282,6 +282,13 @@ impl PaymentStatus {
             Status::Taken => Self::Taken,
             Status::Unknown => Self::Unknown,
         })
+    }
+}
+
+pub(crate) fn silence(milliseconds: i64) -> Result<MaxSilence, &'static str> {
+    match u64::try_from(milliseconds) {
+        Ok(limit @ 1..) => Ok(MaxSilence::new(Duration::from_millis(limit))),
+        _ => Err("the longest silence must be above 0 ms"),
     }
 }
 

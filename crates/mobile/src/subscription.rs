@@ -3,15 +3,14 @@
 //! Rust never calls the app. It leaves news, which the app waits for and then takes, so a cancelled wait loses none.
 
 use std::sync::{Mutex, PoisonError};
-use std::time::Duration;
 
 use http::HeaderMap;
+use larkwire::BoxError;
 use larkwire::client::{FreshHeaders, Reopening, StreamState};
-use larkwire::{BoxError, MaxSilence};
 use tokio::sync::{oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::message::header_map;
+use crate::message::{header_map, silence};
 use crate::per_process::PerProcess;
 use crate::{Client, Header, InvalidInput, Request, RequestError, runtime};
 
@@ -154,13 +153,6 @@ impl EventFeed {
 impl Inbox {
     fn has_news(&self) -> bool {
         !self.events.is_empty() || self.trouble.is_some() || self.ask.is_some() || self.end.is_some()
-    }
-}
-
-pub(crate) fn silence(milliseconds: i64) -> Result<MaxSilence, &'static str> {
-    match u64::try_from(milliseconds) {
-        Ok(limit @ 1..) => Ok(MaxSilence::new(Duration::from_millis(limit))),
-        _ => Err("the longest silence must be above 0 ms"),
     }
 }
 

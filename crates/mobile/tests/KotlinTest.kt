@@ -60,6 +60,7 @@ private val suites = listOf(
     ::beforeAnyPayment,
     ::binding,
     ::subscriptions,
+    ::outbox,
     ::interceptor,
     ::besidePlainOkHttp,
     ::paymentsThroughOkHttp,

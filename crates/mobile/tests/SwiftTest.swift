@@ -28,6 +28,7 @@ struct SwiftTest {
         try await testCookies()
         try await testSources()
         try await testSubscriptions()
+        try await testOutbox()
         try await test("a file is uploaded with its progress") { client, name in
             let call = client.upload(request: Request(url: "\(url)/open/upload/\(name)", method: "POST"))
             let file = FileManager.default.temporaryDirectory.appendingPathComponent(name)

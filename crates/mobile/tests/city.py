@@ -34,6 +34,7 @@ route = [
     {{ path = "/", pool = "api" }},
     {{ path = "/rides", pool = "api", require_key = true, refused_statuses = [] }},
     {{ path = "/payments", pool = "api", require_key = true, refused_statuses = [] }},
+    {{ path = "/trips", pool = "api", require_key = true, refused_statuses = [401] }},
     {{ path = "/ride.Rides", pool = "grpc" }},
     {{ path = "/test.Kinds", pool = "grpc" }},
 ]
@@ -56,8 +57,12 @@ class Api(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def do_GET(self):
-        _, action, name = self.path.split("/")
-        if action == "tiles":
+        action, _, name = self.path[1:].partition("/")
+        if action == "offers":
+            self.send_offers()
+        elif action == "offer":
+            self.answer(b"%d" % record("offers", name))
+        elif action == "tiles":
             self.answer((self.path.encode() * 20_000)[:20_000])
         elif action == "kill":
             edges[int(name)].kill()
@@ -68,7 +73,11 @@ class Api(BaseHTTPRequestHandler):
     def do_PUT(self):
         action = self.path.split("/")[1]
         body = self.rfile.read(int(self.headers["content-length"] or 0))
-        if action == "rides":
+        if action == "trips" and not self.has_token():
+            self.answer(b"", 401)
+        elif action == "trips":
+            self.answer(b"%d" % record("trips", body.decode()))
+        elif action == "rides":
             self.answer(json.dumps({"id": str(record("rides", "booked"))}).encode())
         elif action == "payments":
             cents = json.loads(body)["cents"]
@@ -80,8 +89,24 @@ class Api(BaseHTTPRequestHandler):
     def do_POST(self):
         self.do_PUT()
 
-    def answer(self, body):
-        self.send_response(200)
+    def has_token(self):
+        return self.headers["authorization"] == "Bearer renewed"
+
+    def send_offers(self):
+        """The mailbox is the list of offers, and an offer's ID is its place there."""
+        if not self.has_token():
+            return self.answer(b"", 401)
+        told = int(self.headers["last-event-id"] or 0)
+        self.wfile.write(b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\nconnection: close\r\n\r\n")
+        while True:
+            with changed:
+                while len(records["offers"]) == told:
+                    changed.wait()
+            told += 1
+            self.wfile.write(f"id: {told}\nevent: offer\ndata: {records['offers'][told - 1]}\n\n".encode())
+
+    def answer(self, body, status=200):
+        self.send_response(status)
         self.send_header("content-length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

@@ -30,6 +30,10 @@ safeguards! {
     LatestTurn,
     /// A response that was cut ends in an error.
     CutBody,
+    /// A subscription drops what a new stream gives again.
+    DroppedRepeats,
+    /// An outbox's entry that may have left keeps its handle.
+    StoredHandle,
     /// The edge does not repeat a write with no key once it may have run.
     ForwardOnce,
     /// Nor a payment, unless its backend deduplicates.

@@ -44,6 +44,8 @@ enum Fault {
     KillCommand,
     KillApp,
     SuspendApp,
+    SlowPhoneDisk,
+    FullPhoneDisk,
     Tunnel,
     NatForgets,
     SwitchNetwork,
@@ -88,6 +90,8 @@ const ALL: &[Fault] = &[
     Fault::KillCommand,
     Fault::KillApp,
     Fault::SuspendApp,
+    Fault::SlowPhoneDisk,
+    Fault::FullPhoneDisk,
     Fault::Tunnel,
     Fault::NatForgets,
     Fault::SwitchNetwork,
@@ -194,6 +198,18 @@ impl Fault {
                 edge.machine.is_disk_full.set(true);
                 sleep(length).await;
                 edge.machine.is_disk_full.set(false);
+            }
+            Self::SlowPhoneDisk => {
+                lasts(Node::Phone(p));
+                phone.machine.disk_delay.set(spell(3000));
+                sleep(length).await;
+                phone.machine.disk_delay.set(Duration::ZERO);
+            }
+            Self::FullPhoneDisk => {
+                lasts(Node::Phone(p));
+                phone.machine.is_disk_full.set(true);
+                sleep(length).await;
+                phone.machine.is_disk_full.set(false);
             }
             Self::CutEdgeFromOne => {
                 let one = Node::Edge(e);

@@ -64,7 +64,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N", default_value_t = 300, value_parser = clap::value_parser!(u32).range(100..))]
     races: u32,
     /// How long one request may take
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = request::parse_seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = values::seconds)]
     timeout: Duration,
 }
 

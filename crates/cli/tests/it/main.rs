@@ -17,6 +17,8 @@ mod ledger;
 mod logging;
 mod migration;
 mod monitoring;
+#[cfg(target_os = "linux")]
+mod outbox;
 mod paused_edge;
 #[allow(dead_code)]
 #[path = "../../../ledger/tests/it/support/postgres.rs"]

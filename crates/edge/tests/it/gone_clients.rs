@@ -11,9 +11,12 @@ use std::time::Duration;
 use larkwire::net::{Datagram, Network, Socket, Transmit, Udp};
 use larkwire::{ConnectOptions, Connection};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
-use crate::support::{Exchange, Site, client_tls, get, with};
+use crate::support::{Exchange, Site, client_tls, get, soon, with};
 
 const EVENTS: &str = "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n";
 
@@ -66,17 +69,31 @@ async fn over_http3_a_stream_closes_once_its_phone_has_gone_with_or_without_its_
 #[tokio::test]
 async fn over_tcp_a_stream_closes_once_its_phone_has_gone() {
     let (site, mut backend) = Site::with_mock("client_silence = '2s'").await;
-    let tls = tokio_rustls::TlsConnector::from(client_tls(site.folder.path()).config(&[b"http/1.1"]));
-    let tcp = tokio::net::TcpStream::connect(site.phone.remote_addr()).await.unwrap();
-    let mut phone = tls.connect("localhost".try_into().unwrap(), tcp).await.unwrap();
-    phone
-        .write_all(b"GET /offers HTTP/1.1\r\nhost: api.test\r\naccept: text/event-stream\r\n\r\n")
-        .await
-        .unwrap();
+    let mut phone = subscribe_over_tcp(&site).await;
     let mut exchange = backend.next().await;
     exchange.write(EVENTS).await;
     phone.read_u8().await.unwrap();
     let drop_all = [socket2::SockFilter::new(0x06, 0, 0, 0)];
     let go = || socket2::SockRef::from(phone.get_ref().0).attach_filter(&drop_all).unwrap();
     assert_lasts_until_gone(exchange, go).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn over_tcp_so_does_one_whose_phone_had_fallen_behind() {
+    let (site, mut backend) = Site::with_mock("client_silence = '2s'").await;
+    let _phone = subscribe_over_tcp(&site).await;
+    let mut exchange = backend.next().await;
+    exchange.write(EVENTS).await;
+    let comment = format!("1000\r\n:{}\n\r\n", " ".repeat(0x1000 - 2));
+    soon("the stream's close", async { while exchange.try_write(&comment).await {} }).await;
+}
+
+async fn subscribe_over_tcp(site: &Site) -> TlsStream<TcpStream> {
+    let tls = TlsConnector::from(client_tls(site.folder.path()).config(&[b"http/1.1"]));
+    let tcp = TcpStream::connect(site.phone.remote_addr()).await.unwrap();
+    let mut phone = tls.connect("localhost".try_into().unwrap(), tcp).await.unwrap();
+    let request = "GET /offers HTTP/1.1\r\nhost: api.test\r\naccept: text/event-stream\r\n\r\n";
+    phone.write_all(request.as_bytes()).await.unwrap();
+    phone
 }

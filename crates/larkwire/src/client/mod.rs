@@ -37,6 +37,8 @@ mod navigator;
 mod order;
 #[cfg(feature = "opentelemetry")]
 mod otel;
+#[cfg(unix)]
+pub mod outbox;
 mod overload;
 mod oversight;
 mod payments;

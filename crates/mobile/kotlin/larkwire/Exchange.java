@@ -169,14 +169,14 @@ final class Exchange {
                 return;
             }
             boolean isNeededWhole = writes.compares() || writes.isKeyed() || marks.key != null;
-            Outbox outbox = new Outbox(isNeededWhole ? Outbox.MAX_WHOLE_BYTES : Outbox.SMALL_BYTES, cancellation, () -> {
+            Intake intake = new Intake(isNeededWhole ? Intake.MAX_WHOLE_BYTES : Intake.SMALL_BYTES, cancellation, () -> {
                 leave(chain, appsBody, isFollowUp, null);
                 return sink;
             });
             boolean isCopied = Upload.isNeededFor(appsBody);
-            ByteString content = outbox.take(request.body(), writes.lengthsOf(request), isCopied);
+            ByteString content = intake.take(request.body(), writes.lengthsOf(request), isCopied);
             if (content == null) {
-                write.hasEnded(outbox.sha256());
+                write.hasEnded(intake.sha256());
             } else {
                 leave(chain, appsBody, isFollowUp, content);
             }

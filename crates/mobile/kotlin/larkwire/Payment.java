@@ -61,7 +61,7 @@ final class Payment {
         }
         boolean isFirstReading = content == null;
         try {
-            if (fixedBy(own.body(), cancellation).equals(Outbox.readPayment(body, cancellation))) {
+            if (fixedBy(own.body(), cancellation).equals(Intake.readPayment(body, cancellation))) {
                 return content;
             }
         } catch (ProtocolException spent) {
@@ -77,7 +77,7 @@ final class Payment {
             throw failure instanceof IOException ? (IOException) failure : new IOException(failure);
         }
         try {
-            content = content == null ? Outbox.readPayment(body, cancellation) : content;
+            content = content == null ? Intake.readPayment(body, cancellation) : content;
         } catch (IOException | RuntimeException stopped) {
             failure = stopped;
             throw stopped;

@@ -435,7 +435,7 @@ final class Transport implements Interceptor {
         Writes.Attempt attempt;
         try {
             if (isCompared && writes.comparesBytesOf(body)) {
-                content = new Outbox(Outbox.MAX_WHOLE_BYTES, cancellation, () -> {
+                content = new Intake(Intake.MAX_WHOLE_BYTES, cancellation, () -> {
                     throw Writes.refusal(request, "it may repeat its call's write, and is too long to compare. Send it in a new call");
                 }).take(request.body(), writes.lengthsOf(asked), false);
             }

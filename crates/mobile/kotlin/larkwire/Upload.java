@@ -81,7 +81,7 @@ final class Upload extends RequestBody {
         if (reading == Reading.NOT_BEGUN) {
             reading = Reading.UNFINISHED;
             new Pass(sink).run();
-        } else if (length <= Outbox.MAX_WHOLE_BYTES) {
+        } else if (length <= Intake.MAX_WHOLE_BYTES) {
             sink.writeAll(copy.clone());
         } else if (isOneShot()) {
             throw new ProtocolException("the request's one-shot body has already been written");
@@ -119,7 +119,7 @@ final class Upload extends RequestBody {
         }
 
         private boolean isCopying() {
-            return reading == Reading.UNFINISHED && written <= Outbox.MAX_WHOLE_BYTES;
+            return reading == Reading.UNFINISHED && written <= Intake.MAX_WHOLE_BYTES;
         }
 
         private void checkWanted() throws IOException {

@@ -2,6 +2,7 @@
 package ride
 
 import java.io.File
+import java.nio.file.Files
 import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.CopyOnWriteArrayList
 import kotlin.random.Random
@@ -19,6 +20,7 @@ import kotlinx.coroutines.job
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.plus
 import kotlinx.coroutines.yield
+import larkwire.Fate
 import larkwire.offline
 import okhttp3.Call
 import okhttp3.EventListener
@@ -30,6 +32,7 @@ private const val FIX_MS = 250L
 
 private class Device : EventListener(), Storage {
     val radio = Radio(System.getenv("LINKS").split(","))
+    override val folder: File = Files.createTempDirectory("phone").toFile()
     private val disk = ConcurrentHashMap<String, String>()
 
     /** Each response's path, and the number of its edge, which is -1 unless it came over Larkwire's HTTP/3. */
@@ -54,6 +57,12 @@ private class Device : EventListener(), Storage {
     }
 }
 
+/** Its first token is always stale. */
+private fun driversLogin(): Login {
+    var token = "stale"
+    return Login("driver-7") { mustRenew -> (if (mustRenew) "renewed" else token).also { token = it } }
+}
+
 private fun assertAscending(positions: List<Int>) = assertEquals(positions.distinct().sorted(), positions)
 
 suspend fun wholeRide() = coroutineScope {
@@ -62,12 +71,13 @@ suspend fun wholeRide() = coroutineScope {
     val driversDevice = Device()
     val devices = listOf(ridersDevice, driversDevice)
     val rider = Rider(ridersDevice.phone)
-    val driver = Driver(driversDevice.phone)
+    val driver = Driver(driversDevice.phone, driversLogin())
     lateinit var ride: Ride
 
     val ridersFixes = MutableSharedFlow<Int>()
     val riderSees = mutableListOf<Int>()
     val driverSees = mutableListOf<Int>()
+    val offers = mutableListOf<String>()
     var metres = 0
     var openReports = 0
 
@@ -76,10 +86,18 @@ suspend fun wholeRide() = coroutineScope {
         openReports++
         app.launch { driver.report(ride, fix) }.invokeOnCompletion { openReports-- }
         ridersFixes.emit(fix)
+        if (fix % 4 == 0) backend("/offer/ride-$fix")
         delay(FIX_MS)
     }
 
+    suspend fun checkOffers() {
+        val made = records("offers")
+        until { offers.size >= made.size }
+        assertEquals(made, offers)
+    }
+
     suspend fun checkPositions() {
+        checkOffers()
         until { riderSees.lastOrNull() == metres && driverSees.lastOrNull() == metres || records("streams").size > 2 }
         assertEquals(listOf("positions", "rider"), records("streams").sorted(), "a stream was opened again")
         assertAscending(records("positions").map(String::toInt))
@@ -98,14 +116,15 @@ suspend fun wholeRide() = coroutineScope {
         ride = rider.book()
         assertEquals(listOf("booked"), records("rides"))
     }
-    step("positions go both ways") {
+    step("positions go both ways, and offers reach the driver") {
+        app.launch { driver.offers().collect { offers += it.data } }
         app.launch { rider.share(ride, ridersFixes).collect(riderSees::add) }
         app.launch { driver.watch(ride).collect(driverSees::add) }
         until { records("streams").size == 2 }
         drive(12)
         checkPositions()
     }
-    step("a tunnel of 40 s reorders no position, breaks no stream, and leaves no stale fixes to send") {
+    step("a tunnel of 40 s loses no offer, reorders no position, breaks no stream, and leaves no stale fixes to send") {
         val before = records("positions").size
         devices.forEach { it.radio.sends = false }
         devices.forEach { it.radio.hears = false }
@@ -127,7 +146,7 @@ suspend fun wholeRide() = coroutineScope {
         drive(8)
         checkPositions()
     }
-    step("when the rider's edge dies, positions go on through the other") {
+    step("when the rider's edge dies, positions and offers go on through the other") {
         val dead = ridersDevice.edgeOfStream()
         backend("/kill/$dead")
         val last = metres
@@ -136,6 +155,8 @@ suspend fun wholeRide() = coroutineScope {
         println("   the backend, the rider and the driver went without for about ${firstFixes.map { (it - last) * FIX_MS }} ms")
         devices.forEach { assertNotEquals(dead, it.edgeOfStream()) }
         assertAscending(records("positions").map(String::toInt))
+        drive(8)
+        checkOffers()
         // A new stream begins with the last position that is known.
         listOf(riderSees, driverSees).forEach { assertEquals(it.sorted(), it) }
     }
@@ -165,6 +186,24 @@ suspend fun wholeRide() = coroutineScope {
         ridersDevice.phone = ridersDevice.launch()
         val receipt = Rider(ridersDevice.phone).pay(ride, Fare(1250))!!
         assertEquals(listOf(1, 1250) to listOf("1250"), listOf(receipt.number, receipt.cents) to records("payments"))
+    }
+    step("a trip that ends in a tunnel is sent once, and the offers go on, although the app starts again") {
+        val radio = driversDevice.radio
+        radio.sends = false
+        driver.endTrip(ride)
+        val sending = launch { driver.sendTrips { error("it is in a tunnel") } }
+        driversDevice.phone.larkwire.offline().first { it }
+        sending.cancelAndJoin()
+        driversDevice.phone.larkwire.close()
+        radio.loseNetwork()
+        backend("/offer/while-away")
+        radio.sends = true
+        driversDevice.phone = driversDevice.launch()
+        val again = Driver(driversDevice.phone, driversLogin())
+        val receipts = mutableListOf<String>()
+        repeat(2) { assertTrue(again.sendTrips { receipts += (it.fate as Fate.Answered).body.decodeToString() }) }
+        assertEquals(listOf("1") to listOf(ride.id), receipts to records("trips"))
+        assertEquals("while-away", again.offers().first().data)
     }
     step("every answer came over HTTP/3") { assertEquals(emptyList(), devices.flatMap { it.answers }.filter { it.second < 0 }) }
 }

@@ -132,8 +132,8 @@ impl AsyncWrite for Socket {
         let max_silence = self.limits.max_silence.get();
         self.keep_asking(max_silence)?;
         // Linux applies the silence limit to a live client's closed window too. So it is raised while a write waits,
-        // if the response allows a longer pause.
-        let allows_more = self.silence_limit < stall;
+        // if the response allows a longer pause, and no service has asked to learn soon of a client that has gone.
+        let allows_more = self.silence_limit < stall && max_silence == NO_MAX_SILENCE;
         if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs) {
             self.stalled = None;
             if std::mem::take(&mut self.is_lifted) {

@@ -164,7 +164,7 @@ impl Backend {
             self.ailment.get().filter(|(_, until)| kernel::elapsed() < *until).map(|(ailment, _)| ailment);
         let ailment = if one_in(3) { None } else { ailment };
         let delay = if matches!(ailment, Some(Ailment::Slow)) { spell(15_000) } else { up_to(20) };
-        let Some(call) = Call::arriving(&head) else {
+        let Some(call) = Call::arriving(&head).or_else(|| world().records.call_of(&head)) else {
             sleep(delay).await;
             return match ailment {
                 Some(Ailment::Refusing | Ailment::Proxied) => {

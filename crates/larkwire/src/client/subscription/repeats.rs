@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
 use super::parser::Block;
+use crate::safeguard::Safeguard;
 
 /// How many events are remembered.
 pub(super) const MEMORY: usize = 4096;
@@ -70,7 +71,9 @@ impl Repeats {
         let Some(id) = block.id.as_ref().filter(|id| !id.is_empty()) else { return true };
         let whole = block.data.is_some().then(|| self.hasher.hash_one(block));
         let block = Given { id: self.hasher.hash_one(id), whole };
-        if let Some(replay) = &mut self.replay {
+        if let Some(replay) = &mut self.replay
+            && Safeguard::DroppedRepeats.holds()
+        {
             // A bare ID only marks a place, which may be the one that the stream was asked to begin at.
             if block.whole.is_none() {
                 return !self.given.iter().any(|given| given.id == block.id);

@@ -8,6 +8,8 @@ mod strangers;
 mod subscription;
 mod tiles;
 
+use std::rc::Rc;
+
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use http::request::Parts;
@@ -18,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::draw::{one_in, pick, spell, up_to};
 use crate::story;
+use crate::world::call::Call;
 use crate::world::phone::App;
 use crate::world::settings::{SETTLE_PATH, SHARED_HOST};
 use crate::world::{is_stormy, world};
@@ -32,6 +35,7 @@ const PAYMENT: Kind = |app| payment::buy(app).boxed_local();
 pub(crate) const ALL: &[Kind] = &[
     PAYMENT,
     |app| payment::meddle(app).boxed_local(),
+    |app| payment::outbox::enqueue(app).boxed_local(),
     |app| plain::read(app).boxed_local(),
     |app| plain::write(app).boxed_local(),
     |app| plain::upload(app).boxed_local(),
@@ -51,6 +55,13 @@ pub(crate) struct Records {
     positions: latest::Records,
 }
 
+impl Records {
+    /// The call of a request that names none, if an app's outbox has sent it.
+    pub(crate) fn call_of(&self, head: &Parts) -> Option<Rc<Call>> {
+        payment::outbox::arriving(head)
+    }
+}
+
 /// Has each app do the last round of [`run_app`].
 pub(crate) async fn call_last_round() {
     for phone in &world().phones {
@@ -66,6 +77,7 @@ pub(crate) async fn run_app(app: App) {
         spawn_local(plain::read(app.clone()));
     }
     payment::resume_all(&app);
+    spawn_local(payment::outbox::keep_sending(app.clone()));
     let kinds = [&world().kinds[..], &[PAYMENT]].concat();
     let longest_gap = pick(&[600, 2000, 2000, 12_000]);
     loop {

@@ -74,7 +74,7 @@ pub(crate) async fn must_pay(app: &App) {
 }
 
 impl Purchase {
-    fn new(app: &App, has_own_key: bool, prepares: bool) -> Rc<Self> {
+    pub(super) fn new(app: &App, has_own_key: bool, prepares: bool) -> Rc<Self> {
         let mut purchases = world().records.payments.purchases.borrow_mut();
         let subject = world().new_subject("purchase");
         let host = pick(&[SHARED_HOST, PER_USER_HOST]);

@@ -1,6 +1,7 @@
 //! Payments: what an [`app`] does to get its receipt, and how the backends' [`till`] takes the money.
 
 mod app;
+pub(crate) mod outbox;
 mod till;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -24,6 +25,7 @@ use crate::world::{Open, world};
 pub(super) struct Records {
     purchases: RefCell<Vec<Rc<Purchase>>>,
     attempts: till::Attempts,
+    outbox: outbox::Records,
 }
 
 /// One thing that a user means to pay for once, in however many calls.

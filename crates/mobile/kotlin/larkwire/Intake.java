@@ -12,7 +12,7 @@ import okio.Sink;
 import okio.Timeout;
 
 /** Takes a request's body on the caller's thread. It holds one that ends within a limit, and passes a longer one on as it comes. */
-final class Outbox implements Sink {
+final class Intake implements Sink {
     /** The most that is held of a body whose bytes are needed before it leaves, or again. */
     static final long MAX_WHOLE_BYTES = 8 << 20;
     /** Any other body that is longer goes at the link's pace, so that an app that counts its writes shows true progress. */
@@ -35,14 +35,14 @@ final class Outbox implements Sink {
         Sink open() throws IOException;
     }
 
-    Outbox(long limit, Cancellation cancellation, Overflow overflow) {
+    Intake(long limit, Cancellation cancellation, Overflow overflow) {
         this.limit = limit;
         this.cancellation = cancellation;
         this.overflow = overflow;
     }
 
     static ByteString readPayment(RequestBody body, Cancellation cancellation) throws IOException {
-        return body == null ? ByteString.EMPTY : new Outbox(MAX_WHOLE_BYTES, cancellation, () -> {
+        return body == null ? ByteString.EMPTY : new Intake(MAX_WHOLE_BYTES, cancellation, () -> {
             throw new LarkwireException(new RequestException.NotProcessed(Cause.TOO_LARGE, "a payment's body is over 8 MiB"));
         }).take(body, new Lengths(), true);
     }

@@ -1,0 +1,19 @@
+# generate.sh appends this to the generated module.
+from collections.abc import AsyncIterator, Iterable
+from typing import Any
+
+
+async def _send_outbox(self: Any, client: Any, headers: Iterable[Any] = ()) -> AsyncIterator[Any]:
+    """Sends the account's entries in order, with `headers` added, and ends once none is left.
+
+    It raises an `OutboxError` if one has to stay. An entry is deleted only when the loop comes round for the next.
+    """
+    sender = await self.sender(client, list(headers))
+    try:
+        while report := await sender.next():
+            yield report
+    finally:
+        sender.stop()
+
+
+globals()["Outbox"].send = _send_outbox

@@ -1,0 +1,42 @@
+# The outbox
+
+## The problem
+
+An app built on 0.5.0 lost a trip that its driver ended in a tunnel, if the app was then killed. A payment was safe only once
+`prepare` had given it a handle, and `prepare` needs an edge's stamp. The app could store the request itself, but then had
+to get right when a handle is made, stored and forgotten, in each of three languages.
+
+## The design
+
+An entry is stored with no handle. A sender prepares one, stores it, and only then sends. From then on the entry is resumed,
+and only the call that prepared the handle can give it up again. `outbox/rules.rs` is that table.
+
+| Question | Chosen | The others, and why not |
+| --- | --- | --- |
+| What makes it run once? | A handle, drawn when the entry first leaves | *The entry's ID as the app's own key* would survive a copied folder. But an edge that turns an own key away says nothing of earlier calls, so no entry could ever be reported as refused or expired. |
+| How is it stored? | A file for each entry, replaced by a rename | *SQLite* adds a library to every app, and one bad page can take many entries. *One log* needs compaction, and a damaged length loses all that follows. |
+| Where is the handle? | In the entry's file | *A file beside it* would spare a copy of the body. But if that file were lost, the entry would look unsent and run again. *A slot that is written in place* cannot tell a torn write, which was never sent, from a rotted one, which was. |
+| Who may work at once? | Anyone can add. Each account has one sender | *One lock for the folder* would make `enqueue` fail while an entry waits in a tunnel, which is when it is needed. *No lock for listings* could miss a file that is being renamed, and so break the order. |
+| When is an entry deleted? | When the app asks for the next report | *Before the report*, a kill would lose a receipt. |
+| How does it get a token? | As plain headers, given with the account | *A callback for each entry*, as subscriptions have, could give the next user's token in the middle of a pass. |
+| Does it retry by itself? | Only as any payment does, until the client's timeout | Android and iOS decide when an app runs in the background, and their schedulers have the backoff. A timer of ours would not run when it matters. |
+| What if the request has a token? | The three standard headers are left out, and other names of credentials are refused | *Leaving out all that QPACK takes for a credential* would silently drop `x-partition-key` or `x-card-token` from a payment. |
+
+## What writing it out showed
+
+- **"It did not run" must be stored before it is reported.** Otherwise an app hears `Refused` and is killed, and the next pass
+  resumes the handle, which may now run. The same holds for `Expired` and a clock that is set back. So both are stages in the file.
+- **A sender syncs the folder before it reads it.** The last one may have died between the rename that stored a handle and its sync.
+  The next would send that handle, and a power cut would then bring back the unsent entry. No test here can cut the power: one checks
+  the order of the system calls when an entry is added, and this rule rests on reading.
+- **A sender gives up its lock while it holds the listing's.** Otherwise an entry that is added just then meets `Busy`, and waits for a
+  sender that has gone.
+- **Expiry must bound the call.** A first attempt can wait 75 s in a tunnel. And once a handle has left, an expired entry is only asked
+  about. `absent` proves nothing, as an attempt may be on its way, so that ends as `Unknown`.
+- **The checksum covers the format's number.** A flipped bit there would pass for a later release's entry, and stop the outbox for good.
+
+## How it is tested
+
+strace kills the command, or fails its call with ENOSPC, at each `mkdir`, `flock`, `write`, `fsync`, `rename`, `unlink` and send in turn.
+It counts each thread's calls apart, and strikes the first thread to reach a count, so a later thread's early writes are passed over.
+The simulation gives each phone a real folder, and kills apps, fills and slows their disks, and sets their clocks.
