@@ -23,7 +23,7 @@ use http::{HeaderName, Method};
 use larkwire::server::Allowance;
 
 use crate::admission::Gate;
-use crate::backend::{Call, Delivery, Pool, Relayed, Reply, Upload, Usage};
+use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
 use crate::config::{Config, RouteSettings, host_name};
 use crate::head::Head;
@@ -48,7 +48,7 @@ pub(crate) struct Routes {
 pub(crate) struct Route {
     pub(crate) rules: RouteSettings,
     pub(crate) pool: Arc<Pool>,
-    pub(crate) usage: Arc<Usage>,
+    usage: Arc<Usage>,
     /// The same route with each canary's pool. Only those in [`Routes`] have any.
     canaries: Vec<Arc<Route>>,
     split: Split,
@@ -204,6 +204,24 @@ impl Routes {
         self.all.iter().find(|route| {
             route.rules.takes_host(host) && starts_with(path, route, ends, <[u8]>::eq_ignore_ascii_case)
         })
+    }
+}
+
+impl Destination for Route {
+    fn pool(&self) -> &Arc<Pool> {
+        &self.pool
+    }
+
+    fn rules(&self) -> &RouteSettings {
+        &self.rules
+    }
+
+    fn usage(&self) -> &Arc<Usage> {
+        &self.usage
+    }
+
+    fn share(&self, head: &Head) -> Share {
+        self.share(head)
     }
 }
 

@@ -7,14 +7,15 @@ use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use http::StatusCode;
-use larkwire::BoxError;
 
-use super::call::Order;
-use super::connection::{Connection, Unprocessed};
+use super::condition::Health;
+use super::connection::Connection;
 use super::delivery::Delivery;
 use super::expect::Expect;
-use super::health::{Backend, Health};
+use super::health::Backend;
 use super::lanes::{Company, Lane, Sharing};
+use super::order::Order;
+use super::outcome::Outcome;
 use super::response_head::ResponseHead;
 use super::retry::Before;
 use super::reuse::{Leftover, Reuse, Takes, Terms};
@@ -39,30 +40,6 @@ enum Link {
     Open(Connection),
 }
 
-/// How an attempt ended.
-pub(super) enum Outcome {
-    Answered(ResponseHead),
-
-    /// No connection could be opened.
-    Unreachable(io::Error),
-    /// The edge has no file descriptor for one.
-    NoDescriptor,
-    /// The payment's claim is not known to stand, so it was not sent.
-    Withheld,
-    /// The backend was found to be sick before anything was sent to it.
-    Unsent,
-    /// Its connection has proof that the backend did not act on it.
-    TurnedDown(Unprocessed),
-
-    /// Its connection broke. From here on, the request may have run.
-    Broken(BoxError),
-    /// The client's body broke off.
-    UploadFailed,
-    /// The client stopped sending the body.
-    Starved,
-    TimedOut,
-}
-
 /// A response's head, and where its body will come from.
 pub(super) struct Answer {
     pub(super) head: ResponseHead,
@@ -72,15 +49,12 @@ pub(super) struct Answer {
 
 impl Attempt {
     /// Takes a connection that the request may use, or begins to open one.
-    pub(super) fn new(order: Order<'_>, slot: Slot, upload: &Upload, before: Before) -> Self {
-        let Order { head, delivery, route } = order;
+    pub(super) fn new(order: &Order<'_>, slot: Slot, upload: &Upload, before: Before) -> Self {
+        let Order { head, delivery, rules, .. } = *order;
         let backend = slot.backend();
         let only_once = delivery.harmless().is_none();
-        let expect = if only_once && upload.content() != Content::Empty {
-            backend.expect(&route.rules)
-        } else {
-            Expect::No
-        };
+        let expect =
+            if only_once && upload.content() != Content::Empty { backend.expect(rules) } else { Expect::No };
         let is_private = head.upgrade.is_some() || head.logs_in_connection();
         // Only a new connection shows that a backend which was out is back.
         let is_alone = is_private || only_once && backend.health() > Health::Ejected;
@@ -126,7 +100,7 @@ impl Attempt {
         &mut self,
         cx: &mut Context<'_>,
         now: Instant,
-        order: Order<'_>,
+        order: &Order<'_>,
         upload: &mut Upload,
     ) -> Poll<Outcome> {
         let connection = loop {
@@ -192,7 +166,7 @@ impl Attempt {
     }
 
     /// Notes what a request that was sent, and got this `status`, says of its backend and its connection.
-    fn learn(&mut self, order: Order<'_>, status: Option<StatusCode>) {
+    fn learn(&mut self, order: &Order<'_>, status: Option<StatusCode>) {
         let backend = self.slot.backend();
         backend.note_host(order.head, status.is_some());
         // The backend may yet come to the body that it had no use for, and end the connection over it.
@@ -212,7 +186,7 @@ impl Attempt {
     }
 }
 
-fn lane(Order { head, delivery, .. }: Order<'_>) -> Lane {
+fn lane(&Order { head, delivery, .. }: &Order<'_>) -> Lane {
     match (delivery, head.flow) {
         (Delivery::Keyed, _) => Lane::Payments,
         (Delivery::Repeatable(_), _) => Lane::Reads,

@@ -14,12 +14,15 @@ use larkwire::semantics;
 use larkwire::server::Hold;
 
 use super::alarm::{self, NO_HURRY};
-use super::attempt::{Answer, Attempt, Outcome};
+use super::attempt::{Answer, Attempt};
+use super::condition::Health;
 use super::connection::Connection;
 use super::delivery::Delivery;
-use super::health::{Backend, Health};
+use super::health::Backend;
 use super::hedge::Grade;
 use super::http2;
+use super::order::{Destination, Order};
+use super::outcome::Outcome;
 use super::placing::Placing;
 use super::pool::Tried;
 use super::reply::{Answered, Relaying, Reply};
@@ -29,7 +32,6 @@ use super::upstream::Slot;
 use super::wait::{self, Expiry, HEDGE_LIMIT, Hedging, Rules, Sight, Step, Wait};
 use crate::head::Head;
 use crate::refusal::Refusal;
-use crate::routes::Route;
 
 /// Forwards a cleaned request and gives the cleaned response. Dropping either cancels it.
 ///
@@ -48,14 +50,6 @@ pub(crate) struct Call {
     hedge: Option<Box<Hedge>>,
     /// A hedge's answer that the first attempt may yet better.
     fallback: Option<Box<Answer>>,
-}
-
-/// What a call is for.
-#[derive(Clone, Copy)]
-pub(super) struct Order<'a> {
-    pub(super) head: &'a Head,
-    pub(super) route: &'a Route,
-    pub(super) delivery: Delivery,
 }
 
 enum Stage {
@@ -120,9 +114,9 @@ impl Call {
         cx: &mut Context<'_>,
         now: Instant,
         head: &Head,
-        route: &Route,
+        route: &impl Destination,
     ) -> Poll<Result<Reply, Refusal>> {
-        let order = Order { head, route, delivery: self.delivery };
+        let order = &Order::new(head, self.delivery, route);
         loop {
             if let Some(ended) = ready!(self.poll_stage(cx, now, order)) {
                 self.stage = Stage::Ended;
@@ -134,7 +128,7 @@ impl Call {
     /// The same as a future, with a timer of its own.
     pub(crate) fn run(
         head: &Head,
-        route: &Route,
+        route: &impl Destination,
         upload: Upload,
         delivery: Delivery,
     ) -> impl Future<Output = Result<Reply, Refusal>> {
@@ -146,7 +140,7 @@ impl Call {
         })
     }
 
-    fn poll_stage(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Progressed> {
+    fn poll_stage(&mut self, cx: &mut Context<'_>, now: Instant, order: &Order<'_>) -> Poll<Progressed> {
         Poll::Ready(match &mut self.stage {
             Stage::Placing(placing) => {
                 let placed = ready!(placing.poll(cx, now, &mut self.due, order, &self.upload, &self.tried));
@@ -188,7 +182,7 @@ impl Call {
         attempt
     }
 
-    fn begin(&mut self, now: Instant, order: Order<'_>, slot: Slot) -> Result<(), Refusal> {
+    fn begin(&mut self, now: Instant, order: &Order<'_>, mut slot: Slot) -> Result<(), Refusal> {
         slot.set_waiting(self.upload.content() != Content::Stream);
         order.check_fit(slot.backend(), &self.upload)?;
         // Once the request has left, nothing can refuse what its backend sends ahead. A payment's task reads at once.
@@ -199,13 +193,14 @@ impl Call {
         {
             self.room = Some(allowance.reserve(bytes).now_or_never().flatten().ok_or(Refusal::EDGE_BUSY)?);
         }
-        self.due = now + wait::first_look(&order.route.usage.hedges, order.route.rules.head_timeout());
+        let head_limit = order.rules.head_timeout();
+        self.due = now + wait::first_look(&order.usage.hedges, head_limit, slot.is_in_the_way());
         self.stage = Stage::Trying(Attempt::new(order, slot, &self.upload, self.history.before()));
         Ok(())
     }
 
     /// While the attempt is pending.
-    fn poll_wait(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Progressed> {
+    fn poll_wait(&mut self, cx: &mut Context<'_>, now: Instant, order: &Order<'_>) -> Poll<Progressed> {
         if self.hedge.is_some() && self.poll_hedge(cx, now, order) == Poll::Ready(Some(Grade::Good)) {
             return Poll::Ready(self.take_fallback(now, order));
         }
@@ -216,26 +211,28 @@ impl Call {
     }
 
     #[cold]
-    fn look(&mut self, now: Instant, order: Order<'_>) -> Progressed {
-        let Order { head, route, .. } = order;
+    fn look(&mut self, now: Instant, order: &Order<'_>) -> Progressed {
+        let Order { head, pool, usage, .. } = *order;
         let may_hedge = self.copy_for_hedge(order).is_some();
         let Stage::Trying(attempt) = &mut self.stage else { unreachable!("an attempt is under way") };
+        attempt.slot.make_way();
         let progress = self.upload.progress();
         let sight = Sight {
             sent: attempt.sent(),
             has_moved: progress.take_moved(),
             is_starved: progress.is_starved(),
             backend: attempt.backend().condition(),
-            has_peer: route.pool.has_healthy_besides(attempt.backend()),
-            is_pool_sick: route.pool.is_sick(),
             can_be_settled: self.upload.reports_stall(),
+            has_peer: pool.has_healthy_besides(attempt.backend()),
+            is_pool_sick: pool.is_sick(),
+            is_in_the_way: attempt.slot.is_in_the_way(),
             has_hedge: self.hedge.is_some(),
             has_fallback: self.fallback.is_some(),
         };
         attempt.slot.set_waiting(!sight.is_starved);
         let begin =
             || Box::new(Wait::new(attempt.slot.started(), order.wait_rules(&attempt.slot, may_hedge)));
-        let orders = match self.wait.get_or_insert_with(begin).look(now, sight, &route.usage.hedges) {
+        let orders = match self.wait.get_or_insert_with(begin).look(now, sight, &usage.hedges) {
             Step::Go(orders) => orders,
             Step::TakeFallback => return self.take_fallback(now, order),
             Step::Leave => return self.conclude(now, order, Outcome::Unsent),
@@ -262,14 +259,14 @@ impl Call {
         None
     }
 
-    fn conclude(&mut self, now: Instant, order: Order<'_>, outcome: Outcome) -> Progressed {
+    fn conclude(&mut self, now: Instant, order: &Order<'_>, outcome: Outcome) -> Progressed {
         let mut attempt = self.take_attempt();
         attempt.report(now, &outcome);
         let limit_at = self.wait.take().map_or(now, |wait| wait.limit_at());
         let Outcome::Answered(response) = outcome else {
             return self.after_failure(now, order, attempt, outcome, limit_at);
         };
-        order.route.usage.hedges.on_answer(now - attempt.slot.started());
+        order.usage.hedges.on_answer(now - attempt.slot.started());
         self.weigh(now, order, Next::Relay(attempt.into_answer(response)), limit_at)
     }
 
@@ -277,7 +274,7 @@ impl Call {
     fn after_failure(
         &mut self,
         now: Instant,
-        order: Order<'_>,
+        order: &Order<'_>,
         attempt: Attempt,
         outcome: Outcome,
         limit_at: Instant,
@@ -292,8 +289,8 @@ impl Call {
         }
         let may_be_on_its_way =
             matches!(outcome, Outcome::TimedOut | Outcome::Broken(_) | Outcome::UploadFailed);
-        let has_peer = order.route.pool.has_healthy_besides(backend);
-        let may_repeat = retry::may_repeat(self.delivery, order.route.rules.backend_deduplicates, has_peer);
+        let has_peer = order.pool.has_healthy_besides(backend);
+        let may_repeat = retry::may_repeat(self.delivery, order.rules.backend_deduplicates, has_peer);
         let next = match self.history.after(outcome, may_repeat, &mut self.upload) {
             Ok(()) => Next::Retry,
             Err(refusal) => Next::Refuse(refusal),
@@ -313,7 +310,7 @@ impl Call {
     }
 
     /// An attempt that ended unserved lets its hedge run on until `limit_at`. After a 502 or 503, one more may be sent.
-    fn weigh(&mut self, now: Instant, order: Order<'_>, next: Next, limit_at: Instant) -> Progressed {
+    fn weigh(&mut self, now: Instant, order: &Order<'_>, next: Next, limit_at: Instant) -> Progressed {
         if next.grade() != Grade::Unserved {
             return self.go_on(order, next);
         }
@@ -333,7 +330,7 @@ impl Call {
     }
 
     /// Does what is `next`, unless a hedge has had a better answer.
-    fn go_on(&mut self, order: Order<'_>, next: Next) -> Progressed {
+    fn go_on(&mut self, order: &Order<'_>, next: Next) -> Progressed {
         self.hedge = None;
         match (self.fallback.take(), next) {
             (Some(better), next) if grade(&better) < next.grade() => self.relay(order, *better),
@@ -346,12 +343,12 @@ impl Call {
         }
     }
 
-    fn take_fallback(&mut self, now: Instant, order: Order<'_>) -> Progressed {
-        order.route.usage.hedges.on_answer(self.take_attempt().slot.overtaken(now));
+    fn take_fallback(&mut self, now: Instant, order: &Order<'_>) -> Progressed {
+        order.usage.hedges.on_answer(self.take_attempt().slot.overtaken(now));
         self.go_on(order, Next::Retry)
     }
 
-    fn relay(&mut self, order: Order<'_>, answer: Answer) -> Progressed {
+    fn relay(&mut self, order: &Order<'_>, answer: Answer) -> Progressed {
         // The response counts what it does hold.
         self.room = None;
         order.head.note_backend(&answer.slot.backend().name);
@@ -372,26 +369,26 @@ impl Call {
         }
     }
 
-    fn copy_for_hedge(&self, Order { head, route, delivery }: Order<'_>) -> Option<Upload> {
-        if !route.pool.has_several() || !route.rules.hedge || head.upgrade.is_some() {
+    fn copy_for_hedge(&self, &Order { head, rules, delivery, .. }: &Order<'_>) -> Option<Upload> {
+        if !rules.hedge || head.upgrade.is_some() {
             return None;
         }
         self.upload.copy(delivery.harmless()?).map(Upload::whole)
     }
 
-    fn ask_another(&mut self, now: Instant, order: Order<'_>, first: &Arc<Backend>) {
+    fn ask_another(&mut self, now: Instant, order: &Order<'_>, first: &Arc<Backend>) {
         if self.copy_for_hedge(order).is_some()
-            && order.route.pool.has_healthy_besides(first)
-            && (first.health() != Health::Up || order.route.usage.hedges.try_spend())
+            && order.pool.has_healthy_besides(first)
+            && (first.health() != Health::Up || order.usage.hedges.try_spend())
         {
             self.start_hedge(now, order, first);
         }
     }
 
     /// One attempt at any backend but `first`, if one has a place.
-    fn start_hedge(&mut self, now: Instant, order: Order<'_>, first: &Arc<Backend>) {
+    fn start_hedge(&mut self, now: Instant, order: &Order<'_>, first: &Arc<Backend>) {
         if let Some(upload) = self.copy_for_hedge(order)
-            && let Some(slot) = order.route.pool.pick_for_hedge(now, order.head, first, &order.route.usage)
+            && let Some(slot) = order.pool.pick_for_hedge(now, order.head, first, order.usage)
         {
             first.meter.hedges.inc();
             let attempt = Attempt::new(order, slot, &upload, Before::Nothing);
@@ -401,7 +398,7 @@ impl Call {
 
     /// Ready once no hedge runs, with the grade of an answer that has become the fallback. A failure is no answer.
     #[cold]
-    fn poll_hedge(&mut self, cx: &mut Context<'_>, now: Instant, order: Order<'_>) -> Poll<Option<Grade>> {
+    fn poll_hedge(&mut self, cx: &mut Context<'_>, now: Instant, order: &Order<'_>) -> Poll<Option<Grade>> {
         let Some(hedge) = &mut self.hedge else { return Poll::Ready(None) };
         let outcome = ready!(hedge.attempt.poll(cx, now, order, &mut hedge.upload));
         let mut attempt = self.hedge.take().expect("it has just been polled").attempt;
@@ -416,13 +413,8 @@ impl Call {
 }
 
 impl Order<'_> {
-    /// Whether its response may never end.
-    pub(super) fn is_stream(self) -> bool {
-        self.head.is_open_ended() && self.delivery != Delivery::Keyed
-    }
-
     /// Whether the backend's protocol can carry the request. The pool may have changed since that was first checked.
-    fn check_fit(self, backend: &Backend, upload: &Upload) -> Result<(), Refusal> {
+    fn check_fit(&self, backend: &Backend, upload: &Upload) -> Result<(), Refusal> {
         match backend.is_http2() {
             true if self.head.upgrade.is_some() => Err(Refusal::BAD_UPGRADE),
             true if !http2::has_room_for(&self.head.uri) => Err(Refusal::LONG_TARGET),
@@ -438,8 +430,8 @@ impl Order<'_> {
         }
     }
 
-    fn wait_rules(self, slot: &Slot, may_hedge: bool) -> Rules {
-        let rules = &self.route.rules;
+    fn wait_rules(&self, slot: &Slot, may_hedge: bool) -> Rules {
+        let rules = self.rules;
         let fields = self.head.header_map();
         let asks_for_stream = semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed;
         Rules {

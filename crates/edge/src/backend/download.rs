@@ -18,13 +18,19 @@ use tokio::time::{Sleep, sleep_until};
 use super::alarm::{self, NO_HURRY};
 use super::connection::Connection;
 use super::late_upload::{LateUpload, Link, stalled};
-use super::reply::ReplyBody;
 use super::transport::{Reach, within_limits};
 use super::upstream::{Afterwards, Slot};
 use crate::headers::Removed;
 use crate::progress::{Progress, Stall};
 
 type Piece = Result<Option<Frame<Bytes>>, BoxError>;
+
+pub(crate) enum ReplyBody {
+    /// It came with the head, and is in memory of exactly its size.
+    Whole(Bytes),
+    /// It holds the connection and the slot until it ends.
+    Coming(Box<Download>),
+}
 
 pub(crate) struct Download {
     /// What came while the request was still being written.

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::closing::Closing;
+use super::condition::{Condition, Echo, Event, Health};
 use super::connection::{Connection, Dialer};
 use super::expect::{Expect, Habit};
 use super::probe::Probing;
@@ -42,69 +43,24 @@ pub(crate) struct Backend {
     pub(super) probing: Probing,
     pub(super) closing: Closing,
     pub(super) meter: Arc<BackendMeter>,
-    /// By its probes and connections alone.
-    health: AtomicU8,
+    /// Only [`Self::note`] writes it.
+    condition: AtomicU8,
     /// The host of a request that it has answered, or else of one that was meant for it.
     served_host: Mutex<Option<Authority>>,
     has_served: AtomicBool,
-    ejected: AtomicBool,
     /// Which requests may take the one trial that an ejected backend is due.
     trial: AtomicU8,
     suspect: AtomicBool,
-    /// It took the connection of its last probe, and said nothing.
-    ignores_probes: AtomicBool,
-    /// It has said nothing to requests either.
-    is_mute: AtomicBool,
-    /// It owes answers, and keeps a probe waiting too.
-    is_frozen: AtomicBool,
 }
+
+const NO_ANSWER: &str = "its probe got no answer";
 
 const NO_TRIAL: u8 = 0;
 const SAFE_TRIAL: u8 = 1;
 const ANY_TRIAL: u8 = 2;
 
-/// Ordered from the first choice to the last.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Health {
-    #[default]
-    Up,
-    /// It is new, and its first probe has not ended.
-    Unproven,
-    /// It is alive, but much worse than its peers.
-    Ejected,
-    /// It takes connections, but failed its probe.
-    Failing,
-    /// It takes no connections.
-    Unreachable,
-}
-
-/// All that is known of how a backend is doing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Condition {
-    /// By its probes and connections alone.
-    pub(super) liveness: Health,
-    pub(super) is_ejected: bool,
-    pub(super) is_mute: bool,
-    pub(super) is_frozen: bool,
-}
-
-impl Condition {
-    pub(super) fn health(self) -> Health {
-        self.liveness.max(if self.is_ejected { Health::Ejected } else { Health::Up })
-    }
-}
-
 impl Backend {
-    pub(super) fn condition(&self) -> Condition {
-        Condition {
-            liveness: self.liveness(),
-            is_ejected: self.ejected.load(Relaxed),
-            is_mute: self.is_mute(),
-            is_frozen: self.is_frozen(),
-        }
-    }
-
-    /// It is as healthy as the `earlier` backend at its URL. If that was ejected, it is until it passes a probe.
+    /// It is as healthy as the `earlier` backend at its URL.
     pub(super) fn new(
         dialer: Dialer,
         config: Arc<PoolConfig>,
@@ -116,18 +72,14 @@ impl Backend {
             name: dialer.endpoint.url(),
             dialer: Arc::new(dialer),
             config: config.into(),
-            health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
+            condition: AtomicU8::new(earlier.map(|it| it.condition().for_twin()).unwrap_or_default().into()),
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
             has_served: false.into(),
             suspect: AtomicBool::new(false),
-            ignores_probes: earlier.is_some_and(Self::ignores_probes).into(),
-            is_mute: earlier.is_some_and(Self::is_mute).into(),
-            is_frozen: false.into(),
             habit: Habit::default(),
             probing: Probing::new(),
             closing,
             meter,
-            ejected: AtomicBool::new(false),
             trial: AtomicU8::new(NO_TRIAL),
         }
     }
@@ -147,45 +99,34 @@ impl Backend {
         self.dialer.endpoint.scheme.http2
     }
 
-    /// Forgets any probe that it has passed, and none that it has failed.
-    pub(super) fn set_unproven(&self) {
-        self.health.fetch_max(Health::Unproven as u8, Relaxed);
-    }
-
-    pub(super) fn ignores_probes(&self) -> bool {
-        self.ignores_probes.load(Relaxed)
-    }
-
-    /// Whether it takes connections and answers nothing. A write that went there could only end in doubt.
-    pub(super) fn is_mute(&self) -> bool {
-        self.is_mute.load(Relaxed)
-    }
-
-    pub(super) fn set_mute(&self, is_mute: bool) {
-        // Every worker reads this for every write, so it is written only when it changes.
-        if self.is_mute() != is_mute {
-            self.is_mute.store(is_mute, Relaxed);
-        }
-    }
-
-    /// Whether it has stopped answering, as one does that is paused or cut off. One that drains or is slow has not.
-    pub(super) fn is_frozen(&self) -> bool {
-        self.is_frozen.load(Relaxed)
-    }
-
-    pub(super) fn set_frozen(&self, is_frozen: bool) {
-        if self.is_frozen() != is_frozen {
-            self.is_frozen.store(is_frozen, Relaxed);
-        }
-    }
-
-    /// Whether no answer at all is to be expected of it.
-    pub(super) fn is_gone(&self) -> bool {
-        self.is_mute() || self.liveness() == Health::Unreachable
+    pub(super) fn condition(&self) -> Condition {
+        self.condition.load(Relaxed).into()
     }
 
     pub(crate) fn health(&self) -> Health {
-        self.liveness().max(if self.ejected.load(Relaxed) { Health::Ejected } else { Health::Up })
+        self.condition().health()
+    }
+
+    /// Applies an event, and logs what it changes with its `cause`.
+    pub(super) fn note(&self, event: Event, cause: &dyn Display) {
+        // Every worker reads it for every request, so it is written only when it changes.
+        let change = |bits| Some(Condition::from(bits).after(event).into()).filter(|&after| after != bits);
+        let Ok(before) = self.condition.fetch_update(Relaxed, Relaxed, change).map(Condition::from) else {
+            return;
+        };
+        let after = before.after(event);
+        let backend = &self.name;
+        match (before.liveness, after.liveness) {
+            (before, after) if before == after => {}
+            (_, Health::Unproven) | (Health::Unproven, Health::Up) => {}
+            (_, Health::Up) => tracing::info!(backend, %cause, "a backend is back in its pool"),
+            _ => tracing::warn!(backend, %cause, "a backend left its pool"),
+        }
+        match (before.is_ejected, after.is_ejected) {
+            (false, true) => tracing::warn!(backend, cause = cause.to_string(), "a backend was ejected"),
+            (true, false) => tracing::info!(backend, "a backend is no longer ejected"),
+            _ => {}
+        }
     }
 
     /// How a request that has a body, and may run only once, uses `expect: 100-continue`.
@@ -215,17 +156,6 @@ impl Backend {
         }
     }
 
-    pub(super) fn set_ejected(&self, cause: Option<&str>) {
-        // Every worker reads this for every request, so it is written only when it changes.
-        if self.ejected.load(Relaxed) != cause.is_some() {
-            self.ejected.store(cause.is_some(), Relaxed);
-            match cause {
-                Some(cause) => tracing::warn!(backend = self.name, cause, "a backend was ejected"),
-                None => tracing::info!(backend = self.name, "a backend is no longer ejected"),
-            }
-        }
-    }
-
     /// Lets one safe request through to an ejected backend.
     pub(super) fn offer_trial(&self) {
         self.trial.store(SAFE_TRIAL, Relaxed);
@@ -247,7 +177,7 @@ impl Backend {
 
     pub(super) fn mark_unreachable(&self, error: &io::Error) {
         self.meter.failures.inc();
-        self.set_health(self.after_failed_dial(error), error);
+        self.note_failed_dial(error);
     }
 
     /// Logs one failure a second, so that a failing backend cannot flood the log.
@@ -260,8 +190,8 @@ impl Backend {
 
     /// It has answered a request, which is as good as a probe unless it has a health path.
     pub(super) fn on_heard(&self) {
-        if self.liveness() == Health::Failing && !self.config().settings.has_health_check() {
-            self.set_health(Health::Up, &"it answered a request");
+        if !self.config().settings.has_health_check() {
+            self.note(Event::Heard, &"it answered a request");
         }
     }
 
@@ -280,15 +210,20 @@ impl Backend {
 
     pub(super) async fn probe(self: Arc<Self>) {
         self.clear_suspicion();
-        let outcome = match self.dialer.dial(None).await {
-            Ok(connection) => self.ask(connection).await.map_err(|cause| (Health::Failing, cause)),
-            Err(error) if descriptors::is_shortage(&error) => return,
-            Err(error) => Err((self.after_failed_dial(&error), error.to_string())),
-        };
-        match outcome {
-            Ok(()) => self.set_health(Health::Up, &"it passed a probe"),
-            Err((health, cause)) => self.set_health(health, &cause),
+        match self.dialer.dial(None).await {
+            Ok(connection) => {
+                let (echo, cause) = self.ask(connection).await;
+                self.note(Event::Probed(echo), &cause);
+            }
+            Err(error) if descriptors::is_shortage(&error) => {}
+            Err(error) => self.note_failed_dial(&error),
         }
+    }
+
+    /// What a probe gets, if it can connect. Its health is left as it is.
+    pub(super) async fn echo(&self) -> Option<Echo> {
+        let connection = self.dialer.dial(None).await.ok()?;
+        Some(self.ask(connection).await.0)
     }
 
     /// What a new edge knows it by.
@@ -308,7 +243,7 @@ impl Backend {
     pub(super) fn failure(&self) -> Option<FailedProbe> {
         (self.liveness() == Health::Failing).then(|| FailedProbe {
             host: self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default(),
-            is_mute: self.is_mute(),
+            is_mute: self.condition().is_mute,
             service: self.service(),
             spared_pools: Vec::new(),
         })
@@ -317,9 +252,10 @@ impl Backend {
     /// Takes on the old edge's verdict, until it passes a probe.
     pub(super) fn inherit_failure(&self, failure: &FailedProbe) {
         *self.served_host.lock() = failure.host.parse().ok();
-        self.set_health(Health::Failing, &"the edge before this one had taken it out");
-        self.ignores_probes.fetch_or(failure.is_mute, Relaxed);
-        self.set_mute(failure.is_mute);
+        self.note(
+            Event::Inherited { is_mute: failure.is_mute },
+            &"the edge before this one had taken it out",
+        );
     }
 
     /// Probes a whole `pool` that has had no requests.
@@ -328,8 +264,8 @@ impl Backend {
     pub(super) async fn survey(pool: &[Arc<Self>]) {
         let answers = join_all(pool.iter().map(|backend| timeout(SURVEY_LIMIT, backend.sound()))).await;
         if answers.contains(&Ok(true)) {
-            for silent in pool.iter().filter(|backend| backend.ignores_probes()) {
-                silent.set_health(Health::Failing, &"its probe got no answer");
+            for silent in pool.iter().filter(|backend| backend.condition().ignores_probes) {
+                silent.note(Event::Probed(Echo::Silence), &NO_ANSWER);
             }
         }
     }
@@ -340,19 +276,17 @@ impl Backend {
             self.clone().probe().await;
             return self.liveness() == Health::Up;
         }
-        let Ok(connection) = self.dialer.dial(None).await else { return false };
-        self.ask(connection).await.is_ok()
+        let Some(echo) = self.echo().await else { return false };
+        self.note(Event::Sounded(echo), &"");
+        echo == Echo::Good
     }
 
-    /// A frozen backend stops taking connections once its queue is full, and is frozen still.
-    fn after_failed_dial(&self, error: &io::Error) -> Health {
-        let is_frozen = error.kind() == io::ErrorKind::TimedOut && self.liveness() == Health::Failing;
-        if is_frozen { Health::Failing } else { Health::Unreachable }
+    fn note_failed_dial(&self, error: &io::Error) {
+        self.note(Event::DialFailed { timed_out: error.kind() == io::ErrorKind::TimedOut }, error);
     }
 
     pub(super) fn liveness(&self) -> Health {
-        [Health::Up, Health::Unproven, Health::Ejected, Health::Failing, Health::Unreachable]
-            [usize::from(self.health.load(Relaxed))]
+        self.condition().liveness
     }
 
     pub(super) fn probe_head(&self, path: Option<&str>) -> Head {
@@ -367,7 +301,7 @@ impl Backend {
     }
 
     /// A health path must answer 2xx, and gRPC's check `SERVING`. Without either, any answer to `OPTIONS /` shows life.
-    async fn ask(&self, mut connection: Connection) -> Result<(), String> {
+    async fn ask(&self, mut connection: Connection) -> (Echo, String) {
         let settings = &self.config.load_full().settings;
         let path = settings.health_path.as_ref().map(|path| path.as_str());
         let (head, body) = match &settings.grpc_health {
@@ -388,22 +322,10 @@ impl Backend {
                 Err(_) => Err("it turned its probe down".into()),
             }
         };
-        let outcome = unless_stalled(PROBE_TIMEOUT, || false, exchange).await;
-        self.ignores_probes.store(outcome.is_none(), Relaxed);
-        outcome.unwrap_or_else(|| Err("its probe got no answer".into()))
-    }
-
-    fn set_health(&self, health: Health, cause: &dyn Display) {
-        if health != Health::Failing {
-            self.ignores_probes.store(false, Relaxed);
-            self.set_mute(false);
-        }
-        let before = self.health.swap(health as u8, Relaxed);
-        match health {
-            _ if before == health as u8 => {}
-            Health::Up if before == Health::Unproven as u8 => {}
-            Health::Up => tracing::info!(backend = self.name, %cause, "a backend is back in its pool"),
-            _ => tracing::warn!(backend = self.name, %cause, "a backend left its pool"),
+        match unless_stalled(PROBE_TIMEOUT, || false, exchange).await {
+            Some(Ok(())) => (Echo::Good, "it passed a probe".into()),
+            Some(Err(cause)) => (Echo::Bad, cause),
+            None => (Echo::Silence, NO_ANSWER.into()),
         }
     }
 }

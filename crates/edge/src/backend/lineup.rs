@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::health::Health;
+use super::condition::Health;
 use super::upstream::{Limits, Upstream};
 use crate::config::PoolSettings;
 
@@ -60,7 +60,7 @@ impl Lineup {
         Self {
             tickets,
             heaviest,
-            limits: Limits { waiting: settings.max_waiting.get(), open: settings.max_open.get() },
+            limits: Limits::of(settings),
             reads_chunks: settings.reads_chunks,
             has_http1: seats.iter().any(|seat| !seat.upstream.backend.is_http2()),
             has_http2: seats.iter().any(|seat| seat.upstream.backend.is_http2()),

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use larkwire::server::Ailments;
 use tokio::task::JoinHandle;
 
+use super::condition::{Echo, Event, Health};
 use super::descriptors;
-use super::health::{Backend, Health, PROBE_TIMEOUT};
+use super::health::{Backend, PROBE_TIMEOUT};
 use super::outlier::{Cause, Outliers, Sample, Standing};
 use super::roster::{Member, Roster};
 
@@ -38,6 +39,8 @@ struct Monitored {
     /// The latest, and when it began.
     probe: Option<(JoinHandle<()>, Instant)>,
     trial_since: Option<Instant>,
+    /// A probe whose only use is to overtake the requests that wait.
+    overtaker: Option<JoinHandle<()>>,
 }
 
 /// Watches a pool while it is in use.
@@ -76,7 +79,7 @@ async fn watch(roster: Arc<Roster>, ailments: Ailments) {
         }
         let has_trials = pool.iter().any(|it| it.trial_since.is_some());
         roster.pools().iter().flatten().for_each(|it| it.set_has_trials(has_trials));
-        let is_sick = roster.is_essential() && pool.iter().all(|it| it.backend.is_gone());
+        let is_sick = roster.is_essential() && pool.iter().all(|it| it.backend.condition().is_gone());
         if is_sick != ailment.is_some() {
             ailment = is_sick.then(|| ailments.report());
         }
@@ -106,7 +109,15 @@ fn rearrange(pool: Vec<Monitored>, members: Vec<Arc<Member>>, outliers: &mut Out
 impl Monitored {
     fn new(member: Arc<Member>) -> Self {
         let backend = member.backend.clone();
-        Self { backend, member, silent_since: None, unheard: None, probe: None, trial_since: None }
+        Self {
+            backend,
+            member,
+            silent_since: None,
+            unheard: None,
+            probe: None,
+            trial_since: None,
+            overtaker: None,
+        }
     }
 
     /// Gathers what the workers have seen, and starts a probe if one is due.
@@ -137,15 +148,33 @@ impl Monitored {
         if may_probe && self.backend.wants_probe(heard, is_silent) {
             self.probe = Some((tokio::spawn(self.backend.clone().probe()), now));
         }
+        if self.member.upstreams.iter().any(|upstream| upstream.wants_overtaking()) {
+            self.overtake();
+        }
         if sweep && heard {
             self.backend.clear_suspicion();
         }
         sample
     }
 
-    /// A probe that is ignored is too little, and so is a request that waits: it may be a long poll.
+    /// Where only long polls wait, no answer shows that they are in no queue.
+    fn overtake(&mut self) {
+        if self.backend.health() != Health::Up
+            || self.overtaker.as_ref().is_some_and(|task| !task.is_finished())
+        {
+            return;
+        }
+        let member = self.member.clone();
+        self.overtaker = Some(tokio::spawn(async move {
+            let sent = Instant::now();
+            if member.backend.echo().await == Some(Echo::Good) {
+                member.upstreams.iter().for_each(|upstream| upstream.on_served(sent));
+            }
+        }));
+    }
+
     fn judge_muteness(&mut self, now: Instant, heard: bool, waiting: bool) {
-        if self.backend.is_mute() {
+        if self.backend.condition().is_mute {
             // It may have been so in another pool.
             self.unheard.get_or_insert((now.checked_sub(PROBE_TIMEOUT).unwrap_or(now), now));
         }
@@ -154,20 +183,21 @@ impl Monitored {
         }
         self.unheard.take_if(|(_, last)| heard || now - *last > MUTE_MEMORY);
         let ignores_requests = self.unheard.is_some_and(|(first, _)| now - first >= PROBE_TIMEOUT);
-        self.backend.set_mute(ignores_requests && self.backend.ignores_probes());
+        self.backend.note(Event::Watched { ignores_requests }, &"");
     }
 
     fn apply(&mut self, now: Instant, standing: Standing, has_peer: bool, sample: &Sample) {
         let probed_at = self.probe.as_ref().map(|probe| probe.1).filter(|_| self.is_probing());
         let is_frozen = probed_at.zip(self.silent_since).is_some_and(|(a, b)| now - a.max(b) >= SLOW_PROBE);
-        self.backend.set_frozen(is_frozen);
-        self.backend.set_ejected(match standing {
+        let cause = match standing {
             Standing::In => (is_frozen && has_peer).then_some("it has stopped answering"),
             Standing::Out(cause) | Standing::Trial(cause) => Some(match cause {
                 Cause::Errors => "it fails far more requests than its peers",
                 Cause::Latency => "it is far slower than its peers",
             }),
-        });
+        };
+        self.backend
+            .note(Event::Judged { is_frozen, is_ejected: cause.is_some() }, &cause.unwrap_or_default());
         let is_due = matches!(standing, Standing::Trial(_));
         match self.trial_since {
             _ if !is_due => {

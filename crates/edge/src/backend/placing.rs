@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 
 use super::alarm::NO_HURRY;
-use super::call::Order;
+use super::order::Order;
 use super::pool::Tried;
-use super::queue::{self, Ticket};
+use super::queue::{self, Patience, Ticket};
 use super::upload::{Content, Upload};
 use super::upstream::Slot;
 use crate::refusal::Refusal;
@@ -40,21 +40,26 @@ impl Placing {
         cx: &mut Context<'_>,
         now: Instant,
         due: &mut Instant,
-        order: Order<'_>,
+        order: &Order<'_>,
         upload: &Upload,
         tried: &Tried,
     ) -> Poll<Result<Slot, Refusal>> {
-        let Order { head, delivery, route } = order;
-        let pick = || route.pool.pick(now, head, delivery, order.is_stream(), tried, &route.usage);
+        let Order { head, delivery, pool, usage, .. } = *order;
+        let pick = || pool.pick(now, head, delivery, order.is_stream(), tried, usage);
         loop {
             let picked = match self {
-                Self::AwaitingProof { until } if now < *until && route.pool.lacks_proof() => {
+                Self::AwaitingProof { until } if now < *until && pool.lacks_proof() => {
                     *due = now + PROOF_LOOK;
                     return Poll::Pending;
                 }
                 Self::AwaitingProof { .. } | Self::Picking => match pick() {
                     Err(refusal) if queue::may_pass(refusal) && upload.content() != Content::Stream => {
-                        *self = Self::Queued(route.usage.queue_for(head, order.is_stream()).join(now));
+                        let patience = if head.profile.is_background() && pool.is_measured() {
+                            Patience::FOR_MEASURING
+                        } else {
+                            Patience::USUAL
+                        };
+                        *self = Self::Queued(usage.queue_for(head, order.is_stream()).join(now, patience));
                         continue;
                     }
                     picked => picked,
@@ -72,7 +77,7 @@ impl Placing {
             if !matches!(picked, Err(Refusal::NO_BACKENDS)) {
                 return Poll::Ready(picked);
             }
-            let pool = route.pool.clone();
+            let pool = pool.clone();
             *self = Self::AwaitingNames(Box::pin(async move { pool.is_filled().await }));
         }
     }

@@ -15,8 +15,9 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use super::closing::Closing;
+use super::condition::Health;
 use super::delivery::Delivery;
-use super::health::{Backend, Health};
+use super::health::Backend;
 use super::lineup::Lineup;
 use super::upstream::{Limits, Slot, Upstream};
 use super::usage::{Places, Usage};
@@ -88,7 +89,7 @@ impl Pool {
 
     /// Whether none of its backends is expected to answer.
     pub(super) fn is_sick(&self) -> bool {
-        self.lineup.load().upstreams().all(|upstream| upstream.backend.is_gone())
+        self.lineup.load().upstreams().all(|upstream| upstream.backend.condition().is_gone())
     }
 
     pub(crate) fn has_healthy(&self) -> bool {
@@ -100,8 +101,9 @@ impl Pool {
         lineup.upstreams().any(|it| !Arc::ptr_eq(backend, &it.backend) && it.backend.health() == Health::Up)
     }
 
-    pub(super) fn has_several(&self) -> bool {
-        self.lineup.load().upstreams().len() > 1
+    /// Whether its backends' limits follow what is measured.
+    pub(super) fn is_measured(&self) -> bool {
+        self.lineup.load().limits.is_measured
     }
 
     pub(super) fn set_lineup(&self, lineup: Lineup) {
@@ -154,13 +156,21 @@ impl Pool {
         let is_harmless = delivery.harmless().is_some();
         let streamer = if is_stream { head.peer.map(|peer| peer.addr) } else { None };
         let can_wait = is_harmless && head.profile.is_background();
+        let class = lineup.limits.class(is_harmless, can_wait && !is_stream);
         let is_within_share = self.share_check(&lineup, usage);
         // A backend with plenty of room costs no bookkeeping.
         let is_crowded = |upstream: &Upstream| upstream.is_filled_to(lineup.limits, 1);
         let is_heavy = LazyCell::new(|| usage.is_heavy(head));
         let check = |upstream: &Upstream| {
-            let limits =
-                if is_crowded(upstream) && *is_heavy { lineup.limits.for_heavy() } else { lineup.limits };
+            let mut limits = lineup.limits;
+            if is_crowded(upstream) {
+                if *is_heavy {
+                    limits = limits.for_heavy();
+                }
+                if class.is_some_and(|class| upstream.has_room(now, class)) {
+                    limits = limits.without_places();
+                }
+            }
             if !is_within_share(limits, upstream) {
                 return Err(Refusal::ROUTE_BUSY);
             }
@@ -169,12 +179,12 @@ impl Pool {
         let admit = |upstream: &Arc<Upstream>| {
             check(upstream)?;
             let tally = if is_crowded(upstream) { usage.tally(head) } else { None };
-            Ok(upstream.admit(now, usage, streamer).with_tally(tally))
+            Ok(upstream.admit(now, usage, streamer, class).with_tally(tally))
         };
         let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
             (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)
-                && (is_harmless || !upstream.backend.is_mute())
+                && (is_harmless || !upstream.backend.condition().is_mute)
                 && !is_among(upstream, &tried.unreachable)
         };
         let has_failed = |upstream: &Upstream| is_among(upstream, &tried.failed);
@@ -212,7 +222,7 @@ impl Pool {
                 && upstream.has_place(lineup.limits, head.profile.is_background(), None)
         };
         let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false, |it| !has_place(it))?;
-        has_place(best).then(|| best.admit(now, usage, None))
+        has_place(best).then(|| best.admit(now, usage, None, None))
     }
 
     /// Tells whether a route is within its share of a backend. It is taken to have as large a part of that backend's
@@ -221,18 +231,18 @@ impl Pool {
         let totals = LazyCell::new(|| {
             let routes = self.usages.lock().values().filter(|usage| usage.strong_count() > 0).count();
             let sum = |count: fn(&Upstream) -> usize| lineup.upstreams().map(|it| count(it)).sum::<usize>();
-            (routes, sum(Upstream::waiting), sum(Upstream::open))
+            (routes, sum(Upstream::taken), sum(Upstream::open))
         });
         move |limits, upstream| {
             if !upstream.is_filled_to(limits, 2) {
                 return true;
             }
-            let (routes, waiting, open) = *totals;
+            let (routes, taken, open) = *totals;
             let fits = |limit, own: &AtomicUsize, taken: usize, all: usize| {
                 Places { limit, taken, own: own.load(Relaxed).min(all) * taken / all.max(1) }
                     .are_within_share(routes)
             };
-            fits(limits.waiting, &usage.waiting, upstream.waiting(), waiting)
+            fits(limits.waiting, &usage.taken, upstream.taken(), taken)
                 && fits(limits.open, &usage.open, upstream.open(), open)
         }
     }

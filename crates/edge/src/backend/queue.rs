@@ -12,9 +12,21 @@ use parking_lot::Mutex;
 
 use crate::refusal::Refusal;
 
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// A pool that has no place for so long is stuck, and not just behind.
-const STANDSTILL: Duration = Duration::from_millis(250);
+/// How long a request waits in all, and how long while no place is found. A pool is then stuck, and not just behind.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    longest: Duration,
+    standstill: Duration,
+}
+
+impl Patience {
+    pub(super) const USUAL: Self =
+        Self { longest: Duration::from_secs(2), standstill: Duration::from_millis(250) };
+    /// Outlasts the first answers of a slow origin, which bring more places.
+    pub(super) const FOR_MEASURING: Self =
+        Self { longest: Duration::from_secs(5), standstill: Duration::from_secs(2) };
+}
+
 /// Only the first in line looks, so a request that ends need not tell anyone.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -35,6 +47,7 @@ pub(super) struct Ticket {
     waiters: Arc<Mutex<Waiters>>,
     number: u64,
     joined: Instant,
+    patience: Patience,
 }
 
 /// Whether it only says that every place is taken.
@@ -43,12 +56,12 @@ pub(super) fn may_pass(refusal: Refusal) -> bool {
 }
 
 impl Queue {
-    pub(super) fn join(&self, now: Instant) -> Ticket {
+    pub(super) fn join(&self, now: Instant, patience: Patience) -> Ticket {
         let mut waiters = self.0.lock();
         waiters.joined += 1;
         let number = waiters.joined;
         waiters.wakers.insert(number, Waker::noop().clone());
-        Ticket { waiters: self.0.clone(), number, joined: now }
+        Ticket { waiters: self.0.clone(), number, joined: now, patience }
     }
 }
 
@@ -62,20 +75,21 @@ impl Ticket {
         due: &mut Instant,
         pick: impl FnOnce() -> Result<T, Refusal>,
     ) -> Poll<Result<T, Refusal>> {
+        let Patience { longest, standstill } = self.patience;
         let mut waiters = self.waiters.lock();
         if !waiters.is_first(self.number) {
             waiters.wakers.insert(self.number, cx.waker().clone());
             // Those ahead joined sooner, so they leave in time, and the last of them wakes this one.
-            *due = now + LONGEST_WAIT;
+            *due = now + longest;
             return Poll::Pending;
         }
-        let stuck_at = waiters.moved.map_or(self.joined, |moved| moved.max(self.joined)) + STANDSTILL;
+        let stuck_at = waiters.moved.map_or(self.joined, |moved| moved.max(self.joined)) + standstill;
         match pick() {
             Ok(place) => {
                 waiters.moved = Some(now);
                 Poll::Ready(Ok(place))
             }
-            Err(refusal) if may_pass(refusal) && now < stuck_at.min(self.joined + LONGEST_WAIT) => {
+            Err(refusal) if may_pass(refusal) && now < stuck_at.min(self.joined + longest) => {
                 *due = now + LOOK_INTERVAL;
                 Poll::Pending
             }
@@ -120,7 +134,7 @@ mod tests {
             false => Err(Refusal::BACKEND_BUSY),
         };
         let wait = async |_| {
-            let ticket = queue.join(began);
+            let ticket = queue.join(began, Patience::USUAL);
             let place = drive(|cx, now, due| ticket.poll(cx, now, due, pick)).await;
             (place.ok(), alarm::now() - began)
         };
@@ -135,7 +149,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_pool_that_is_far_behind_or_stuck_soon_refuses() {
-        for (place_every, served, limit) in [(190, 10, LONGEST_WAIT), (60_000, 0, STANDSTILL)] {
+        for (place_every, served, limit) in
+            [(190, 10, Patience::USUAL.longest), (60_000, 0, Patience::USUAL.standstill)]
+        {
             let waits = burst(Duration::from_millis(place_every)).await;
             assert_eq!(waits.iter().filter(|(place, _)| place.is_some()).count(), served);
             assert!(waits.iter().all(|(_, wait)| *wait <= limit + LOOK_INTERVAL), "{waits:?}");

@@ -85,7 +85,8 @@ impl Backends {
 
     /// Probes every backend, so that a new edge sends nothing to one that the old one has taken out.
     pub(crate) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>) {
-        join_all(self.rosters().iter().map(|roster| roster.survey(failing))).await;
+        let rosters = self.rosters();
+        join_all(rosters.iter().map(|roster| roster.survey(failing, &rosters))).await;
     }
 
     /// Ends a drain. It waits until every backend has read the bodies that it has answered.

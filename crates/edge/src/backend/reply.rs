@@ -3,17 +3,16 @@
 //! A backend may answer before it has read the request. A success then waits until the request has been written
 //! (`early`). If that is a declared stream only the success's end waits, and the two directions run side by side.
 
-use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::{Method, Response, StatusCode};
 use larkwire::server::Protocol;
 use larkwire::{Body, Field, Timeouts, semantics};
 
 use super::attempt::Answer;
-use super::call::Order;
 use super::connection::Connection;
 use super::delivery::Delivery;
-use super::download::{Download, Length, Plan, Rest};
+use super::download::{Download, Length, Plan, ReplyBody, Rest};
+use super::order::Order;
 use super::response_head::{Audience, ResponseHead};
 use super::transport::{Ending, Reach};
 use super::upload::Content;
@@ -33,13 +32,6 @@ pub(crate) struct Reply {
     pub(crate) is_repeat: bool,
 }
 
-pub(crate) enum ReplyBody {
-    /// It came with the head, and is in memory of exactly its size.
-    Whole(Bytes),
-    /// It holds the connection and the slot until it ends.
-    Coming(Box<Download>),
-}
-
 /// A [`Reply`] in the types of the `http` crate.
 pub(crate) struct Relayed {
     pub(crate) response: Response<Body>,
@@ -54,7 +46,7 @@ pub(crate) struct UploadAtRisk;
 
 /// A request that a backend has answered.
 pub(super) struct Answered<'a> {
-    pub(super) order: Order<'a>,
+    pub(super) order: &'a Order<'a>,
     pub(super) content: Content,
     pub(super) progress: Progress,
     pub(super) is_repeat: bool,
@@ -93,7 +85,7 @@ impl From<Reply> for Relayed {
 
 impl Answered<'_> {
     pub(super) fn relay(self, answer: Answer) -> Relaying {
-        let Order { head: request, route, delivery } = self.order;
+        let Order { head: request, delivery, .. } = *self.order;
         let Answer { mut head, mut connection, slot } = answer;
         let audience = if delivery == Delivery::Keyed { Audience::Payments } else { Audience::Client };
         let removed = head.clean(audience);
@@ -115,7 +107,7 @@ impl Answered<'_> {
             let body = Download::begin(connection, slot, Body::empty(), plan);
             return Relaying::Now(Ok(Reply::new(head, body, ending, is_repeat)));
         }
-        let share = route.share(request);
+        let share = self.order.share();
         Relaying::Later(Box::pin(async move {
             let mut early =
                 early::write_to_end(&mut connection, &plan.progress, share, plan.body_timeout).await?;
@@ -126,9 +118,9 @@ impl Answered<'_> {
     }
 
     fn plan(&self, response: &ResponseHead, removed: Removed) -> Plan {
-        let Order { head: request, route, delivery } = self.order;
+        let Order { head: request, rules, delivery, .. } = *self.order;
         let rest = self.rest(response.status);
-        let body_timeout = *route.rules.body_timeout;
+        let body_timeout = *rules.body_timeout;
         let media_type = response.content_type();
         let is_stream =
             response.status == StatusCode::SWITCHING_PROTOCOLS || semantics::is_stream_type(media_type);
@@ -150,8 +142,8 @@ impl Answered<'_> {
             progress: self.progress.clone(),
             body_timeout,
             timeouts: Timeouts {
-                head: route.rules.head_timeout(),
-                body_stall: if is_stream { *route.rules.stream_timeout } else { body_timeout },
+                head: rules.head_timeout(),
+                body_stall: if is_stream { *rules.stream_timeout } else { body_timeout },
             },
             reach: Reach::of(request, delivery),
         }
@@ -172,7 +164,7 @@ impl Answered<'_> {
             return Err(Refusal::BACKEND_FAILED);
         };
         head.fields.extend([Field::new("connection", "upgrade"), Field::new("upgrade", "websocket")]);
-        let body = tunnel::open(*connection, slot, upgrade.incoming(), &self.order.route.rules);
+        let body = tunnel::open(*connection, slot, upgrade.incoming(), self.order.rules);
         Ok(Reply::new(head, Download::of_tunnel(body, plan), Ending::ByClose, self.is_repeat))
     }
 }

@@ -5,8 +5,8 @@
 
 use larkwire::safeguard::Safeguard;
 
-use super::attempt::Outcome;
 use super::delivery::Delivery;
+use super::outcome::Outcome;
 use super::upload::Upload;
 use crate::refusal::Refusal;
 

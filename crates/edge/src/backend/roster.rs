@@ -14,11 +14,12 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::closing::Closing;
+use super::condition::{Event, Health};
 use super::connection::Dialer;
 use super::descriptors::{self, Idle};
 use super::discovery::Sources;
 use super::endpoint::{Endpoint, Identity, Listing};
-use super::health::{Backend, Health, SURVEY_LIMIT};
+use super::health::{Backend, SURVEY_LIMIT};
 use super::lineup::{Lineup, Seat};
 use super::pool::Pool;
 use super::upstream::Upstream;
@@ -117,16 +118,28 @@ impl Roster {
         }
     }
 
-    /// Waits for its first lookups, and probes what they give.
-    pub(super) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>) {
+    /// Waits for its first lookups, and probes what they give. It is one of the edge's `pools`.
+    pub(super) async fn survey(&self, failing: &BTreeMap<String, FailedProbe>, pools: &[Arc<Self>]) {
         if let Some(pool) = self.pools.first().and_then(Weak::upgrade) {
             let _ = timeout(SURVEY_LIMIT, pool.is_filled()).await;
         }
         let backends: Vec<_> = self.members().iter().map(|member| member.backend.clone()).collect();
         for backend in &backends {
             let service = backend.service();
-            let in_another_pool =
-                || failing.values().find(|it| it.service == service && !it.spared_pools.contains(&self.name));
+            // Where the service has failed in only some pools, this one counts as one of those only if it may be that
+            // pool under a new name.
+            let may_apply = |name: &str, failure: &FailedProbe| match failure.spared_pools.as_slice() {
+                [] => true,
+                spared => {
+                    !spared.contains(&self.name) && pools.iter().all(|it| backend.name_in(&it.name) != name)
+                }
+            };
+            let in_another_pool = || {
+                failing
+                    .iter()
+                    .find(|(name, it)| it.service == service && may_apply(name, it))
+                    .map(|(_, it)| it)
+            };
             if let Some(failure) = failing.get(&backend.name_in(&self.name)).or_else(in_another_pool) {
                 backend.inherit_failure(failure);
             }
@@ -147,7 +160,7 @@ impl Roster {
             }
             since.elapsed() < COUNTED_AFTER_LEAVING || member.has_requests()
         });
-        roll.sources.set_urgent(roll.present.iter().any(|it| it.member.backend.is_gone()));
+        roll.sources.set_urgent(roll.present.iter().any(|it| it.member.backend.condition().is_gone()));
         if roll.present.iter().all(|it| it.warmth == Warmth::Full) {
             return;
         }
@@ -238,7 +251,7 @@ impl Roster {
                     // A whole pool must not depend on `OPTIONS`, which some servers drop.
                     if first_warmth == Warmth::Unproven || (config.settings.has_health_check() && !is_judged)
                     {
-                        member.backend.set_unproven();
+                        member.backend.note(Event::Joined, &"");
                     }
                     if !earlier.is_empty() || first_warmth == Warmth::Unproven {
                         tracing::info!(

@@ -5,8 +5,8 @@ use std::collections::hash_map::Entry;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
+use super::headroom::{Class, Fate, Headroom, Read};
 use super::health::{Backend, PROBE_TIMEOUT};
 use super::http1::Http1;
 use super::http2::Http2;
@@ -25,8 +26,11 @@ use super::outlier::Sample;
 use super::probe;
 use super::reuse::{Patience, Reuse, Takes};
 use super::usage::{Tally, Usage};
+use crate::config::PoolSettings;
 use crate::metrics::Counts;
 
+/// The queue that a backend may have, unless `max_waiting` states a limit.
+const QUEUE_PLACES: usize = 1024;
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
 /// A NAT may have forgotten an HTTP/1.1 connection that has rested. A read on one is sent again after this long with no ACK.
@@ -40,6 +44,8 @@ pub(crate) struct Upstream {
     unanswered: AtomicUsize,
     /// Those of them that wait for the backend, and not for more of their client's body.
     waiting: AtomicUsize,
+    /// Those of them that take a place, since they may be in the backend's queue.
+    taken: AtomicUsize,
     /// All of them, and responses that are still being relayed.
     open: AtomicUsize,
     /// How many of those are streams, for each client's connection.
@@ -58,18 +64,48 @@ pub(crate) struct Upstream {
 pub(super) struct Limits {
     pub(super) waiting: usize,
     pub(super) open: usize,
+    /// Whether a read that is in no queue gives up its place among those that wait.
+    pub(super) is_measured: bool,
+}
+
+/// What a request that has no answer yet is doing.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// It waits for its client, or no longer at all.
+    Aside,
+    InPlace,
+    /// It waits for the backend, and has given up its place.
+    Held,
 }
 
 impl Limits {
+    pub(super) fn of(settings: &PoolSettings) -> Self {
+        Self {
+            waiting: settings.max_waiting.map_or(QUEUE_PLACES, usize::from),
+            open: settings.max_open.get(),
+            is_measured: settings.max_waiting.is_none(),
+        }
+    }
+
+    /// `None` keeps its place until it is answered.
+    pub(super) fn class(self, is_harmless: bool, is_bulk: bool) -> Option<Class> {
+        (self.is_measured && is_harmless).then_some(if is_bulk { Class::Bulk } else { Class::Prompt })
+    }
+
+    /// For a read that needs no place.
+    pub(super) fn without_places(self) -> Self {
+        Self { waiting: usize::MAX / 2, ..self }
+    }
+
     /// For a [heavy](Usage::is_heavy) connection. Five eighths leave others room even for bulk requests.
     pub(super) fn for_heavy(self) -> Self {
         let part = |limit: usize| limit - limit / 8 * 3;
-        Self { waiting: part(self.waiting), open: part(self.open) }
+        Self { waiting: part(self.waiting), open: part(self.open), ..self }
     }
 }
 
-#[derive(Default)]
 struct Books {
+    headroom: Headroom,
     record: Record,
     /// Made by the worker, so that its buckets do not lie beside another's.
     counts: Option<Counts>,
@@ -101,7 +137,8 @@ pub(super) struct Slot {
     upstream: Arc<Upstream>,
     usage: Arc<Usage>,
     is_unanswered: bool,
-    is_waiting: AtomicBool,
+    standing: Standing,
+    read: Option<Read>,
     streamer: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
@@ -114,9 +151,14 @@ impl Upstream {
             backend,
             unanswered: AtomicUsize::new(0),
             waiting: AtomicUsize::new(0),
+            taken: AtomicUsize::new(0),
             streams: Mutex::default(),
             open: AtomicUsize::new(0),
-            books: Mutex::default(),
+            books: Mutex::new(Books {
+                headroom: Headroom::new(QUEUE_PLACES / 4 * 3),
+                record: Record::default(),
+                counts: None,
+            }),
             idle: Mutex::default(),
             patience: Mutex::default(),
             lanes: Mutex::default(),
@@ -126,6 +168,25 @@ impl Upstream {
 
     pub(crate) fn waiting(&self) -> usize {
         self.waiting.load(Relaxed)
+    }
+
+    pub(super) fn taken(&self) -> usize {
+        self.taken.load(Relaxed)
+    }
+
+    /// Whether a read would need no place.
+    pub(super) fn has_room(&self, now: Instant, class: Class) -> bool {
+        self.books.lock().headroom.has_room(now, class)
+    }
+
+    /// Whether so many places are taken that reads should soon give up theirs, if they may.
+    pub(super) fn wants_overtaking(&self) -> bool {
+        self.taken() >= QUEUE_PLACES / 4 && self.backend.config().settings.max_waiting.is_none()
+    }
+
+    /// The backend has served a request that was sent at this time.
+    pub(super) fn on_served(&self, sent: Instant) {
+        self.books.lock().headroom.on_served(sent);
     }
 
     /// What backends are compared by.
@@ -153,6 +214,7 @@ impl Upstream {
         now: Instant,
         usage: &Arc<Usage>,
         streamer: Option<SocketAddr>,
+        class: Option<Class>,
     ) -> Slot {
         if let Some(streamer) = streamer {
             *self.streams.lock().entry(streamer).or_default() += 1;
@@ -160,11 +222,12 @@ impl Upstream {
         self.unanswered.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
         usage.open.fetch_add(1, Relaxed);
-        let slot = Slot {
+        let mut slot = Slot {
             upstream: self.clone(),
             usage: usage.clone(),
             is_unanswered: true,
-            is_waiting: false.into(),
+            standing: Standing::Aside,
+            read: class.map(|class| self.books.lock().headroom.begin(now, class)),
             streamer,
             started: now,
             is_trial: false,
@@ -198,7 +261,7 @@ impl Upstream {
     }
 
     pub(super) fn is_filled_to(&self, limits: Limits, quarters: usize) -> bool {
-        self.waiting() * 4 / quarters >= limits.waiting || self.open() * 4 / quarters >= limits.open
+        self.taken() * 4 / quarters >= limits.waiting || self.open() * 4 / quarters >= limits.open
     }
 
     fn take_idle(&self, takes: Takes, company: &Company) -> Option<Box<Http1>> {
@@ -369,16 +432,45 @@ impl Slot {
     }
 
     /// Says whether it is the backend that the request waits for.
-    pub(super) fn set_waiting(&self, is_waiting: bool) {
-        if self.is_waiting.swap(is_waiting, Relaxed) == is_waiting {
-            return;
+    pub(super) fn set_waiting(&mut self, is_waiting: bool) {
+        self.stand(match &self.read {
+            _ if !is_waiting => Standing::Aside,
+            Some(read) if read.is_held() => Standing::Held,
+            _ => Standing::InPlace,
+        });
+    }
+
+    /// Whether it may give up its place, and others may soon need that.
+    pub(super) fn is_in_the_way(&self) -> bool {
+        self.read.is_some() && self.standing == Standing::InPlace && self.upstream.taken() >= QUEUE_PLACES / 4
+    }
+
+    /// Gives up its place if it is known to be in no queue.
+    pub(super) fn make_way(&mut self) {
+        if self.standing == Standing::InPlace
+            && let Some(read) = &mut self.read
+        {
+            self.upstream.books.lock().headroom.review(read, self.started);
+            self.set_waiting(true);
         }
-        for count in [&self.upstream.waiting, &self.usage.waiting] {
-            if is_waiting {
-                count.fetch_add(1, Relaxed);
-            } else {
-                count.fetch_sub(1, Relaxed);
-            }
+    }
+
+    fn stand(&mut self, standing: Standing) {
+        let before = mem::replace(&mut self.standing, standing);
+        let count = |counter: &AtomicUsize, was: bool, is: bool| match (was, is) {
+            (false, true) => _ = counter.fetch_add(1, Relaxed),
+            (true, false) => _ = counter.fetch_sub(1, Relaxed),
+            _ => {}
+        };
+        count(&self.upstream.waiting, before != Standing::Aside, standing != Standing::Aside);
+        for counter in [&self.upstream.taken, &self.usage.taken] {
+            count(counter, before == Standing::InPlace, standing == Standing::InPlace);
+        }
+    }
+
+    fn end_read(&mut self, fate: Fate) {
+        if let Some(read) = self.read.take() {
+            self.upstream.books.lock().headroom.end(Instant::now(), read, fate, self.upstream.taken());
         }
     }
 
@@ -386,12 +478,19 @@ impl Slot {
         self.set_waiting(false);
         self.upstream.unanswered.fetch_sub(mem::take(&mut self.is_unanswered).into(), Relaxed);
         let waited = now - self.started;
-        let Books { record, counts } = &mut *self.upstream.books.lock();
+        let Books { headroom, record, counts } = &mut *self.upstream.books.lock();
         counts.get_or_insert_with(|| self.upstream.backend.meter.counts()).record(status, waited);
         record.heard = true;
-        match status.as_u16() {
-            500 | 502..=504 => record.sample.add_error(),
-            _ => record.sample.add_wait(waited),
+        let fate = if matches!(status.as_u16(), 500 | 502..=504) {
+            record.sample.add_error();
+            Fate::Failed
+        } else {
+            record.sample.add_wait(waited);
+            headroom.on_served(self.started);
+            Fate::Served(waited)
+        };
+        if let Some(read) = self.read.take() {
+            headroom.end(now, read, fate, self.upstream.taken());
         }
     }
 
@@ -407,7 +506,8 @@ impl Slot {
         waited
     }
 
-    pub(super) fn failed(&self, error: &dyn Display) {
+    pub(super) fn failed(&mut self, error: &dyn Display) {
+        self.end_read(Fate::Failed);
         self.upstream.books.lock().record.sample.add_error();
         self.upstream.backend.suspect(error);
     }
@@ -429,6 +529,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
+        self.end_read(Fate::Cancelled);
         self.set_waiting(false);
         self.upstream.unanswered.fetch_sub(self.is_unanswered.into(), Relaxed);
         self.upstream.open.fetch_sub(1, Relaxed);

@@ -18,7 +18,7 @@ const HEAVY_PLACES: usize = 64;
 #[derive(Default)]
 pub(crate) struct Usage {
     /// Over all of the pool's backends.
-    pub(super) waiting: AtomicUsize,
+    pub(super) taken: AtomicUsize,
     pub(super) open: AtomicUsize,
     pub(super) hedges: Hedges,
     queue: Queue,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::health::{Condition, Health};
+use super::condition::{Condition, Health};
 use super::hedge::Hedges;
 use crate::progress::LAST_LOOK;
 
@@ -61,6 +61,8 @@ pub(super) struct Sight {
     pub(super) is_pool_sick: bool,
     /// Whether it is a payment that another edge could settle.
     pub(super) can_be_settled: bool,
+    /// Whether others may soon need its place, which a later look may free.
+    pub(super) is_in_the_way: bool,
     pub(super) has_hedge: bool,
     /// Whether a hedge has had an answer that this attempt may yet better.
     pub(super) has_fallback: bool,
@@ -99,8 +101,8 @@ pub(super) enum Hedging {
 }
 
 /// How long after its start an attempt counts as late enough for a [`Wait`].
-pub(super) fn first_look(hedges: &Hedges, head_limit: Duration) -> Duration {
-    hedges.delay().min(FIRST_LOOK).min(head_limit)
+pub(super) fn first_look(hedges: &Hedges, head_limit: Duration, is_in_the_way: bool) -> Duration {
+    hedges.delay().min(if is_in_the_way { SOONEST_LOOK } else { FIRST_LOOK }).min(head_limit)
 }
 
 impl Wait {
@@ -158,7 +160,8 @@ impl Wait {
         let is_late = age >= hedges.delay();
         let hedge = self.hedging(now, sight, is_out, is_late, hedges);
         self.was_late |= is_late;
-        let next_look = now + (age / 4).clamp(SOONEST_LOOK, LATEST_LOOK);
+        let next_look = now
+            + (age / 4).clamp(SOONEST_LOOK, if sight.is_in_the_way { 2 * SOONEST_LOOK } else { LATEST_LOOK });
         Step::Go(Orders {
             next_look: next_look.min(self.limit_at + Duration::from_nanos(1)),
             hedge,

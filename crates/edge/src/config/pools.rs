@@ -27,7 +27,8 @@ pub(crate) struct PoolSettings {
     /// Lets a stream with no length go to an HTTP/1.1 backend as it comes. It is off because some backends, such as Django,
     /// take chunks for an empty body. Turn it on for live uploads to one that reads them. See `journal/framing.md`.
     pub(crate) reads_chunks: bool,
-    pub(crate) max_waiting: NonZeroUsize,
+    /// With none, it is measured.
+    pub(crate) max_waiting: Option<NonZeroUsize>,
     pub(crate) max_open: NonZeroUsize,
 }
 
@@ -62,8 +63,8 @@ impl Default for PoolSettings {
             idle_timeout: Span::secs(30),
             expect_continue: true,
             reads_chunks: false,
-            max_waiting: const { NonZeroUsize::new(1024).unwrap() },
-            max_open: const { NonZeroUsize::new(16_384).unwrap() },
+            max_waiting: None,
+            max_open: const { NonZeroUsize::new(65_536).unwrap() },
         }
     }
 }

@@ -52,6 +52,7 @@ mod shards;
 mod sidecars;
 mod silent_connections;
 mod slow_links;
+mod slow_reads;
 mod stalls;
 mod standing;
 mod strangers;

@@ -270,9 +270,8 @@ async fn a_new_edge_does_not_hold_one_pools_failure_against_another_at_the_same_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1470")]
 async fn nor_against_one_that_is_renamed() {
-    assert_eq!(write_beside_a_hung_pool("sound").await, 200, "known bug F1470");
+    assert_eq!(write_beside_a_hung_pool("sound").await, 200);
 }
 
 #[tokio::test]

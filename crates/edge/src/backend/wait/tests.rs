@@ -18,7 +18,7 @@ fn run(rules: Rules, mut sight: impl FnMut(Instant, Duration) -> Sight) -> Vec<(
     let started = Instant::now();
     let hedges = Hedges::default();
     let mut wait = Wait::new(started, rules);
-    let mut now = started + first_look(&hedges, rules.head_limit);
+    let mut now = started + first_look(&hedges, rules.head_limit, false);
     let mut steps = Vec::new();
     loop {
         steps.push((now - started, wait.look(now, sight(started, now - started), &hedges)));
@@ -89,6 +89,7 @@ fn whatever_is_seen_a_sent_request_is_never_left_and_only_a_read_is_hedged() {
             has_peer: random.random(),
             is_pool_sick: random.random(),
             can_be_settled: false,
+            is_in_the_way: random.random(),
             has_hedge: false,
             has_fallback: false,
         });
