@@ -64,7 +64,8 @@ pub(crate) struct Rules {
     /// The backend that has a pool of its own, and its percentage of the requests.
     canary: (usize, u32),
     requests_a_second: u32,
-    max_waiting: usize,
+    /// With none, the limit is measured.
+    max_waiting: Option<usize>,
     has_client_silence: bool,
 }
 
@@ -125,6 +126,7 @@ impl Settings {
         let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
         let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
         let client_silence = line_if(rules.has_client_silence, "client_silence = '4s'");
+        let max_waiting = max_waiting.map(|most| format!("max_waiting = {most}")).unwrap_or_default();
         let canary = url(&rules.canary.0);
         let every_route = format!(
             "pool = 'main'
@@ -171,7 +173,7 @@ impl Settings {
             standard = {is_standard}
             [pool.main]
             backends = {backends:?}
-            max_waiting = {max_waiting}
+            {max_waiting}
             {health_path}
             [pool.canary]
             backends = ['{canary}']
@@ -238,7 +240,7 @@ impl Rules {
             canary: (below(settings.backends), pick(&[0, 0, 30])),
             requests_a_second: pick(&[2, 1000, 1000, 1000]),
             has_client_silence: one_in(3),
-            max_waiting: pick(&[4, 1024, 1024]),
+            max_waiting: pick(&[Some(4), None, None]),
         }
     }
 }
