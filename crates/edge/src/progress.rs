@@ -14,7 +14,7 @@ use larkwire::{Body, Error};
 use crate::buffer::SMALL_BODY_BYTES;
 
 /// A larger frame is handed on in pieces, so that a slow reader is seen to move.
-const PIECE_BYTES: usize = 16 * 1024;
+const PIECE_BYTES: usize = 64 * 1024;
 
 /// The default is that of a body that leaves all at once.
 #[derive(Clone, Default)]

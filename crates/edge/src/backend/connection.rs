@@ -2,6 +2,7 @@
 
 use std::future::{pending, poll_fn};
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -15,17 +16,16 @@ use http_body::Frame;
 use larkwire::net::Network;
 use larkwire::{Body, BoxError};
 use parking_lot::Mutex;
-use rustls::pki_types::ServerName;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::sleep;
-use tokio_rustls::TlsConnector;
 
 use super::endpoint::Endpoint;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
-use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
+use super::http2::{Http2, Purpose, Refused, Stream, WINDOW_BYTES};
 use super::pulse::is_retransmitting;
 use super::response_head::ResponseHead;
+use super::tls::Tls;
 use super::transport::{Ending, Io, SendError, Uploaded};
 use crate::config::{Address, PoolConfig};
 use crate::head::Head;
@@ -48,7 +48,7 @@ pub(super) struct Dialer {
 
 /// What a reload can change of a [`Dialer`].
 struct Manner {
-    tls: Option<(TlsConnector, String)>,
+    tls: Option<Arc<Tls>>,
     timeout: Duration,
 }
 
@@ -81,8 +81,8 @@ impl Manner {
             && let Some(tls) = &pool.tls
         {
             let name = pool.settings.server_name.as_ref().map_or(endpoint.host(), |name| name.as_str());
-            let config = tls.config(&[if endpoint.scheme.http2 { b"h2" } else { b"http/1.1" }]);
-            manner.tls = Some((config.into(), name.to_owned()));
+            let protocol: &[u8] = if endpoint.scheme.http2 { b"h2" } else { b"http/1.1" };
+            manner.tls = Some(Arc::new(Tls::new(tls, name, protocol)));
         }
         manner
     }
@@ -98,9 +98,7 @@ impl Dialer {
         *self.manner.lock() = Manner::new(&self.endpoint, pool);
     }
 
-    /// An HTTP/2 connection is closed if it ignores a ping for `silence_limit`, and so does its TCP, while the backend
-    /// takes new ones.
-    pub(super) async fn dial(self: &Arc<Self>, silence_limit: Option<Duration>) -> io::Result<Connection> {
+    pub(super) async fn dial(self: &Arc<Self>, purpose: Purpose) -> io::Result<Connection> {
         let open = async {
             let io = self.open_io().await?;
             if !self.endpoint.scheme.http2 {
@@ -108,10 +106,10 @@ impl Dialer {
             }
             let scheme = if self.endpoint.scheme.tls { Scheme::HTTPS } else { Scheme::HTTP };
             let dialer = self.clone();
-            let watched = silence_limit.zip(io.tcp().map(AsRawFd::as_raw_fd));
+            let watched = purpose.silence_limit.zip(io.tcp().map(AsRawFd::as_raw_fd));
             let give_up = move || dialer.clone().outlive(watched);
             Ok(Connection::Http2(
-                Http2::open(io, scheme, self.minds_resets.clone(), give_up)
+                Http2::open(io, scheme, purpose, self.minds_resets.clone(), give_up)
                     .await
                     .map_err(io::Error::other)?,
                 None,
@@ -127,7 +125,10 @@ impl Dialer {
             let Some((mut pause, socket)) = watched else { return pending().await };
             loop {
                 sleep(pause).await;
-                if is_retransmitting(socket) && self.dial(None).await.is_ok() && is_retransmitting(socket) {
+                if is_retransmitting(socket)
+                    && self.dial(Purpose::default()).await.is_ok()
+                    && is_retransmitting(socket)
+                {
                     return;
                 }
                 pause *= 2;
@@ -147,9 +148,9 @@ impl Dialer {
     }
 
     async fn open_io(&self) -> io::Result<Io> {
-        let tcp = match &self.endpoint.address {
+        let address = match &self.endpoint.address {
             Address::Tcp(address) => match &self.network {
-                None => TcpStream::connect(address).await?,
+                None => *address,
                 Some(network) => return network.connect(*address).await.map(Io::Simulated),
             },
             Address::Unix(path) => loop {
@@ -159,23 +160,28 @@ impl Dialer {
                 }
             },
         };
-        tcp.set_nodelay(true)?;
-        socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
-        // until an operator has settled it as not run. It would also hold the port for a minute.
-        tcp.set_zero_linger()?;
         if !self.endpoint.scheme.tls {
-            return Ok(Io::Tcp(tcp));
+            return open_tcp(address).await.map(Io::Tcp);
         }
-        let Some((connector, name)) = self.manner.lock().tls.clone() else {
+        let Some(tls) = self.manner.lock().tls.clone() else {
             return Err(io::Error::other("the system has no roots for TLS: set the pool's `ca`"));
         };
-        let tls = connector.connect(ServerName::try_from(name).map_err(io::Error::other)?, tcp).await?;
+        let tls = tls.connect(|| open_tcp(address)).await?;
         if self.endpoint.scheme.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(io::Error::other("the backend does not offer HTTP/2: use https:// for it"));
         }
         Ok(Io::Tls(Box::new(tls)))
     }
+}
+
+async fn open_tcp(address: SocketAddr) -> io::Result<TcpStream> {
+    let tcp = TcpStream::connect(address).await?;
+    tcp.set_nodelay(true)?;
+    socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
+    // until an operator has settled it as not run. It would also hold the port for a minute.
+    tcp.set_zero_linger()?;
+    Ok(tcp)
 }
 
 impl Connection {

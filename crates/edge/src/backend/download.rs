@@ -109,7 +109,8 @@ impl Download {
                 Poll::Ready(Ok(Some(frame))) => frame.data_ref().cloned(),
                 Poll::Ready(Err(_)) | Poll::Pending => None,
             };
-            if let Some(whole) = whole {
+            if let Some(mut whole) = whole {
+                plan.reach.charge(&mut whole);
                 slot.finish(connection, plan.afterwards);
                 return ReplyBody::Whole(whole);
             }
@@ -272,6 +273,9 @@ impl Download {
 
     /// Cleans what the connection has given, and gives the connection back if that was the last.
     fn take_in(&mut self, mut frame: Option<Frame<Bytes>>) -> Option<Frame<Bytes>> {
+        if let Some(data) = frame.as_mut().and_then(Frame::data_mut) {
+            self.plan.reach.charge(data);
+        }
         if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
             self.plan.removed.clean_trailers(trailers);
         }

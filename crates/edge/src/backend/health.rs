@@ -22,6 +22,7 @@ use super::closing::Closing;
 use super::condition::{Condition, Echo, Event, Health};
 use super::connection::{Connection, Dialer};
 use super::expect::{Expect, Habit};
+use super::http2::Purpose;
 use super::probe::Probing;
 use super::transport::SendError;
 use super::{descriptors, grpc_health};
@@ -210,7 +211,7 @@ impl Backend {
 
     pub(super) async fn probe(self: Arc<Self>) {
         self.clear_suspicion();
-        match self.dialer.dial(None).await {
+        match self.dialer.dial(Purpose::default()).await {
             Ok(connection) => {
                 let (echo, cause) = self.ask(connection).await;
                 self.note(Event::Probed(echo), &cause);
@@ -222,7 +223,7 @@ impl Backend {
 
     /// What a probe gets, if it can connect. Its health is left as it is.
     pub(super) async fn echo(&self) -> Option<Echo> {
-        let connection = self.dialer.dial(None).await.ok()?;
+        let connection = self.dialer.dial(Purpose::default()).await.ok()?;
         Some(self.ask(connection).await.0)
     }
 

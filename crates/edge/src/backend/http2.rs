@@ -45,6 +45,8 @@ pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 const STREAMS: u32 = 100;
 /// How much of an upload may wait for the socket. The least that a streamed request is charged covers it.
 const SEND_BUFFER_BYTES: usize = 8 * 1024;
+/// The same for a body that the edge has whole, whose pieces are paid for already.
+const LONG_SEND_BUFFER_BYTES: usize = 64 * 1024;
 /// h2 charges each short frame up to 256 bytes until its stream gathers it, and ends the connection past this. It lets
 /// every stream's window be filled in one burst with messages of 16 bytes.
 const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
@@ -56,6 +58,15 @@ const FIELD_BYTES: usize = 32;
 /// How long a request that was given up may stay unacknowledged, and how often that is looked at.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
 const ACK_LOOK: Duration = Duration::from_millis(5);
+
+/// What a connection is opened for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Purpose {
+    /// It is closed if it ignores a ping for so long, and so does its TCP, while the backend takes new ones.
+    pub(super) silence_limit: Option<Duration>,
+    /// Whether its requests' bodies are long, and none is a stream.
+    pub(super) has_long_bodies: bool,
+}
 
 /// A share of a connection. Each but the one that its lane keeps stands for a stream.
 pub(super) struct Http2 {
@@ -113,6 +124,7 @@ impl Http2 {
     pub(super) async fn open<F: Future<Output = ()> + Send>(
         io: Io,
         scheme: Scheme,
+        purpose: Purpose,
         minds_resets: Arc<AtomicBool>,
         give_up: impl Fn() -> F + Send + Sync + 'static,
     ) -> Result<Self, BoxError> {
@@ -124,7 +136,11 @@ impl Http2 {
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .max_send_buffer_size(SEND_BUFFER_BYTES)
+            .max_send_buffer_size(if purpose.has_long_bodies {
+                LONG_SEND_BUFFER_BYTES
+            } else {
+                SEND_BUFFER_BYTES
+            })
             .initial_window_size(LARGEST_WINDOW)
             .initial_connection_window_size(CONNECTION_WINDOW)
             .data_frame_budget(SHORT_FRAME_BYTES)

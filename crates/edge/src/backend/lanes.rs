@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::http2::Http2;
+use super::http2::{Http2, Purpose};
 use super::reuse::Takes;
 use crate::progress::Progress;
 
@@ -52,9 +52,17 @@ struct Carrier {
 }
 
 impl Company {
+    pub(super) fn purpose(&self) -> Purpose {
+        let has_whole_bodies = matches!(self.lane, Lane::Writes | Lane::Payments);
+        Purpose {
+            silence_limit: self.silence_limit(),
+            has_long_bodies: has_whole_bodies && self.upload.is_some(),
+        }
+    }
+
     /// How long its connection may be silent, while the backend takes new ones, before it is closed. That lets a read
     /// be sent again. A write could only end in doubt, so it waits for its own limit.
-    pub(super) fn silence_limit(&self) -> Option<Duration> {
+    fn silence_limit(&self) -> Option<Duration> {
         match self.lane {
             Lane::Reads if self.upload.is_none() => Some(Duration::from_secs(1)),
             Lane::Reads | Lane::Streams => Some(Duration::from_secs(20)),

@@ -43,6 +43,7 @@ mod response_head;
 mod retry;
 mod reuse;
 mod roster;
+mod tls;
 mod transport;
 mod tunnel;
 mod unattended;

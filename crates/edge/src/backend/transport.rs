@@ -4,9 +4,10 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use larkwire::BoxError;
 use larkwire::net::Stream;
-use larkwire::server::{Allowance, Hold};
+use larkwire::server::{Allowance, Hold, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::client::TlsStream;
@@ -112,41 +113,78 @@ impl<Proof> SendError<Proof> {
 pub(super) struct Reach {
     allowance: Option<Allowance>,
     reservation: Option<Reservation>,
-    /// A payment's response is read whatever room its client has.
-    follows_client: bool,
+    reader: Reader,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    /// Its stream says how much it takes.
+    Http3,
+    /// That is not known. So a read is long only while memory is plentiful, and is then charged for.
+    Tcp,
+    /// It reads whatever room the client has.
+    Payments,
+}
+
+/// A piece of a body, and its charge.
+struct Charged {
+    data: Bytes,
+    _hold: Hold,
 }
 
 impl Reach {
     pub(super) fn of(head: &Head, delivery: Delivery) -> Self {
-        Self {
-            allowance: head.allowance.clone(),
-            reservation: head.reservation.clone(),
-            follows_client: delivery != Delivery::Keyed,
-        }
+        let reader = if delivery == Delivery::Keyed { Reader::Payments } else { Reader::of(head) };
+        Self { allowance: head.allowance.clone(), reservation: head.reservation.clone(), reader }
     }
 
     /// How much to read now.
     pub(super) fn bytes(&self) -> usize {
-        match &self.allowance {
-            _ if self.reservation.as_ref().is_some_and(Reservation::is_made) => MOST_READ_BYTES,
-            Some(allowance) if self.follows_client => within_limits(allowance.sendable()),
-            _ => BLIND_READ_BYTES,
+        if self.reservation.as_ref().is_some_and(Reservation::is_made) {
+            return MOST_READ_BYTES;
         }
+        self.reader.room(self.allowance.as_ref())
     }
 
     /// Counts what a connection holds unasked.
     pub(super) fn count(&self, bytes: usize) -> Option<Hold> {
         self.allowance.as_ref().map(|allowance| allowance.count(bytes))
     }
+
+    /// Counts a piece until it is dropped, if it is longer than its request has paid for.
+    pub(super) fn charge(&self, data: &mut Bytes) {
+        if self.reader == Reader::Tcp
+            && data.len() > BLIND_READ_BYTES
+            && let Some(hold) = self.count(data.len())
+        {
+            *data = Bytes::from_owner(Charged { data: std::mem::take(data), _hold: hold });
+        }
+    }
+}
+
+impl Reader {
+    fn of(head: &Head) -> Self {
+        if head.peer.is_some_and(|peer| peer.protocol == Protocol::Http3) { Self::Http3 } else { Self::Tcp }
+    }
+
+    fn room(self, allowance: Option<&Allowance>) -> usize {
+        match (self, allowance) {
+            (Self::Http3, Some(allowance)) => within_limits(allowance.sendable()),
+            (Self::Tcp, Some(allowance)) if allowance.spare(MOST_READ_BYTES).is_some() => MOST_READ_BYTES,
+            _ => BLIND_READ_BYTES,
+        }
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
 }
 
 /// How much to read when the response's head is due. The cache wants all of a body that has come with it.
 pub(super) fn first_read_bytes(head: &Head) -> usize {
-    match &head.allowance {
-        _ if head.reservation.is_some() => MOST_READ_BYTES,
-        Some(allowance) => within_limits(allowance.sendable()),
-        None => BLIND_READ_BYTES,
-    }
+    if head.reservation.is_some() { MOST_READ_BYTES } else { Reader::of(head).room(head.allowance.as_ref()) }
 }
 
 pub(super) fn within_limits(room: usize) -> usize {

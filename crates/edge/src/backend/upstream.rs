@@ -355,7 +355,7 @@ impl Upstream {
         }
         let started = Instant::now();
         let connection = loop {
-            match dialer.dial(company.silence_limit()).await {
+            match dialer.dial(company.purpose()).await {
                 Err(error) if descriptors::is_shortage(&error) && started.elapsed() < SHORTAGE_LIMIT => {
                     descriptors::close_idle();
                     // An HTTP/2 connection closes in its own task, and others' requests end in their own time.

@@ -22,10 +22,10 @@ use super::disk::SpoolFile;
 /// The longest body that needs no file, if there is memory to spare.
 pub(super) const MEMORY_BYTES: usize = 256 * 1024;
 /// How much of a longer one goes to or from its file in one call, if there is memory to spare.
-const STEP_BYTES: usize = 64 * 1024;
-/// The same once it has [`HUGE_BYTES`]. Handing a call to a thread costs more than copying 64 KiB.
+const STEP_BYTES: usize = MEMORY_BYTES;
+/// The same once it has [`HUGE_BYTES`]. Handing a call to a thread costs more than copying a step.
 const HUGE_STEP_BYTES: usize = 1 << 20;
-const HUGE_BYTES: u64 = 8 << 20;
+const HUGE_BYTES: u64 = 2 << 20;
 /// The server charges each request with a body for this much.
 const PAID_BYTES: usize = 8 * 1024;
 /// How often a tape that has stopped growing looks at the room.

@@ -50,9 +50,17 @@ impl ClientTls {
         // Some servers have no other key exchange. It is offered last, and with no key share.
         let mut provider = Arc::unwrap_or_clone(provider());
         provider.kx_groups.push(rustls::crypto::ring::kx_group::SECP384R1);
-        let builder =
-            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
-        let verifier = Arc::new(verifier);
+        Self::using(provider.into(), Arc::new(verifier))
+    }
+
+    /// The same trust without P-384, which some servers pick whenever it is offered. It takes a millisecond.
+    #[doc(hidden)]
+    pub fn with_quick_key_exchange(&self) -> Result<Self, Error> {
+        Self::using(provider(), self.verifier.clone().ok_or(Error::OwnVerifier)?)
+    }
+
+    fn using(provider: Arc<rustls::crypto::CryptoProvider>, verifier: Arc<Verifier>) -> Result<Self, Error> {
+        let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         let mut config = builder.with_no_client_auth();
         config.cert_decompressors = vec![&Zlib];

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER};
 use http::uri::Authority;
 use http::{HeaderMap, HeaderName};
@@ -55,6 +55,16 @@ enum Framing {
     /// So many bytes are still owed.
     Length(u64),
     Chunked,
+}
+
+impl Framing {
+    fn count(&mut self, bytes: usize) -> Result<(), BoxError> {
+        if let Self::Length(owed) = self {
+            // The backend would read the excess as another request.
+            *owed = owed.checked_sub(bytes as u64).ok_or("the body is longer than declared")?;
+        }
+        Ok(())
+    }
 }
 
 impl Writer {
@@ -120,6 +130,14 @@ impl Writer {
     ) -> Poll<Result<(), WriteError>> {
         loop {
             self.gather(cx).map_err(WriteError::Body)?;
+            if self.out.is_empty() && self.has_plain_data() {
+                let Ok(written @ 1..) = ready!(socket.as_mut().poll_write(cx, &self.data)) else {
+                    return Poll::Ready(Err(WriteError::Socket));
+                };
+                self.data.advance(written);
+                self.framing.count(written).map_err(WriteError::Body)?;
+                continue;
+            }
             if self.out.is_empty() {
                 SPARE.set(
                     Some(std::mem::take(&mut self.out))
@@ -138,11 +156,21 @@ impl Writer {
         }
     }
 
+    /// Whether the data in hand needs no framing, and is long enough to be written from where it lies.
+    fn has_plain_data(&self) -> bool {
+        let length = self.data.len();
+        length > STEP_BYTES && matches!(self.framing, Framing::Length(owed) if owed >= length as u64)
+    }
+
     /// Frames what the body has ready, until there is enough for one write.
     fn gather(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
-        while let Some(body) = self.body.as_mut().filter(|_| !self.is_held)
+        while self.body.is_some()
+            && !self.is_held
             && let room @ 1.. = STEP_BYTES.saturating_sub(self.out.len())
         {
+            if self.has_plain_data() {
+                break;
+            }
             if !self.data.is_empty() {
                 let piece = self.data.split_to(self.data.len().min(room));
                 self.put_data(&piece)?;
@@ -151,6 +179,7 @@ impl Writer {
             if self.out.len() >= ENOUGH_BYTES && !matches!(self.framing, Framing::Length(0)) {
                 break;
             }
+            let Some(body) = &mut self.body else { break };
             let frame = match Pin::new(body).poll_frame(cx) {
                 Poll::Ready(frame) => frame,
                 // The backend has all of the request, whenever the client's stream ends.
@@ -169,12 +198,9 @@ impl Writer {
     fn put_data(&mut self, data: &[u8]) -> Result<(), BoxError> {
         // Doubling would pass what the request is charged for.
         self.out.reserve_exact(data.len() + CHUNK_FRAMING_BYTES);
-        match &mut self.framing {
-            Framing::Length(owed) => {
-                // The backend would read the excess as another request.
-                *owed = owed.checked_sub(data.len() as u64).ok_or("the body is longer than declared")?;
-                self.out.extend_from_slice(data);
-            }
+        self.framing.count(data.len())?;
+        match self.framing {
+            Framing::Length(_) => self.out.extend_from_slice(data),
             Framing::Chunked => {
                 write!(self.out, "{:x}\r\n", data.len())?;
                 self.out.extend_from_slice(data);

@@ -1,0 +1,100 @@
+//! TLS towards one backend.
+//!
+//! Over HTTP/1.1 many writes need a new connection. Some servers pick P-384 whenever it is offered, which makes each
+//! handshake several times as costly. So it is offered only to a backend that has refused a handshake without it.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use larkwire::tls::ClientTls;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+pub(super) struct Tls {
+    name: String,
+    quick: Option<TlsConnector>,
+    full: TlsConnector,
+    needs_full: AtomicBool,
+}
+
+impl Tls {
+    pub(super) fn new(trust: &ClientTls, name: &str, protocol: &[u8]) -> Self {
+        let connector = |tls: &ClientTls| tls.config(&[protocol]).into();
+        Self {
+            name: name.into(),
+            quick: trust.with_quick_key_exchange().ok().as_ref().map(connector),
+            full: connector(trust),
+            needs_full: false.into(),
+        }
+    }
+
+    pub(super) async fn connect<F>(&self, open_tcp: impl Fn() -> F) -> io::Result<TlsStream<TcpStream>>
+    where
+        F: Future<Output = io::Result<TcpStream>>,
+    {
+        let name = ServerName::try_from(self.name.clone()).map_err(io::Error::other)?;
+        if !self.needs_full.load(Relaxed)
+            && let Some(quick) = &self.quick
+        {
+            match quick.connect(name.clone(), open_tcp().await?).await {
+                Err(error) if !is_bad_certificate(&error) => {}
+                done => return done,
+            }
+        }
+        let stream = self.full.connect(name, open_tcp().await?).await?;
+        self.needs_full.store(true, Relaxed);
+        Ok(stream)
+    }
+}
+
+fn is_bad_certificate(error: &io::Error) -> bool {
+    matches!(
+        error.get_ref().and_then(|cause| cause.downcast_ref()),
+        Some(rustls::Error::InvalidCertificate(_))
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rustls::NamedGroup;
+    use rustls::crypto::ring::kx_group::{SECP384R1, X25519};
+    use rustls::pki_types::PrivateKeyDer;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsAcceptor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_slow_curve_is_used_only_where_there_is_no_other() {
+        for (groups, used) in
+            [(vec![SECP384R1, X25519], NamedGroup::X25519), (vec![SECP384R1], NamedGroup::secp384r1)]
+        {
+            let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+            let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
+            let mut provider = Arc::unwrap_or_clone(larkwire::tls::provider());
+            provider.kx_groups = groups;
+            let config = rustls::ServerConfig::builder_with_provider(provider.into());
+            let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+            let config = config.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
+            let acceptor = TlsAcceptor::from(Arc::new(config));
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            tokio::spawn(async move {
+                while let Ok((tcp, _)) = listener.accept().await {
+                    _ = acceptor.accept(tcp).await;
+                }
+            });
+            let trust = ClientTls::from_pem(identity.cert.pem().as_bytes()).unwrap();
+            let tls = Tls::new(&trust, "localhost", b"http/1.1");
+            for _ in 0..2 {
+                let stream = tls.connect(|| TcpStream::connect(address)).await.unwrap();
+                assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), used);
+            }
+        }
+    }
+}
