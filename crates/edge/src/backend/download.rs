@@ -2,8 +2,6 @@
 //!
 //! Like a call, it is a record that its holder polls, when its waker says so and at its deadline.
 
-#![allow(dead_code, reason = "the cache does not fill its blocks this way yet")]
-
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
@@ -15,7 +13,7 @@ use larkwire::server::Hold;
 use larkwire::{Body, BoxError, Timeouts};
 use tokio::time::{Sleep, sleep_until};
 
-use super::alarm::{self, NO_HURRY};
+use super::alarm;
 use super::connection::Connection;
 use super::late_upload::{LateUpload, Link, stalled};
 use super::transport::{Reach, within_limits};
@@ -179,11 +177,6 @@ impl Download {
         Some(self.start.size_hint().lower() + next as u64 + unread)
     }
 
-    /// The next part, or `None` at the end. What has not been read yet is read about `room` bytes at a time.
-    pub(crate) fn poll_piece(&mut self, cx: &mut Context<'_>, now: Instant, room: usize) -> Poll<Piece> {
-        self.poll_within(cx, now, Some(room))
-    }
-
     /// Appends to `block` without growing it. From an HTTP/1.1 backend, a body with a length is read straight into it.
     pub(crate) fn poll_fill(
         &mut self,
@@ -214,15 +207,6 @@ impl Download {
                 return Poll::Ready(Ok(Filled::Full));
             }
         }
-    }
-
-    /// The same as a future, with a timer of its own. Cancelling it loses nothing.
-    pub(crate) fn fill(&mut self, block: &mut Vec<u8>) -> impl Future<Output = Result<Filled, BoxError>> {
-        alarm::drive(move |cx, now, due| {
-            let filled = self.poll_fill(cx, now, block);
-            *due = self.deadline().unwrap_or(now + NO_HURRY);
-            filled
-        })
     }
 
     pub(crate) fn into_body(self: Box<Self>) -> Body {

@@ -165,7 +165,7 @@ impl Fetch {
                     self.stage = Stage::Calling { call, sent: now };
                 }
                 Stage::Calling { call, sent } => {
-                    let reply = ready!(call.poll(cx, now, &self.request, &self.route));
+                    let reply = ready!(call.poll(cx, now, &self.request, &*self.route));
                     let arrival = Arrival { time: SystemTime::now(), delay: now - *sent };
                     self.stage = Stage::Ended;
                     let outcome = match reply {

@@ -14,18 +14,20 @@ use http::HeaderMap;
 use http_body::{Frame, SizeHint};
 use larkwire::Body;
 use larkwire::server::Hold;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Share;
 use super::disk::SpoolFile;
 
 /// The longest body that needs no file, if there is memory to spare.
 pub(super) const MEMORY_BYTES: usize = 256 * 1024;
-/// How much of a longer one goes to or from its file in one call, if there is memory to spare.
-const STEP_BYTES: usize = MEMORY_BYTES;
-/// The same once it has [`HUGE_BYTES`]. Handing a call to a thread costs more than copying a step.
+/// How much of a longer one goes to its file in one call, if there is memory to spare.
+const STEP_BYTES: usize = 64 * 1024;
+/// The same once it has [`HUGE_BYTES`], and on the way back. Handing a call to a thread costs more than copying 64 KiB.
 const HUGE_STEP_BYTES: usize = 1 << 20;
-const HUGE_BYTES: u64 = 2 << 20;
+const HUGE_BYTES: u64 = 8 << 20;
+/// Until then a body with a length doubles its step each time that it fills one so soon, as no slow phone does.
+const QUICK_STEP: Duration = Duration::from_millis(20);
 /// The server charges each request with a body for this much.
 const PAID_BYTES: usize = 8 * 1024;
 /// How often a tape that has stopped growing looks at the room.
@@ -37,6 +39,8 @@ pub(crate) struct Tape {
     tail: Tail,
     /// How long the tail may become.
     most_in_memory: usize,
+    /// When the tail began, if the body has a length. One with none may be a stream, which pauses after any burst.
+    step_began: Option<Instant>,
     is_backlog: bool,
 }
 
@@ -82,7 +86,8 @@ impl Tape {
             Some(Ok(length)) if length <= MEMORY_BYTES => length,
             Some(_) => STEP_BYTES,
         };
-        Self { share, filed: None, tail: Tail::default(), most_in_memory, is_backlog: false }
+        let step_began = expected.map(|_| Instant::now());
+        Self { share, filed: None, tail: Tail::default(), most_in_memory, step_began, is_backlog: false }
     }
 
     /// For what a client has yet to read. That cannot be made to give way, so it leaves half of the disk to uploads.
@@ -158,6 +163,7 @@ impl Tape {
 
     async fn file(&mut self, parts: [Bytes; 2]) -> io::Result<()> {
         let length: usize = parts.iter().map(Bytes::len).sum();
+        let was_quick = self.step_began.is_some_and(|began| began.elapsed() < QUICK_STEP);
         if self.is_backlog {
             let disk = &self.share.spool.0;
             disk.review_budget(length as u64).await;
@@ -173,14 +179,13 @@ impl Tape {
         filed.bytes += length as u64;
         // Memory is asked for anew, so an upload gives its buffer up once others need it.
         self.tail = Tail::default();
-        self.most_in_memory = filed.step();
+        self.most_in_memory = match filed.bytes {
+            HUGE_BYTES.. => HUGE_STEP_BYTES,
+            _ if was_quick => (2 * self.most_in_memory).clamp(STEP_BYTES, HUGE_STEP_BYTES),
+            _ => STEP_BYTES,
+        };
+        self.step_began = self.step_began.map(|_| Instant::now());
         Ok(())
-    }
-}
-
-impl Filed {
-    fn step(&self) -> usize {
-        if self.bytes < HUGE_BYTES { STEP_BYTES } else { HUGE_STEP_BYTES }
     }
 }
 
@@ -199,7 +204,8 @@ impl Spooled {
             return self.tail.into();
         }
         let memory = self.filed.as_deref().and_then(|(filed, share)| {
-            [filed.step(), STEP_BYTES].into_iter().find_map(|step| Some((step, share.spare_memory(step)?)))
+            let longest = filed.bytes.min(HUGE_STEP_BYTES as u64) as usize;
+            [longest, STEP_BYTES].into_iter().find_map(|step| Some((step, share.spare_memory(step)?)))
         });
         Body::new(Reader { spooled: self, offset: 0, reading: None, memory, trailers })
     }

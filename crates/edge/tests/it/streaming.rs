@@ -3,7 +3,7 @@ use http_body::Frame;
 use http_body_util::BodyExt;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
 
-use crate::support::{Site, channel, eventually, get, long_channel, next_data, request};
+use crate::support::{Mock, Site, channel, eventually, get, long_channel, next_data, one_route, request};
 
 const EVENTS: &str = "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n";
 
@@ -39,7 +39,19 @@ async fn large_bodies_arrive_whole_both_ways() {
 
 #[tokio::test]
 async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let chunks = chunks_of_a_long_body("memory_budget = '1MiB'").await;
+    assert!(chunks.len() > 60 && chunks.iter().all(|&length| length <= 8192), "{chunks:?}");
+}
+
+#[tokio::test]
+async fn the_steps_are_longer_while_memory_is_plentiful() {
+    let chunks = chunks_of_a_long_body("").await;
+    assert!(chunks.iter().max().is_some_and(|longest| (8193..=65_536).contains(longest)), "{chunks:?}");
+}
+
+async fn chunks_of_a_long_body(settings: &str) -> Vec<usize> {
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("{settings}\n{}", one_route(&[&backend.url], ""))).await;
     let (long, body) = ("h".repeat(30_000), "b".repeat(500_000));
     let response = site.send_http1("GET / HTTP/1.1\r\nhost: api.test\r\nconnection: close\r\n\r\n");
     let head = format!("HTTP/1.1 200 \r\nlong: {long}\r\ntransfer-encoding: chunked\r\n\r\n");
@@ -47,9 +59,8 @@ async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
 
     // Each read becomes one chunk of the edge's own response.
     let response = response.await.unwrap();
-    let chunks: Vec<_> = response.lines().filter(|line| line.starts_with("bbbbb")).map(str::len).collect();
-    assert!(response.contains(&long) && chunks.len() > 60, "{chunks:?}");
-    assert!(chunks.iter().all(|&length| length <= 8192), "{chunks:?}");
+    assert!(response.contains(&long));
+    response.lines().filter(|line| line.starts_with("bbbbb")).map(str::len).collect()
 }
 
 #[tokio::test]
