@@ -20,8 +20,8 @@ for that entry would then all fetch it again.
 
 **Rules.** We meant to leave them all to http-cache-semantics 3.0, and read its source first. It matches directives by case, so `public, Private`
 is stored. It compares only the first line of a varied field, shares a `public` response with its `set-cookie`, keeps every
-request's headers, tokens included, and drops repeats of a response's field. It has no stale directives. So it decides only which statuses
-are stored and for how long, from fields that we have normalised, once for each response. Who may have a response is decided in `policy.rs`.
+request's headers, tokens included, and drops repeats of a response's field. It has no stale directives. So at first it decided only which statuses
+are stored and for how long, from fields that we had normalised. Since [the short way](short-way.md), `policy.rs` decides that too.
 Ranges are http-range-header's, and dates httpdate's.
 
 ## Choices

@@ -16,6 +16,7 @@
 
 mod admin;
 mod admission;
+mod answered;
 mod backend;
 mod buffer;
 mod cache;

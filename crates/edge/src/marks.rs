@@ -97,3 +97,34 @@ pub(crate) fn logs_in_connection(field: &Field) -> bool {
     };
     field.name.ends_with(b"authorization") && SCHEMES.iter().any(has_scheme)
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn every_name_that_a_client_takes_for_an_override_is_marked() {
+        let words = ["x", "http", "method", "override", "methods", ""];
+        let mut random = StdRng::seed_from_u64(1);
+        let mut overrides = 0;
+        for _ in 0..20_000 {
+            let words =
+                Vec::from_iter((0..random.random_range(1..5)).map(|_| *words.choose(&mut random).unwrap()));
+            let name = words.join(["-", "_", "."].choose(&mut random).unwrap());
+            if semantics::overrides_method(name.as_bytes())
+                || headers::may_be_read_as(name.as_bytes(), "x-override-method")
+            {
+                overrides += 1;
+                assert!(
+                    Marks::of_field(&Field::new(name.clone(), "POST")).has_any(Marks::OVERRIDE),
+                    "{name}"
+                );
+            }
+        }
+        assert!(overrides > 100);
+    }
+}

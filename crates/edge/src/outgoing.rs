@@ -1,9 +1,10 @@
 //! A response as its client will get it. It has this one form for HTTP/3 and TCP, whoever made it.
 
-use http::Response;
+use http::{Response, StatusCode};
 use larkwire::Body;
 use larkwire::server::{Content, Responder, ResponseHead};
 
+use crate::answered::Answered;
 use crate::backend::{Reply, ReplyBody, UploadAtRisk};
 use crate::headers;
 use crate::refusal::Refusal;
@@ -46,15 +47,24 @@ impl Outgoing {
     }
 }
 
+impl Answered for Outgoing {
+    fn status(&self) -> StatusCode {
+        self.head.status()
+    }
+
+    fn body_mut(&mut self) -> &mut Body {
+        &mut self.body
+    }
+}
+
 impl From<Reply> for Outgoing {
-    /// For a read, which has no upload to lose.
     fn from(reply: Reply) -> Self {
         let mut head = ResponseHead::new(reply.status, reply.fields);
         match reply.body {
             ReplyBody::Whole(bytes) => Self::new(head, bytes),
             ReplyBody::Coming(download) => {
                 head.timeouts = Some(download.timeouts());
-                Self::new(head, download.into_body())
+                Self { head, is_upload_at_risk: download.puts_upload_at_risk(), body: download.into_body() }
             }
         }
     }

@@ -150,7 +150,7 @@ impl Download {
         self.plan.timeouts
     }
 
-    pub(super) fn puts_upload_at_risk(&self) -> bool {
+    pub(crate) fn puts_upload_at_risk(&self) -> bool {
         self.puts_upload_at_risk
     }
 

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::Response;
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire::server::Allowance;
@@ -22,9 +21,10 @@ use tokio::time::sleep;
 
 use super::pool::Pool;
 use super::upload::{Departure, Upload};
+use crate::answered::Answered;
 use crate::head::Head;
 use crate::progress::unless_stalled;
-use crate::refusal::Answer;
+use crate::refusal::Refusal;
 
 /// What a request's task holds besides its head and its body.
 const TASK_BYTES: usize = 4096;
@@ -43,7 +43,9 @@ pub(crate) struct Caretaker {
 }
 
 /// A call that goes on in a task if it is dropped.
-struct Calling(Option<(BoxFuture<'static, Answer>, Caretaker)>);
+struct Calling<R: Answered + Send + 'static>(Option<(Call<R>, Caretaker)>);
+
+type Call<R> = BoxFuture<'static, Result<R, Refusal>>;
 
 /// A response's body that is read on in a task if it is dropped.
 struct Relaying {
@@ -64,15 +66,11 @@ impl Caretaker {
     }
 
     /// Runs `call`, which sends the upload that this was made for.
-    pub(crate) fn watch(self, call: BoxFuture<'static, Answer>) -> impl Future<Output = Answer> {
+    pub(crate) fn watch<R: Answered + Send + 'static>(
+        self,
+        call: Call<R>,
+    ) -> impl Future<Output = Result<R, Refusal>> {
         Calling(Some((call, self)))
-    }
-
-    fn watch_response(self, response: Response<Body>) -> Response<Body> {
-        if response.body().as_bytes().is_some() {
-            return response;
-        }
-        response.map(|body| Body::new(Relaying { body, caretaker: Some(self) }))
     }
 
     fn take_over(self, rest: impl Future<Output = ()> + Send + 'static) {
@@ -104,25 +102,28 @@ async fn discard(mut body: Body) {
     }
 }
 
-impl Future for Calling {
-    type Output = Answer;
+impl<R: Answered + Send> Future for Calling<R> {
+    type Output = Result<R, Refusal>;
 
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Answer> {
-        let answer = ready!(self.0.as_mut().expect("it is not polled after its end").0.as_mut().poll(cx));
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut answer = ready!(self.0.as_mut().expect("it is not polled after its end").0.as_mut().poll(cx));
         let (_, caretaker) = self.0.take().expect("it was just polled");
-        Poll::Ready(answer.map(|response| caretaker.watch_response(response)))
+        if let Ok(response) = &mut answer {
+            response.follow_body(|body| Body::new(Relaying { body, caretaker: Some(caretaker) }));
+        }
+        Poll::Ready(answer)
     }
 }
 
-impl Drop for Calling {
+impl<R: Answered + Send> Drop for Calling<R> {
     fn drop(&mut self) {
         // A call that has panicked must not be polled again.
         if let Some((call, caretaker)) = self.0.take()
             && !std::thread::panicking()
         {
             caretaker.take_over(async move {
-                if let Ok(response) = call.await {
-                    discard(response.into_body()).await;
+                if let Ok(body) = call.await.map(|mut response| std::mem::take(response.body_mut())) {
+                    discard(body).await;
                 }
             });
         }

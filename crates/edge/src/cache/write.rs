@@ -14,7 +14,8 @@ use larkwire::{Body, Error};
 use super::areas::Permit;
 use super::key::Key;
 use super::store::{Store, Writing};
-use crate::refusal::Answer;
+use crate::answered::Answered;
+use crate::refusal::Refusal;
 
 /// A write that has yet to leave for a backend.
 pub(crate) struct Unsent {
@@ -39,7 +40,7 @@ struct Answering {
 
 impl Unsent {
     /// Has `call` end it, which may outlast the client. A client that leaves may read next, so that removes too.
-    pub(crate) async fn run<F: Future<Output = Answer>>(self, call: impl FnOnce(Write) -> F) -> Answer {
+    pub(crate) async fn run<F: Future>(self, call: impl FnOnce(Write) -> F) -> F::Output {
         let Self { store, target, permit } = self;
         let mut for_client = Write { store: store.clone(), target: Some(target.clone()), permit: None };
         let answer = call(Write { store, target: Some(target), permit: Some(permit) }).await;
@@ -50,7 +51,7 @@ impl Unsent {
 
 impl Write {
     /// Has it end with `answer`. The stored responses stay only if it was refused.
-    pub(crate) fn end(mut self, answer: Answer) -> Answer {
+    pub(crate) fn end<R: Answered>(mut self, mut answer: Result<R, Refusal>) -> Result<R, Refusal> {
         let is_refused = match &answer {
             Ok(response) => response.status().is_client_error(),
             Err(refusal) => matches!(refusal.verdict, Verdict::Invalid | Verdict::Unavailable),
@@ -58,14 +59,17 @@ impl Write {
         if is_refused {
             self.target = None;
         }
-        match (answer, &self.target) {
-            (Ok(response), Some(target)) if response.body().as_bytes().is_none() => {
+        if let Ok(response) = &mut answer
+            && !is_refused
+        {
+            response.follow_body(|body| {
+                let target = self.target.as_ref().expect("only a refusal takes it");
                 let writing = self.store.begin_write(self.store.resource(target));
                 self.store.invalidate(target);
-                Ok(response.map(|body| Body::new(Answering { body, open: Some((self, writing)) })))
-            }
-            (answer, _) => answer,
+                Body::new(Answering { body, open: Some((self, writing)) })
+            });
         }
+        answer
     }
 }
 

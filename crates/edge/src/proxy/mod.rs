@@ -8,7 +8,7 @@
 //! | Upstream | [`upstream`], and `backend` below it | The backend's response |
 //! | Finish | [`finish`] | The response, counted and logged |
 //!
-//! Any phase may end a request with a [`Refusal`](crate::refusal::Refusal), which goes straight to the last.
+//! Any phase may end a request with a [`Refusal`], which goes straight to the last.
 //!
 //! HTTP/3 and TCP differ only in [`doors`]. Whatever needs no waiting, such as a hit, is answered by [`Proxy::begin`]
 //! itself. A read that needs a backend is a [`Read`], which the worker keeps in place.
@@ -44,7 +44,7 @@ use crate::metrics::Metrics;
 use crate::outgoing::{Outgoing, Told};
 use crate::payments::{Keyed, Payments};
 use crate::rate_limit::Arrival;
-use crate::refusal::Answer;
+use crate::refusal::{Answer, Refusal};
 use crate::routes::{Route, Routes};
 use crate::streams::Streams;
 
@@ -166,11 +166,15 @@ impl Proxy {
         }
     }
 
-    fn later(&self, visit: Visit, job: impl AsyncFnOnce(&Worker) -> Answer + 'static) -> Begun {
+    fn later<R: Into<Outgoing>>(
+        &self,
+        visit: Visit,
+        job: impl AsyncFnOnce(&Worker) -> Result<R, Refusal> + 'static,
+    ) -> Begun {
         let worker = self.0.clone();
         Begun::later(async move {
             let answer = job(&worker).await;
-            worker.finish(visit, answer.map(Outgoing::from))
+            worker.finish(visit, answer.map(Into::into))
         })
     }
 }
@@ -200,7 +204,7 @@ impl Worker {
         };
         let mut forward = async || {
             let upload = body::take(std::mem::take(body), head, route).await?;
-            upstream::read(head, upload, route).await
+            upstream::send(head, upload, route).await
         };
         let told = match miss.take() {
             Some(miss) => self.cache.fetch(miss, head, route, forward).await,
@@ -216,7 +220,7 @@ impl Worker {
         write.run(|write| self.payments.clone().pay((keyed, head, body), route, write)).await
     }
 
-    async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Answer {
+    async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Told {
         let write = self.cache.begin_write(&head, &route)?;
         let upload = body::take(body, &head, &route).await?;
         write.run(|write| upstream::send_write(head, upload, route, write)).await
