@@ -19,6 +19,10 @@ impl RangeSet {
         self.0.first().cloned()
     }
 
+    pub(crate) fn rest(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     pub(crate) fn remove_below(&mut self, end: u64) {
         self.0.drain(..self.0.partition_point(|range| range.end <= end));
         self.0.iter_mut().take(1).for_each(|range| range.start = range.start.max(end));

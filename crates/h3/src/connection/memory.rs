@@ -30,6 +30,8 @@ impl Connection {
 
     /// Packs its header tables and gives back its spare room, for a connection that has been idle for a while.
     /// The next request takes longer, and nothing else changes.
+    ///
+    /// Even a few bytes count, if they were allocated among a burst's: they keep the allocator's whole page.
     pub fn rest(&mut self) {
         self.quic.rest();
         self.encoder.rest();
@@ -37,6 +39,7 @@ impl Connection {
         self.requests.shrink_to_fit();
         self.early_priorities.shrink_to_fit();
         self.unread_heads.shrink_to_fit();
+        self.answered_writes.retain(|id| self.quic.is_delivering(*id));
         self.answered_writes.shrink_to_fit();
         self.last_words.shrink_to_fit();
         self.events.shrink_to_fit();

@@ -196,6 +196,7 @@ impl Quic {
         self.keys.iter_mut().for_each(OneRttKeys::rest);
         self.paths_mut().for_each(|path| path.sent.rest());
         self.streams.rest();
+        self.repair.rest();
         self.control.shrink_to_fit();
     }
 

@@ -49,6 +49,10 @@ impl Copies {
         self.due
     }
 
+    pub(super) fn rest(&mut self) {
+        self.watched.shrink_to_fit();
+    }
+
     /// Starts to watch a frame that has just been sent, if there is room.
     pub(super) fn watch(&mut self, now: Time, content: Content, plan: Plan) {
         if content.is_credit() {

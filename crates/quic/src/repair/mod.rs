@@ -152,6 +152,11 @@ impl Repair {
         self.shield = Shield::default();
     }
 
+    /// Gives back all room that is not in use.
+    pub(crate) fn rest(&mut self) {
+        self.copies.rest();
+    }
+
     /// Parity names packets by their numbers, which mean others on another path.
     pub(crate) fn on_new_main_path(&mut self) {
         self.on_idle();

@@ -200,7 +200,8 @@ impl Streams {
     /// Gives back all room that is not in use.
     pub(crate) fn rest(&mut self) {
         self.table.rest();
-        self.schedule.queue.rest();
+        self.schedule.rest();
+        self.writers.rest();
         self.control.shrink_to_fit();
         self.events.shrink_to_fit();
     }

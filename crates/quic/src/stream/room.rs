@@ -46,6 +46,11 @@ impl Writers {
         Self { buffer_limit, widest_limit: buffer_limit, ..Self::default() }
     }
 
+    pub(super) fn rest(&mut self) {
+        self.woken.shrink_to_fit();
+        self.blocked.shrink_to_fit();
+    }
+
     pub(super) fn on_initial_max_data(&mut self, limit: u64) {
         // Receivers renew credit once half of it is used at the latest, so this cannot hold renewal back.
         (self.max_data, self.credit_reserve) = (limit, (limit / 8).min(32 * 1024));

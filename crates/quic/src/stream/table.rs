@@ -80,6 +80,9 @@ impl Table {
 
     pub(super) fn rest(&mut self) {
         self.streams.shrink_to_fit();
+        for send in self.streams.iter_mut().filter_map(|(_, stream)| stream.send.as_mut()) {
+            send.lost.rest();
+        }
     }
 
     #[inline]

@@ -31,6 +31,11 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
+    pub(super) fn rest(&mut self) {
+        self.queue.rest();
+        self.lingering.shrink_to_fit();
+    }
+
     pub(super) fn linger(&mut self, id: StreamId) {
         if !self.lingering.contains(&id) {
             self.lingering.push(id);
