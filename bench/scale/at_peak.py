@@ -3,6 +3,7 @@
 
   loss   One of three edges is killed or frozen at a given share of their CPU, and later returns.
   storm  Cold phones all launch within two seconds.
+  trips  One edge carries whole trips of an app that marks no request, and is stalled for 1.5 s.
   flood  One edge is offered several times its peak.
 
 Builds run side by side, each on its own part of the CPUs that this is started on. Every answer is checked. Loads are found
@@ -63,7 +64,8 @@ class Run:
         return [wait for kind in kinds for second in seconds for wait in self.waits[kind][second]]
 
     def p99(self, kinds: tuple[str, ...], seconds: range) -> float:
-        waits = sorted(self.of(kinds, seconds))
+        """Of those that were answered."""
+        waits = sorted(wait for wait in self.of(kinds, seconds) if wait < float("inf"))
         return waits[len(waits) * 99 // 100] if waits else float("nan")
 
     def failed(self, kinds: tuple[str, ...], seconds: range) -> int:
@@ -237,6 +239,13 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
+def stall(edges: list[Server]) -> None:
+    for how, pause in ((signal.SIGSTOP, 1.5), (signal.SIGCONT, 0)):
+        for edge in edges:
+            os.kill(edge.pid, how)
+        time.sleep(pause)
+
+
 def phones_at(bench: Bench, cpus: Cpus, build: Build, share: float) -> float:
     """How many phones take this share of three edges' CPU."""
     count = 3 * FIRST_GUESS * share / bench.args.slowdown
@@ -261,10 +270,7 @@ def loss(bench: Bench) -> None:
         os.kill(victim.pid, signal.SIGKILL if fault.startswith("kill") else signal.SIGSTOP)
         loops = site.occupy(site.seats[0])
         if fault.endswith("stall"):
-            for how, pause in ((signal.SIGSTOP, 1.5), (signal.SIGCONT, 0)):
-                for edge in survivors:
-                    os.kill(edge.pid, how)
-                time.sleep(pause)
+            stall(survivors)
         sleep_until(start + after.start)
         for loop in loops:
             loop.kill()
@@ -377,7 +383,27 @@ def flood(bench: Bench) -> None:
         bench.side_by_side(lambda cpus, build: trial(cpus, build, peaks[build], times))  # noqa: B023
 
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (loss, storm, flood)}
+def trips(bench: Bench) -> None:
+    args, launch, later = bench.args, range(20), range(25, 50)
+
+    def trial(cpus: Cpus, build: Build, count: int) -> tuple[list[object], Run]:
+        with bench.site(build, cpus) as site:
+            phones = site.phones(count, later.stop, "--kind", "trips", "--apps", "rides", "--timeout", 20)
+            start = site.began(phones)
+            staller = threading.Timer(start + launch.stop - time.time(), stall, [site.edges])
+            staller.start()
+            run = site.watch(phones, later.stop, site.edges, start)
+            staller.join()
+        p99s = ("/".join(f"{run.p99(kinds, it):.2f}" for it in (launch, later)) for kinds in (SMALL, ("tile",)))
+        cpu = "/".join(f"{statistics.mean(run.cpu[it.start : it.stop]):.0%}" for it in (launch, later))
+        return [f"{count} phones", *p99s, cpu, run.report["failed"], run.report["counters"].get("retries")], run
+
+    row("build", "load", "small p99: first 20 s/from 5 s after the stall", "tiles' p99", "CPU", "failed", "retries")
+    for _ in range(args.runs):
+        bench.side_by_side(lambda cpus, build: trial(cpus, build, args.phones or 2000 // args.slowdown))
+
+
+SCENARIOS = {scenario.__name__: scenario for scenario in (loss, storm, trips, flood)}
 
 
 def build(text: str) -> Build:
@@ -396,7 +422,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--slowdown", type=int, default=1, metavar="N", help="give each worker 1/N of a core")
     parser.add_argument("--no-priority", action="store_true", help="the app marks no request")
-    parser.add_argument("--phones", type=int, help="loss, storm: in place of the measured or usual number")
+    parser.add_argument("--phones", type=int, help="loss, storm, trips: in place of the measured or usual number")
     faults = ["kill", "freeze", "kill+stall", "freeze+stall"]
     parser.add_argument(
         "--faults", nargs="+", choices=faults, default=faults, help="a stall stops the survivors for 1.5 s"

@@ -25,6 +25,8 @@ enum Fault {
     TroubledTakeOver,
     /// It is cut off and killed, so nobody hears that its connections have closed.
     EdgeLosesPower,
+    /// Other clients take all of its time, and more.
+    OverloadEdge,
     SlowEdgeDisk,
     FullEdgeDisk,
     CutEdgeOff,
@@ -67,6 +69,7 @@ const ALL: &[Fault] = &[
     Fault::TakeOver,
     Fault::TroubledTakeOver,
     Fault::EdgeLosesPower,
+    Fault::OverloadEdge,
     Fault::SlowEdgeDisk,
     Fault::FullEdgeDisk,
     Fault::CutEdgeOff,
@@ -186,6 +189,10 @@ impl Fault {
             Self::EdgeLosesPower => {
                 cut_off(Node::Edge(e));
                 edge.machine.processes().iter().for_each(|process| process.kill());
+            }
+            Self::OverloadEdge => {
+                lasts(Node::Edge(e));
+                edge.crowd.gather(edge, length).await;
             }
             Self::SlowEdgeDisk => {
                 lasts(Node::Edge(e));

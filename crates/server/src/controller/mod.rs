@@ -261,7 +261,10 @@ impl<T> Controller<T> {
     }
 
     fn is_full(&self, now: Instant) -> bool {
-        self.ration(now).is_some() || self.is_strained() || self.bulk.has_stale(now)
+        self.ration(now).is_some()
+            || self.is_strained()
+            || self.bulk.has_stale(now)
+            || self.bulk.is_nearly_full()
     }
 
     fn ration(&self, now: Instant) -> Option<&Ration> {
@@ -293,14 +296,16 @@ impl<T> Controller<T> {
 
         let is_late = self.delay >= LATE;
         if let Some(ration) = &mut self.ration {
-            let verdict = if is_late {
+            let verdict = if self.delay >= STRAINED {
+                Verdict::Strained
+            } else if is_late {
                 Verdict::Late
             } else if self.bulk.is_crowded(now) {
                 Verdict::Crowded
             } else {
                 Verdict::HasRoom
             };
-            ration.on_round(ration::Round { verdict, delay: self.delay, worked, rested });
+            ration.on_round(ration::Round { verdict, worked, rested });
             if !ration.is_needed() || rested >= LONG_REST {
                 self.ration = None;
             }
@@ -348,5 +353,7 @@ fn spend(starts: &mut usize) -> bool {
     has_one
 }
 
+#[cfg(test)]
+mod model;
 #[cfg(test)]
 mod tests;

@@ -75,7 +75,7 @@ impl<T> Pans<T> {
     }
 
     pub(super) fn is_nearly_full(&self) -> bool {
-        self.bytes >= self.budget - self.budget / 8
+        self.bytes > self.budget - self.budget / 8
     }
 
     pub(super) fn has_stale(&self, now: Instant) -> bool {

@@ -15,20 +15,17 @@ const LEAST_BULK_SHARE: f32 = 0.02;
 const LATE_GAIN: f32 = -2.0;
 const CROWDED_GAIN: f32 = -0.3;
 const ROOM_GAIN: f32 = 0.6;
-/// The logarithm of either share also rises each second by this much of the square of the worker's idle share, so the
+/// The logarithm of either share also rises each second by this much of the worker's idle share, so the
 /// ration soon ends with the overload.
 const IDLE_GAIN: f32 = 2.0;
 
-/// The share of interactive requests is steered to this delay, which climbs steeply as the worker nears its limit.
-const TARGET: Duration = Duration::from_millis(40);
-/// Rounds are averaged over this time.
+/// The idle share is averaged over this time.
 const MEMORY: Duration = Duration::from_millis(200);
-/// The most that the logarithm of the delay over the target counts for, either way.
-const MOST_EXCESS: f32 = 3.0;
-/// The share's logarithm is lower by this much of an excess while that lasts...
-const PROPORTIONAL_GAIN: f32 = 0.15;
-/// ...and moves by this much of it each second. Clients hear of a change only with their next answer, so more would make it swing.
-const INTEGRAL_GAIN: f32 = 0.08;
+
+/// How the logarithm of the interactive share moves each second while the worker is strained, and while it is on time.
+/// Clients hear of a change only with their next answer, so more would make it swing.
+const SMALL_FALL: f32 = -0.4;
+const SMALL_RISE: f32 = 0.3;
 /// Clients that hold nothing back may keep the worker late however little the others send.
 const LEAST_SMALL_SHARE: f32 = 0.15;
 
@@ -36,9 +33,8 @@ pub(super) struct Ration {
     began: Instant,
     /// The share of connections that may send bulk requests.
     bulk: f32,
-    /// The share of interactive requests while the delay is not over its target. Below 1, `bulk` is at its least.
+    /// The share of interactive requests. Below 1, `bulk` is at its least.
     small: f32,
-    excess: f32,
     idle: f32,
 }
 
@@ -46,13 +42,13 @@ pub(super) struct Ration {
 #[derive(Clone, Copy)]
 pub(super) struct Round {
     pub(super) verdict: Verdict,
-    pub(super) delay: Duration,
     pub(super) worked: Duration,
     pub(super) rested: Duration,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Verdict {
+    Strained,
     Late,
     /// It is on time, but takes in more bulk requests than it can start.
     Crowded,
@@ -61,7 +57,7 @@ pub(super) enum Verdict {
 
 impl Ration {
     pub(super) fn new(now: Instant) -> Self {
-        Self { began: now, bulk: FIRST_BULK_SHARE, small: 1.0, excess: 0.0, idle: 0.0 }
+        Self { began: now, bulk: FIRST_BULK_SHARE, small: 1.0, idle: 0.0 }
     }
 
     pub(super) fn on_round(&mut self, round: Round) {
@@ -70,20 +66,23 @@ impl Ration {
             return;
         }
         let weight = time.div_duration_f32(MEMORY).min(1.0);
-        let excess = round.delay.div_duration_f32(TARGET).ln().clamp(-MOST_EXCESS, MOST_EXCESS);
-        self.excess += weight * (excess - self.excess);
         self.idle += weight * (round.rested.div_duration_f32(time) - self.idle);
 
         // A rest says that there was room, whatever the round before it was like.
         let (worked, rested) = (round.worked.as_secs_f32(), round.rested.as_secs_f32());
-        let idle_rise = IDLE_GAIN * self.idle.powi(2) * time.as_secs_f32();
-        let is_out_of_bulk = self.bulk <= LEAST_BULK_SHARE && matches!(round.verdict, Verdict::Late);
+        let idle_rise = IDLE_GAIN * self.idle * time.as_secs_f32();
+        let is_out_of_bulk = self.bulk <= LEAST_BULK_SHARE && matches!(round.verdict, Verdict::Strained);
         if self.small < 1.0 || is_out_of_bulk {
-            let rise = idle_rise - INTEGRAL_GAIN * self.excess * worked;
+            let gain = match round.verdict {
+                Verdict::Strained => SMALL_FALL,
+                Verdict::Late => 0.0,
+                Verdict::Crowded | Verdict::HasRoom => SMALL_RISE,
+            };
+            let rise = idle_rise + gain * worked + SMALL_RISE * rested;
             self.small = (self.small * rise.exp()).clamp(LEAST_SMALL_SHARE, 1.0);
         } else {
             let gain = match round.verdict {
-                Verdict::Late => LATE_GAIN,
+                Verdict::Strained | Verdict::Late => LATE_GAIN,
                 Verdict::Crowded => CROWDED_GAIN,
                 Verdict::HasRoom => ROOM_GAIN,
             };
@@ -104,11 +103,7 @@ impl Ration {
     }
 
     pub(super) fn small_percent(&self) -> u16 {
-        if self.small == 1.0 {
-            return 100;
-        }
-        // Sooner than the share itself, since a full socket leaves several times its length of repeats to work off.
-        percent(self.small * (-PROPORTIONAL_GAIN * self.excess.max(0.0)).exp())
+        percent(self.small)
     }
 
     pub(super) fn is_needed(&self) -> bool {

@@ -132,7 +132,9 @@ unsafe extern "C" fn epoll_wait(epoll: c_int, events: *mut epoll_event, room: c_
     // SAFETY: these are the caller's arguments, with no signal mask.
     let count =
         unsafe { libc::epoll_pwait(epoll, events, room, if is_on { 0 } else { millis }, ptr::null()) };
-    if is_on && count == 0 && millis != 0 {
+    if is_on && super::takes_a_break() {
+        super::end_turn(epoll, Some(Duration::ZERO));
+    } else if is_on && count == 0 && millis != 0 {
         super::end_turn(epoll, u64::try_from(millis).ok().map(Duration::from_millis));
     }
     count

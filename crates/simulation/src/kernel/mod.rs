@@ -67,6 +67,8 @@ pub(crate) struct Process {
     /// When its disk has done what it waits for.
     disk_done_at: Cell<Option<Duration>>,
     paused_until: Cell<Duration>,
+    /// Its turn has taken time, and ends at its next look at its sockets.
+    has_worked: Cell<bool>,
     is_alive: Cell<bool>,
     has_ended: Notify,
 }
@@ -96,6 +98,7 @@ impl Machine {
             wakes_at: elapsed().into(),
             disk_done_at: None.into(),
             paused_until: Duration::ZERO.into(),
+            has_worked: false.into(),
             is_alive: true.into(),
             has_ended: Notify::new(),
         });
@@ -118,6 +121,17 @@ impl Process {
 
     pub(crate) fn pause(&self, length: Duration) {
         self.paused_until.set(self.paused_until.get().max(elapsed() + length));
+    }
+
+    /// When its last pause ends, or has ended.
+    pub(crate) fn paused_until(&self) -> Duration {
+        self.paused_until.get()
+    }
+
+    /// Has what it is doing take so much longer.
+    pub(crate) fn work(&self, length: Duration) {
+        self.paused_until.set(self.paused_until.get().max(elapsed()) + length);
+        self.has_worked.set(true);
     }
 
     pub(crate) fn is_alive(&self) -> bool {
@@ -240,6 +254,11 @@ pub(crate) fn current_name() -> String {
 
 pub(crate) fn is_alive(id: u64) -> bool {
     PROCESSES.with_borrow(|all| all.iter().any(|process| process.id == id && process.is_alive()))
+}
+
+/// Whether the current process has to stop for the time that it has worked, although it has more to do.
+fn takes_a_break() -> bool {
+    CURRENT.with_borrow(|current| current.as_ref().is_some_and(|process| process.has_worked.take()))
 }
 
 fn end_turn(epoll: RawFd, next_timer: Option<Duration>) {

@@ -13,6 +13,7 @@ use tokio::time::{interval, sleep};
 use crate::draw::{below, one_in, spell};
 use crate::kernel::{self, Machine, Process};
 use crate::story::{self, WORLD};
+use crate::world::crowd::Crowd;
 use crate::world::net::datagrams::Inbox;
 use crate::world::net::{EdgeNetwork, Node};
 use crate::world::settings::{Build, Rules};
@@ -27,6 +28,7 @@ pub(crate) struct Edge {
     pub(crate) machine: Rc<Machine>,
     /// It is open while any process has a socket on it.
     pub(crate) port: RefCell<Weak<Inbox>>,
+    pub(crate) crowd: Crowd,
     /// To each process that has started to serve, the newest last.
     signals: RefCell<Vec<mpsc::UnboundedSender<Signal>>>,
     /// The process that the service manager watches: the one that it has started, or the last that has taken over.
@@ -60,6 +62,7 @@ impl Edge {
             index,
             machine,
             port: RefCell::default(),
+            crowd: Crowd::default(),
             signals: RefCell::default(),
             main: None.into(),
             has_been_left: false.into(),
@@ -145,7 +148,7 @@ impl Edge {
         };
         tokio::select! {
             () = serve => {}
-            () = watch_bounds(&edge, &build) => {}
+            () = watch_bounds(&edge, &build, &self.crowd) => {}
         }
     }
 
@@ -160,12 +163,13 @@ impl Edge {
     }
 }
 
-async fn watch_bounds(edge: &larkwire_edge::Edge, build: &Build) {
+async fn watch_bounds(edge: &larkwire_edge::Edge, build: &Build, crowd: &Crowd) {
     let mut looks = interval(LOOK_EVERY);
     looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         looks.tick().await;
         let stats = edge.stats();
+        crowd.check([stats.bulk_held_back_percent, stats.held_back_percent], stats.lag);
         let bounds = [
             ("blocked streams", stats.blocked_streams_peak, build.blocked_streams() as u64),
             ("bytes in one decoder", stats.decoder_bytes_peak, build.decoder_memory_bound() as u64),

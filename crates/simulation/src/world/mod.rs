@@ -5,6 +5,7 @@
 
 pub(crate) mod backend;
 pub(crate) mod call;
+pub(crate) mod crowd;
 pub(crate) mod edge;
 pub(crate) mod ledger;
 pub(crate) mod net;

@@ -72,7 +72,7 @@ pub(super) struct EdgeSocket {
 }
 
 impl Inbox {
-    pub(super) fn push(&self, datagram: Datagram) {
+    pub(crate) fn push(&self, datagram: Datagram) {
         let mut unread = self.0.lock();
         if unread.datagrams.len() < MOST_UNREAD {
             unread.datagrams.push(datagram);
@@ -221,7 +221,10 @@ impl EdgeSocket {
 
 impl Socket for EdgeSocket {
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
-        self.inbox.poll_recv(cx, out)
+        let before = out.len();
+        let received = self.inbox.poll_recv(cx, out);
+        world().edges[self.edge].crowd.charge(out.len() - before);
+        received
     }
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {

@@ -1,0 +1,596 @@
+//! Searches for states that outlast their cause, in a closed loop of three workers and their phones.
+//!
+//! The workers run the real controller, and work takes them time. The phones feed back as real ones do: they copy
+//! packets that are late, repeat those that are dropped, retry what is shed, save up what a ration holds back, and move to
+//! a worker with room. A seed draws the speeds, the load, the phones' manners and the troubles. `LARKWIRE_MODEL_SEEDS`
+//! sets how many seeds run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+/// Times are in seconds.
+type Time = f64;
+
+const ONE_WAY: Time = 0.06;
+const TROUBLE_BEGINS: Time = 3.0;
+/// For how long an app waits for an answer.
+const PATIENCE: Time = 15.0;
+const SOCKET: usize = 10_000;
+const PAN: usize = 40;
+const PAN_GAP: Time = 6.0;
+const RIDE_GAP: Time = 0.7;
+/// The mean time between the tries of a phone's requests that wait, and between its looks for room.
+const PAUSE: Time = 3.0;
+
+/// What work costs a fast worker, in the proportions of a real one.
+const PACKET: Time = 12e-6;
+const DECODING: Time = 15e-6;
+const REFUSAL: Time = 8e-6;
+const START: Time = 55e-6;
+const HANDSHAKE: Time = 600e-6;
+/// The packets that come back for a tile, and for a small request.
+const ACKS: [usize; 2] = [2, 6];
+/// What a phone's requests cost each second.
+const PHONE: Time = PAN as f64 / PAN_GAP * (DECODING + START + ACKS[0] as f64 * PACKET)
+    + (DECODING + START + (ACKS[1] + 1) as f64 * PACKET) / RIDE_GAP;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Tile,
+    Ride,
+    Payment,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    phone: usize,
+    kind: Kind,
+    due: Time,
+    refusals: u32,
+}
+
+enum Packet {
+    Requests(Vec<Request>),
+    Hello,
+    /// An acknowledgement, a copy or a ping.
+    Other,
+}
+
+enum Event {
+    Pan(usize),
+    Ride(usize),
+    Turn(usize),
+    Arrival(usize, Packet),
+    Acks(usize, usize),
+    Repeat(Vec<Request>),
+    Answer(Request, Option<Warning>),
+    /// Of requests of one kind and phone.
+    Refusal(Vec<Request>),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Trouble {
+    /// The first worker's phones go to the others.
+    Loss,
+    /// The others also stop for this long.
+    LossAndStall(Time),
+    /// So many times as many phones are in use.
+    Flood(f64),
+    /// Neighbours take the processors, and work costs so many times as much.
+    Theft(f64),
+}
+
+#[derive(Debug)]
+struct Plot {
+    /// How many times slower than a fast one the workers are.
+    slowness: f64,
+    load: f64,
+    /// The share of phones that hold nothing back, and retry at once.
+    stubborn: f64,
+    bulk_bytes: usize,
+    trouble: Trouble,
+    ends: Time,
+}
+
+struct Phone {
+    worker: usize,
+    phase: f32,
+    is_stubborn: bool,
+    active: Range<Time>,
+    ration: Option<(u16, Time)>,
+    warning: Option<Warning>,
+    credit: u16,
+    /// Tiles, and small requests.
+    waiting: [VecDeque<Request>; 2],
+    next_look: Time,
+    copied_at: Time,
+    /// Its last pan at its worker, and when that ends.
+    pan: (Option<Pan>, Time),
+}
+
+struct Worker {
+    controller: Controller<Request>,
+    socket: VecDeque<(Time, Packet)>,
+    hellos: usize,
+    next_round: Time,
+}
+
+struct Model {
+    plot: Plot,
+    random: Xoshiro256PlusPlus,
+    epoch: Instant,
+    events: BTreeMap<(u64, u64), Event>,
+    event_count: u64,
+    workers: Vec<Worker>,
+    phones: Vec<Phone>,
+    /// Each request's kind, when it was due, and its wait, which is infinite if it failed.
+    waits: Vec<(Kind, Time, Time)>,
+    asked: usize,
+    /// When a worker last had a ration.
+    last_ration: Time,
+    /// For each second, the time that the last two workers have worked.
+    worked: Vec<Time>,
+    /// The tiles and rides that were still owed as the trouble ended.
+    owed: usize,
+}
+
+impl Plot {
+    fn draw(random: &mut Xoshiro256PlusPlus) -> Self {
+        let troubles = [
+            Trouble::Loss,
+            Trouble::LossAndStall(random.random_range(0.2..4.0)),
+            Trouble::Flood(random.random_range(1.5..12.0)),
+            Trouble::Theft(random.random_range(1.5..10.0)),
+        ];
+        Self {
+            slowness: random.random_range(3.0..10.0),
+            load: random.random_range(0.3..0.85),
+            stubborn: *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap(),
+            bulk_bytes: *[2000, 50_000].choose(random).unwrap(),
+            trouble: *troubles.choose(random).unwrap(),
+            ends: TROUBLE_BEGINS + random.random_range(1.0..30.0),
+        }
+    }
+
+    /// The load during the trouble, over what the workers can serve.
+    fn depth(&self) -> f64 {
+        match self.trouble {
+            Trouble::Loss | Trouble::LossAndStall(_) => 1.5 * self.load,
+            Trouble::Flood(times) | Trouble::Theft(times) => times * self.load,
+        }
+    }
+
+    fn is_troubled(&self, now: Time) -> bool {
+        (TROUBLE_BEGINS..self.ends).contains(&now)
+    }
+
+    fn is_lost(&self, worker: usize, now: Time) -> bool {
+        worker == 0
+            && self.is_troubled(now)
+            && matches!(self.trouble, Trouble::Loss | Trouble::LossAndStall(_))
+    }
+}
+
+impl Phone {
+    fn ration(&self, now: Time) -> Option<u16> {
+        let (percent, at) = self.ration?;
+        (now < at + if percent == 100 { 2.0 } else { 10.0 }).then_some(percent)
+    }
+}
+
+impl Model {
+    const CALM: Time = 50.0;
+
+    fn run(plot: Plot, random: Xoshiro256PlusPlus) -> Self {
+        let worker = |_| Worker {
+            controller: Controller::new(plot.bulk_bytes),
+            socket: VecDeque::new(),
+            hellos: 0,
+            next_round: 0.0,
+        };
+        let end = plot.ends + Self::CALM;
+        let mut model = Self {
+            workers: (0..3).map(worker).collect(),
+            plot,
+            random,
+            epoch: Instant::now(),
+            events: BTreeMap::new(),
+            event_count: 0,
+            phones: Vec::new(),
+            waits: Vec::new(),
+            asked: 0,
+            last_ration: 0.0,
+            worked: vec![0.0; 200],
+            owed: 0,
+        };
+        let residents = 3.0 * model.plot.load / (PHONE * model.plot.slowness);
+        (0..residents as usize).for_each(|_| model.add_phone(0.0..end));
+        if let Trouble::Flood(times) = model.plot.trouble {
+            (0..(residents * (times - 1.0)) as usize)
+                .for_each(|_| model.add_phone(TROUBLE_BEGINS..model.plot.ends));
+        }
+        loop {
+            let index = (0..3).min_by_key(|&index| micros(model.workers[index].next_round)).unwrap();
+            let round = model.workers[index].next_round;
+            match model.events.first_entry() {
+                Some(event) if event.key().0 <= micros(round) => {
+                    let ((at, _), event) = event.remove_entry();
+                    model.handle(at as f64 / 1e6, event);
+                }
+                _ if round < end + 2.0 * PATIENCE => model.round(index),
+                _ => return model,
+            }
+        }
+    }
+
+    fn add_phone(&mut self, active: Range<Time>) {
+        let phone = self.phones.len();
+        self.schedule(active.start, PAN_GAP, Event::Pan(phone));
+        self.schedule(active.start, RIDE_GAP, Event::Ride(phone));
+        self.schedule(active.start, PAUSE, Event::Turn(phone));
+        self.phones.push(Phone {
+            worker: phone % 3,
+            phase: self.random.random(),
+            is_stubborn: self.random.random_bool(self.plot.stubborn),
+            active,
+            ration: None,
+            warning: None,
+            credit: self.random.random_range(0..100),
+            waiting: Default::default(),
+            next_look: 0.0,
+            copied_at: 0.0,
+            pan: (None, 0.0),
+        });
+    }
+
+    /// At some time within `spread` after `at`.
+    fn schedule(&mut self, at: Time, spread: Time, event: Event) {
+        self.event_count += 1;
+        self.events.insert((micros(at + spread * self.random.random::<f64>()), self.event_count), event);
+    }
+
+    fn instant(&self, now: Time) -> Instant {
+        self.epoch + Duration::from_secs_f64(now)
+    }
+
+    fn handle(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Pan(phone) if self.phones[phone].active.contains(&now) => {
+                self.ask(now, vec![Request { phone, kind: Kind::Tile, due: now, refusals: 0 }; PAN]);
+                self.schedule(now, 2.0 * PAN_GAP, event);
+            }
+            Event::Ride(phone) if self.phones[phone].active.contains(&now) => {
+                let kind = if self.random.random_ratio(1, 40) { Kind::Payment } else { Kind::Ride };
+                self.ask(now, vec![Request { phone, kind, due: now, refusals: 0 }]);
+                self.schedule(now, 2.0 * RIDE_GAP, event);
+            }
+            Event::Pan(_) | Event::Ride(_) => {}
+            Event::Turn(phone) => {
+                (0..2).for_each(|line| self.call(now, phone, line, 1));
+                // Such phones do not look for room, so a balancer has to send them back.
+                if self.phones[phone].is_stubborn
+                    && now > self.plot.ends
+                    && self.phones[phone].worker != phone % 3
+                {
+                    self.move_to(now, phone, phone % 3);
+                }
+                if now < self.phones[phone].active.end + 2.0 * PATIENCE {
+                    self.schedule(now + 0.75 * PAUSE, 0.5 * PAUSE, event);
+                }
+            }
+            Event::Arrival(index, packet) => self.arrive(now, index, packet),
+            Event::Acks(index, count) => (0..count).for_each(|_| self.arrive(now, index, Packet::Other)),
+            Event::Repeat(requests) => self.send(now, requests),
+            Event::Answer(request, warning) => self.on_answer(now, request, warning),
+            Event::Refusal(mut requests) => {
+                requests.iter_mut().for_each(|request| request.refusals += 1);
+                let Request { phone, kind, refusals, .. } = requests[0];
+                let phone = &mut self.phones[phone];
+                if !phone.is_stubborn && kind != Kind::Payment {
+                    phone.waiting[usize::from(kind != Kind::Tile)].extend(requests);
+                } else if refusals <= 3 {
+                    self.send(now, requests);
+                } else {
+                    requests.into_iter().for_each(|request| self.end(request, Time::INFINITY));
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, now: Time, requests: Vec<Request>) {
+        self.asked += requests.len();
+        let Request { phone, kind, .. } = requests[0];
+        let phone = &mut self.phones[phone];
+        let is_held = match (phone.ration(now), kind) {
+            (Some(_), Kind::Tile) => true,
+            (Some(percent), Kind::Ride) => {
+                let credit = phone.credit + percent;
+                phone.credit = credit % 100;
+                credit < 100
+            }
+            _ => false,
+        };
+        // A pan that follows a ration sends a scout ahead.
+        let sends_scout = kind == Kind::Tile && phone.ration.is_some();
+        if is_held || sends_scout {
+            phone.waiting[usize::from(kind != Kind::Tile)].extend(&requests);
+            self.call(now, requests[0].phone, 0, usize::from(!is_held));
+        } else {
+            self.send(now, requests);
+        }
+    }
+
+    /// Sends up to `count` of a phone's requests that wait, if its ration allows.
+    fn call(&mut self, now: Time, phone: usize, line: usize, count: usize) {
+        while let Some(request) = self.phones[phone].waiting[line].pop_front_if(|it| now > it.due + PATIENCE)
+        {
+            self.end(request, Time::INFINITY);
+        }
+        let phone = &mut self.phones[phone];
+        let is_held = phone.ration(now).is_some_and(|percent| line == 0 || percent < 100);
+        let count = count.min(phone.waiting[line].len());
+        if !is_held && count > 0 {
+            let requests =
+                phone.waiting[line].drain(..count).map(|it| Request { refusals: 1, ..it }).collect();
+            self.send(now, requests);
+        }
+    }
+
+    fn send(&mut self, now: Time, requests: Vec<Request>) {
+        if now > requests[0].due + PATIENCE {
+            return requests.into_iter().for_each(|request| self.end(request, Time::INFINITY));
+        }
+        let phone = requests[0].phone;
+        if self.plot.is_lost(self.phones[phone].worker, now) {
+            self.move_to(now, phone, 1 + phone / 3 % 2);
+        }
+        self.schedule(
+            now + ONE_WAY,
+            0.0,
+            Event::Arrival(self.phones[phone].worker, Packet::Requests(requests)),
+        );
+    }
+
+    fn move_to(&mut self, now: Time, phone: usize, worker: usize) {
+        let phone = &mut self.phones[phone];
+        phone.worker = worker;
+        phone.ration = None;
+        phone.pan = (None, 0.0);
+        self.schedule(now + ONE_WAY, 0.0, Event::Arrival(worker, Packet::Hello));
+    }
+
+    fn on_answer(&mut self, now: Time, request: Request, warning: Option<Warning>) {
+        self.end(request, now - request.due);
+        let index = request.phone;
+        let phone = &mut self.phones[index];
+        if phone.is_stubborn {
+            return;
+        }
+        let earlier = std::mem::replace(&mut phone.warning, warning);
+        phone.ration = if let Some(Warning::Ration(percent)) = warning { Some((percent, now)) } else { None };
+        for line in 0..2 {
+            let has_room = |warning: Option<Warning>| match warning {
+                Some(Warning::Ration(_)) => false,
+                Some(Warning::Full) => line == 1,
+                None => true,
+            };
+            let was_waiting = request.refusals > 0 && line == usize::from(request.kind != Kind::Tile);
+            if has_room(warning) {
+                self.call(now, index, line, usize::from(!has_room(earlier)) + 2 * usize::from(was_waiting));
+            }
+        }
+        if warning.is_some() && now >= self.phones[index].next_look {
+            self.phones[index].next_look = now + PAUSE;
+            let load = |worker: usize| f64::from(self.workers[worker].controller.load(self.instant(now)));
+            let own = load(self.phones[index].worker);
+            let open = (0..3).filter(|&worker| !self.plot.is_lost(worker, now));
+            let best = open.min_by_key(|&worker| micros(load(worker))).unwrap();
+            let gap = own - load(best);
+            if own > 0.8 && gap >= 0.2 && self.random.random_bool(gap / own / 2.0) {
+                self.move_to(now, index, best);
+            }
+        }
+    }
+
+    fn end(&mut self, request: Request, wait: Time) {
+        self.waits.push((request.kind, request.due, wait));
+        let was_owed = request.due < self.plot.ends && request.due + wait.min(PATIENCE) > self.plot.ends;
+        self.owed += usize::from(was_owed);
+    }
+
+    fn arrive(&mut self, now: Time, index: usize, packet: Packet) {
+        let worker = &mut self.workers[index];
+        // A phone whose request will be acknowledged late sends copies and pings.
+        let is_late = worker.socket.front().is_some_and(|(since, _)| now > since + 0.2);
+        let mut extras = 0;
+        if let Packet::Requests(requests) = &packet
+            && is_late
+            && now > self.phones[requests[0].phone].copied_at + 0.2
+        {
+            self.phones[requests[0].phone].copied_at = now;
+            extras = 4;
+        }
+        if worker.socket.len() < SOCKET {
+            worker.socket.push_back((now, packet));
+        } else if let Packet::Requests(requests) = packet {
+            self.schedule(now + 0.5, 0.5, Event::Repeat(requests));
+        }
+        if extras > 0 {
+            self.schedule(now + 0.2, 0.0, Event::Acks(index, extras));
+        }
+    }
+
+    fn round(&mut self, index: usize) {
+        let began = self.workers[index].next_round;
+        let mut slowness = self.plot.slowness;
+        match self.plot.trouble {
+            Trouble::LossAndStall(stall) if (TROUBLE_BEGINS..TROUBLE_BEGINS + stall).contains(&began) => {
+                self.workers[index].next_round = TROUBLE_BEGINS + stall;
+                return;
+            }
+            Trouble::Theft(times) if self.plot.is_troubled(began) => slowness *= times,
+            _ => {}
+        }
+        let at = self.instant(began);
+        let worker = &mut self.workers[index];
+        worker.controller.begin_round(at);
+        let mut turns = Vec::from_iter(std::iter::from_fn(|| worker.controller.next(at)));
+        let count = worker.socket.len().min(256);
+        let has_packets = count == 256;
+        let mut cost = count as f64 * PACKET;
+        for (_, packet) in worker.socket.drain(..count) {
+            let requests = match packet {
+                Packet::Requests(requests) => requests,
+                Packet::Hello => {
+                    worker.hellos += 1;
+                    continue;
+                }
+                Packet::Other => continue,
+            };
+            for request in requests {
+                let phone = &mut self.phones[request.phone];
+                if request.kind == Kind::Tile && began >= phone.pan.1 {
+                    phone.pan = (worker.controller.begin_pan(at, phone.phase), began + 0.25);
+                }
+                let class = match (request.kind, phone.pan.0) {
+                    (Kind::Payment, _) => Class::Payment,
+                    (Kind::Ride, _) => Class::Interactive,
+                    (Kind::Tile, Some(pan)) => Class::Bulk { pan, bytes: 1 },
+                    (Kind::Tile, None) => {
+                        turns.push(Turn::Shed { request, interactive: false });
+                        continue;
+                    }
+                };
+                cost += DECODING;
+                if worker.controller.try_start(class) {
+                    turns.push(Turn::Start(request));
+                } else {
+                    worker.controller.join(at, class, request);
+                }
+            }
+        }
+        let hellos = worker.hellos.min((0.004 / (HANDSHAKE * slowness)).ceil() as usize);
+        worker.hellos -= hellos;
+        cost += hellos as f64 * HANDSHAKE;
+        cost += turns
+            .iter()
+            .map(|turn| if matches!(turn, Turn::Start(_)) { START } else { REFUSAL })
+            .sum::<f64>();
+        // Packets go on coming while it works.
+        let ended = began + cost * slowness;
+        let backlog = Backlog { has_packets, has_handshakes: worker.hellos > 0 };
+        worker.controller.end_round(self.epoch + Duration::from_secs_f64(ended), backlog);
+        let has_work = has_packets || worker.hellos > 0 || worker.controller.is_busy();
+        worker.next_round = if has_work { ended + 1e-5 } else { ended.max(began + 0.002) };
+        if worker.controller.ration.is_some() {
+            self.last_ration = began;
+        }
+        if index > 0 {
+            self.worked[began as usize] += (ended - began) / 2.0;
+        }
+
+        let mut acks = 0;
+        let mut refused = Vec::new();
+        for turn in turns {
+            match turn {
+                Turn::Start(request) => {
+                    acks += ACKS[usize::from(request.kind != Kind::Tile)];
+                    let warning =
+                        self.workers[index].controller.warning(at, self.phones[request.phone].phase);
+                    self.schedule(ended + ONE_WAY, 0.0, Event::Answer(request, warning));
+                }
+                Turn::Shed { request, .. } => refused.push(request),
+            }
+        }
+        for requests in refused.chunk_by(|one, next| (one.phone, one.kind) == (next.phone, next.kind)) {
+            self.schedule(ended + ONE_WAY, 0.0, Event::Refusal(requests.to_vec()));
+        }
+        if acks > 0 {
+            self.schedule(ended + 2.0 * ONE_WAY, 0.05, Event::Acks(index, acks));
+        }
+    }
+
+    fn p99(&self, kinds: &[Kind], due: Range<Time>) -> Time {
+        let is_counted = |(kind, at, _): &&(Kind, Time, Time)| kinds.contains(kind) && due.contains(at);
+        let mut waits = Vec::from_iter(self.waits.iter().filter(is_counted).map(|(.., wait)| *wait));
+        waits.sort_by(f64::total_cmp);
+        waits.get(waits.len() * 99 / 100).copied().unwrap_or(0.0)
+    }
+
+    /// What is wrong with the run.
+    fn faults(&self) -> Vec<String> {
+        let plot = &self.plot;
+        let mut faults = Vec::new();
+        let mut at_most = |what: &str, value: f64, limit: f64| {
+            if value > limit {
+                faults.push(format!("{what} is {value:.2}, over {limit:.2}"));
+            }
+        };
+        at_most(
+            "the count of requests that did not end once",
+            self.asked.abs_diff(self.waits.len()) as f64,
+            0.0,
+        );
+
+        // What was saved up has to be served, with half of the spare time, or to reach its deadline.
+        let owed = self.owed as f64 * PHONE * plot.slowness / (PAN as f64 / PAN_GAP + 1.0 / RIDE_GAP);
+        let working_off = (2.0 * owed / (3.0 * (1.0 - plot.load))).min(PATIENCE);
+        let ends = match plot.trouble {
+            Trouble::LossAndStall(stall) => plot.ends.max(TROUBLE_BEGINS + stall),
+            _ => plot.ends,
+        };
+        // Deeper down, the socket overflows for many seconds, and phones repeat what it drops until their deadlines.
+        let is_deep = plot.depth() > 3.0;
+        let calm = if is_deep { ends + 2.0 * PATIENCE + 5.0 } else { ends + 5.0 + working_off };
+        at_most(
+            "small requests' p99 in the calm",
+            self.p99(&[Kind::Ride, Kind::Payment], calm..calm + 5.0),
+            0.6,
+        );
+        // Where every phone retries at once, turning tiles away takes a fifth of the time that serving them would. That
+        // can keep a fuller worker's tiles waiting for a minute. No ration helps, since none of them heeds one.
+        if plot.stubborn < 1.0 || plot.load < 0.65 {
+            at_most("tiles' p99 in the calm", self.p99(&[Kind::Tile], calm..calm + 5.0), 3.0);
+        }
+        if plot.stubborn < 1.0 {
+            at_most("the time of the last ration", self.last_ration, calm);
+        }
+
+        let settled = TROUBLE_BEGINS + 12.0..plot.ends;
+        if settled.end > settled.start + 5.0 && plot.stubborn == 0.0 && !is_deep {
+            if self.p99(&[Kind::Tile], settled.clone()) > 5.0 {
+                let seconds = &self.worked[settled.start as usize..settled.end as usize];
+                let idle = 1.0 - seconds.iter().sum::<f64>() / seconds.len() as f64;
+                at_most("the idle share of workers whose tiles wait", idle, 0.15);
+            }
+            at_most("payments' p99 in a settled overload", self.p99(&[Kind::Payment], settled), 1.5);
+        }
+        faults
+    }
+}
+
+fn micros(time: Time) -> u64 {
+    (time * 1e6) as u64
+}
+
+#[test]
+fn no_state_outlasts_its_cause_and_no_worker_idles_while_tiles_wait() {
+    let seeds = std::env::var("LARKWIRE_MODEL_SEEDS").map_or(24, |count| count.parse().unwrap());
+    let search = |seed| {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let model = Model::run(Plot::draw(&mut random), random);
+        let faults = model.faults();
+        (!faults.is_empty()).then(|| format!("seed {seed}: {:.2?}: {faults:?}", model.plot))
+    };
+    let failures: Vec<_> = std::thread::scope(|scope| {
+        let share = |first| scope.spawn(move || Vec::from_iter((first..seeds).step_by(4).filter_map(search)));
+        [0, 1, 2, 3].map(share).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
