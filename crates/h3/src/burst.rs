@@ -5,7 +5,41 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 
-use crate::quic::StreamId;
+use crate::Connection;
+
+/// What a client takes a request for that carries no priority. It tells a Larkwire server, which then does not guess.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Guess {
+    /// Someone is waiting for it.
+    Interactive,
+    /// It is one of many downloads or uploads.
+    Bulk,
+}
+
+/// Judges a client's requests as the app makes them. Later, a stall can bunch lone ones, and retries can spread a burst out.
+#[derive(Debug, Default)]
+pub struct Classifier(Burst<()>);
+
+impl Classifier {
+    /// For a request with no priority, which is likely to go over `connection`. POSTs get no guess, since those that are
+    /// made together, such as payments, are no burst.
+    pub fn guess(
+        &mut self,
+        now: Instant,
+        method: &[u8],
+        path: &[u8],
+        connection: Option<&Connection>,
+    ) -> Option<Guess> {
+        if method == b"POST" {
+            return None;
+        }
+        let family = Family::of(method, path);
+        let is_in_burst = self.0.siblings(now, family).is_some();
+        self.0.record(now, family, ());
+        let is_bulk = is_in_burst || connection.is_some_and(|connection| connection.has_many_of(family));
+        Some(if is_bulk { Guess::Bulk } else { Guess::Interactive })
+    }
+}
 
 /// What sibling requests, such as the images of a page, have in common: their method, and their path but for the segments
 /// that look like an ID or a file's name.
@@ -35,33 +69,40 @@ impl Family {
 }
 
 /// Spots a burst of siblings among requests that carry no priority.
-#[derive(Debug, Default)]
-pub(crate) struct Burst {
+#[derive(Debug)]
+pub(crate) struct Burst<Id> {
     /// The latest requests, the newest first. There is room for the starts of two bursts that are interleaved.
-    recent: [Option<Arrival>; 2 * Self::LEADERS],
+    recent: [Option<Arrival<Id>>; 2 * LEADERS],
 }
 
 #[derive(Debug, Clone, Copy)]
-struct Arrival {
+struct Arrival<Id> {
     family: Family,
-    id: StreamId,
+    id: Id,
     at: Instant,
 }
 
-impl Burst {
-    /// So many siblings may start together, as a screen's few API calls do. One more makes a burst of them all.
-    const LEADERS: usize = 3;
+/// So many siblings may start together, as a screen's few API calls do. One more makes a burst of them all.
+const LEADERS: usize = 3;
+
+impl<Id: Copy> Default for Burst<Id> {
+    fn default() -> Self {
+        Self { recent: [None; 2 * LEADERS] }
+    }
+}
+
+impl<Id: Copy> Burst<Id> {
     /// The time in which they start: an app may ask for one image in each frame that it draws.
     const SPAN: Duration = Duration::from_millis(60);
 
     /// The siblings with which a new request makes a burst, if it does.
-    pub(crate) fn siblings(&self, now: Instant, family: Family) -> Option<[StreamId; Self::LEADERS]> {
+    pub(crate) fn siblings(&self, now: Instant, family: Family) -> Option<[Id; LEADERS]> {
         let recent = self.recent.iter().flatten().take_while(|arrival| now <= arrival.at + Self::SPAN);
         let mut ids = recent.filter(|arrival| arrival.family == family).map(|arrival| arrival.id);
         Some([ids.next()?, ids.next()?, ids.next()?])
     }
 
-    pub(crate) fn record(&mut self, now: Instant, family: Family, id: StreamId) {
+    pub(crate) fn record(&mut self, now: Instant, family: Family, id: Id) {
         self.recent.rotate_right(1);
         self.recent[0] = Some(Arrival { family, id, at: now });
     }
@@ -70,7 +111,7 @@ impl Burst {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::quic::{Dir, Side};
+    use crate::quic::{Dir, Side, StreamId};
 
     /// Which of these requests, so many milliseconds apart, are found to be in a burst as they start.
     fn found(gap_ms: u64, paths: &[&str]) -> Vec<bool> {

@@ -4,6 +4,7 @@ use std::mem;
 
 use bytes::{BufMut, Bytes};
 
+use crate::burst::Guess;
 use crate::error::{Code, ConnectionError};
 use crate::quic::{Quic, ReadError, Reader, StreamId, put_varint};
 
@@ -19,6 +20,9 @@ pub(crate) const PRIORITY_UPDATE: u64 = 0xf0700;
 pub(crate) const PRIORITY_UPDATE_PUSH: u64 = 0xf0701;
 /// Ours: the server will go away, and another serves its address already.
 pub(crate) const REDIAL: u64 = 0x4c5721;
+/// Ours, before a request's HEADERS and empty: the client's [`Guess`]. A server that does not know them skips them.
+const SEEMS_INTERACTIVE: u64 = 0x1c55;
+const SEEMS_BULK: u64 = 0x1c56;
 
 // Stream types (RFC 9114 section 6.2, RFC 9204 section 4.2).
 pub(crate) const CONTROL_STREAM: u8 = 0x00;
@@ -47,6 +51,17 @@ pub(crate) fn start(kind: u64, length: usize, payload: &[u8]) -> Bytes {
     put_header(&mut rest, kind, length);
     let end = 16 - rest.len();
     [&header[..end], payload].concat().into()
+}
+
+/// The frame that tells a server of `guess`.
+pub(crate) fn of_guess(guess: Guess) -> &'static [u8] {
+    const fn empty(kind: u64) -> [u8; 3] {
+        [0x40 | (kind >> 8) as u8, kind as u8, 0]
+    }
+    match guess {
+        Guess::Interactive => &const { empty(SEEMS_INTERACTIVE) },
+        Guess::Bulk => &const { empty(SEEMS_BULK) },
+    }
 }
 
 /// Takes one integer off the front of a frame's payload.
@@ -142,6 +157,8 @@ pub(crate) struct FrameReader {
     length: Option<u64>,
     remaining: u64,
     gathered: Vec<u8>,
+    /// What the frames that have been skipped say of the request.
+    pub(crate) guess: Option<Guess>,
 }
 
 impl FrameReader {
@@ -149,8 +166,11 @@ impl FrameReader {
     pub(crate) fn peek(&mut self, source: &mut impl Source) -> Result<Frame, Halt> {
         loop {
             let frame = self.peek_any(source)?;
-            if is_defined(frame.kind) {
-                return Ok(frame);
+            match frame.kind {
+                kind if is_defined(kind) => return Ok(frame),
+                SEEMS_INTERACTIVE => self.guess = Some(Guess::Interactive),
+                SEEMS_BULK => self.guess = Some(Guess::Bulk),
+                _ => {}
             }
             self.piece(source, usize::MAX)?;
         }

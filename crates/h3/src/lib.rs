@@ -16,8 +16,11 @@ mod priority;
 mod profile;
 mod settings;
 
+pub use burst::{Classifier, Guess};
 pub use config::{Config, Timeouts};
-pub use connection::{Connection, Event, HeaderBytes, LAST_WORD_TIME, OnSilence, Recv, Sent, StandIn, Stats};
+pub use connection::{
+    Connection, Event, HeaderBytes, Intent, LAST_WORD_TIME, OnSilence, Recv, Sent, StandIn, Stats,
+};
 pub use error::{Cause, Code, ConnectionError, Failure, SendError};
 pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
 pub use larkwire_quic as quic;

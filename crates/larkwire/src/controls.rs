@@ -25,6 +25,8 @@ pub(crate) struct Controls {
     pub(crate) is_subscribed: bool,
     /// It is notified when the server says that nothing behind it answers.
     pub(crate) sick_notice: Option<Arc<Notify>>,
+    /// What the client has taken it for, if it has no priority.
+    pub(crate) guess: Option<larkwire_h3::Guess>,
 }
 
 impl Controls {

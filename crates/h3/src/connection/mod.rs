@@ -39,6 +39,7 @@ pub use self::receive::Recv;
 use self::request::Request;
 pub use self::send::{HeaderBytes, Sent};
 use self::shutdown::Shutdown;
+pub use self::urgency::Intent;
 pub use self::watch::OnSilence;
 use self::watch::Watch;
 use crate::burst::Burst;
@@ -75,7 +76,7 @@ pub struct Connection {
     refusal_mark: Option<&'static (&'static str, &'static str)>,
     oversized_heads: u16,
     refuses_bulk_until: Option<Instant>,
-    burst: Burst,
+    burst: Burst<StreamId>,
     /// A bulk request waits for one of the streams that are kept for interactive ones.
     withheld: bool,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.

@@ -206,7 +206,8 @@ impl Connection {
                     request.priority = request.priority.merge(field);
                 }
                 let priority = request.priority;
-                let judgement = self.judge(now, &head, priority);
+                let guess = request.inbound.frames.guess;
+                let judgement = self.judge(now, &head, priority, guess);
                 self.enter(now, id, judgement);
                 if blocked {
                     self.quic.mark_late(id);

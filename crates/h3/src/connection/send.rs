@@ -7,8 +7,9 @@ use bytes::Bytes;
 
 use super::ids::qpack_id;
 use super::request::{Phase, Request};
-use super::urgency::Arrival;
+use super::urgency::Intent;
 use super::{Connection, Event};
+use crate::burst::Guess;
 use crate::config::Timeouts;
 use crate::error::SendError;
 use crate::message::{self, Head};
@@ -85,27 +86,17 @@ impl Connection {
         timeouts: Timeouts,
         end: bool,
     ) -> Result<Sent, SendError> {
-        self.start_request(now, fields, timeouts, end, Arrival::InTurn)
+        self.start_request(now, fields, timeouts, end, Intent::default())
     }
 
-    /// The same, for a request that was blocked although it is no part of a flood. Some streams are kept for those.
-    pub fn send_lone_request(
+    /// The same, for a client that knows more of the request.
+    pub fn start_request(
         &mut self,
         now: Instant,
         fields: &[Field],
         timeouts: Timeouts,
         end: bool,
-    ) -> Result<Sent, SendError> {
-        self.start_request(now, fields, timeouts, end, Arrival::Alone)
-    }
-
-    fn start_request(
-        &mut self,
-        now: Instant,
-        fields: &[Field],
-        timeouts: Timeouts,
-        end: bool,
-        arrival: Arrival,
+        intent: Intent,
     ) -> Result<Sent, SendError> {
         debug_assert!(!self.is_server(), "only a client sends requests");
         if self.closed.is_some() {
@@ -118,9 +109,9 @@ impl Connection {
         let length = head.body_length(false).after(0, end)?;
         self.check_size(fields)?;
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
-        let judgement = self.judge(now, &head, priority);
+        let judgement = self.judge(now, &head, priority, intent.guess);
         self.check_early(judgement.profile, fields, end)?;
-        if self.withholds(&judgement, arrival) {
+        if self.withholds(&judgement, intent) {
             self.withheld = true;
             return Err(SendError::Blocked);
         }
@@ -138,11 +129,14 @@ impl Connection {
             // One of unknown length does neither, until it has shown itself to be a series of messages.
             request.priority.urgency.get_or_insert(BURST_URGENCY);
         }
+        let tells_guess = intent.guess.is_some() && judgement.family.is_some() && self.peer_is_larkwire();
         self.open_request(now, id, request);
         self.enter(now, id, judgement);
         self.quic.classify(id, self.requests[&id].class());
 
         let (frame, header_bytes) = self.headers_frame(now, id, fields, interactive);
+        let guess = if interactive { Guess::Interactive } else { Guess::Bulk };
+        let frame = if tells_guess { [frame::of_guess(guess), &frame].concat().into() } else { frame };
         self.write(now, id, &mut [frame], if end { Phase::End } else { Phase::Body });
         Ok(Sent { id, header_bytes })
     }

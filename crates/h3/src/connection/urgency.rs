@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use super::request::Request;
 use super::{Connection, Event};
-use crate::burst::Family;
+use crate::burst::{Family, Guess};
 use crate::message::Head;
 use crate::priority::Priority;
 use crate::profile::Profile;
@@ -22,31 +22,42 @@ pub(super) struct Judgement {
     pub(super) is_kept_on_a_guess: bool,
 }
 
-/// How a request comes to ask for a stream.
-#[derive(Clone, Copy)]
-pub(super) enum Arrival {
-    InTurn,
-    /// Few others have been refused one just before it.
-    Alone,
+/// What a client knows of a request, beyond its fields.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Intent {
+    /// What its [`Classifier`](crate::Classifier) has made of it. With none, the connection and the server each guess.
+    pub guess: Option<Guess>,
+    /// It was blocked although it is no part of a flood. Some streams are kept for those.
+    pub is_alone: bool,
 }
 
 impl Connection {
-    /// Judges a request by its priority, or with none, by its siblings.
-    pub(super) fn judge(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Judgement {
+    /// Judges a request by its priority, or with none, by the client's `guess` or else by its siblings.
+    pub(super) fn judge(
+        &self,
+        now: Instant,
+        head: &Head<'_>,
+        priority: Priority,
+        guess: Option<Guess>,
+    ) -> Judgement {
         let profile = head.profile(priority);
         if priority.urgency.is_some() {
             return Judgement { profile, family: None, is_kept_on_a_guess: false };
         }
         let family = Family::of(head.method, head.path);
-        let has_many = || family.has_many_among(self.requests.values().filter_map(|request| request.family));
-        let is_bulk = match head.method {
-            // Payments made together are no bulk burst. But a client's many uploads must leave it streams.
-            b"POST" => !self.is_server() && has_many(),
-            _ => self.burst.siblings(now, family).is_some() || has_many(),
+        let is_bulk = match (guess, head.method) {
+            (Some(Guess::Bulk), _) => true,
+            // Payments made together are no bulk burst. But a client's many requests must leave it streams.
+            (Some(Guess::Interactive), _) | (None, b"POST") => !self.is_server() && self.has_many_of(family),
+            (None, _) => self.burst.siblings(now, family).is_some() || self.has_many_of(family),
         };
         let is_kept_on_a_guess = !self.is_server() && head.method == b"GET" && !self.has_bulk_stream();
         let profile = if is_bulk { profile.or_bulk() } else { profile };
         Judgement { profile, family: Some(family), is_kept_on_a_guess }
+    }
+
+    pub(crate) fn has_many_of(&self, family: Family) -> bool {
+        family.has_many_among(self.requests.values().filter_map(|request| request.family))
     }
 
     /// Applies a judgement to a request that goes ahead. One that shows a burst takes that burst's first requests with it.
@@ -75,19 +86,16 @@ impl Connection {
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.
-    pub(super) fn withholds(&self, judgement: &Judgement, arrival: Arrival) -> bool {
+    pub(super) fn withholds(&self, judgement: &Judgement, intent: Intent) -> bool {
         !judgement.profile.is_interactive() && !self.has_stream_for(judgement.family)
-            || judgement.is_kept_on_a_guess && !self.has_stream_for_a_guess(arrival)
+            || judgement.is_kept_on_a_guess && !self.has_stream_for_a_guess(intent)
     }
 
     /// A guess can be wrong any number of times, so guesses get only half of the seventh that is kept. A flood of
     /// downloads takes all of that, so a request that comes by itself may have some more.
-    fn has_stream_for_a_guess(&self, arrival: Arrival) -> bool {
+    fn has_stream_for_a_guess(&self, intent: Intent) -> bool {
         let taken = self.requests.values().filter(|request| request.is_kept_on_a_guess).count();
-        let part = match arrival {
-            Arrival::InTurn => 14,
-            Arrival::Alone => 9,
-        };
+        let part = if intent.is_alone { 9 } else { 14 };
         (taken as u64) < self.quic.bidi_streams_left().1.div_ceil(part)
     }
 

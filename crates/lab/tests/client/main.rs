@@ -14,6 +14,7 @@ mod metrics;
 mod network;
 mod one_phone;
 mod order;
+mod overload;
 mod payments;
 mod progress;
 mod refusals;

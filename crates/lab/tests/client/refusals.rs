@@ -11,7 +11,7 @@ use crate::world::{Visit, World, address, get, ok, pass, post, slowly, stamp, tr
 
 const OUTAGE: Duration = Duration::from_secs(30);
 
-fn refusal(status: u16, verdict: Verdict, reason: &str) -> Response<Body> {
+pub(crate) fn refusal(status: u16, verdict: Verdict, reason: &str) -> Response<Body> {
     let head = Response::builder().status(status).header(VERDICT, verdict).header("retry-after", "1");
     head.header(REASON, reason).body(format!("{reason}: as the test wants.").into()).unwrap()
 }

@@ -20,8 +20,17 @@ use crate::world::{
     with_a_silence,
 };
 
+/// Over HTTP/3 a phone moves to an edge that shows room, and then tries the first request that waits.
+const TRY_AFTER_A_MOVE: usize = matches!(crate::WIRE, http::Version::HTTP_3) as usize;
+
 pub(crate) fn rejected() -> Response<Body> {
     Response::builder().extension(Rejected).body(Body::empty()).unwrap()
+}
+
+/// Unmarked, many like it would be a burst of bulk requests.
+pub(crate) fn interactive(mut request: Request<Body>) -> Request<Body> {
+    request.headers_mut().insert("priority", "u=1".parse().unwrap());
+    request
 }
 
 /// It has no time to wait out an overload.
@@ -287,26 +296,32 @@ async fn fetching_a_body_again_does_not_stretch_the_limit_on_a_stall() {
 #[tokio::test(start_paused = true)]
 async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_edge_with_room() {
     let world = World::new(2, async |_, _| rejected());
-    assert_eq!(first_attempts_of_60(&world, &world.phone_at(0).await, None).await, 65);
+    assert_eq!(
+        first_attempts_of_60(&world, &world.phone_at(0).await, Some("u=1")).await,
+        65 + TRY_AFTER_A_MOVE
+    );
     assert!(world.seen().len() <= 100, "{}", world.seen().len());
 
     let world = World::new(2, async |visit: Visit, _| if visit.edge == 1 { ok() } else { rejected() });
     let phone = world.phone_at(0).await;
-    let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(get())));
+    let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(interactive(get()))));
     pass(2200).await;
-    assert_eq!(world.seen().len(), 120);
+    let seen_at = |edge| world.seen().iter().filter(|(at, _)| *at == edge).count();
+    // Where probes look for room, the five prompt retries stay at the first edge.
+    let expected = [60 + 5 * TRY_AFTER_A_MOVE, 60];
+    assert_eq!([seen_at(0), seen_at(1)], expected);
     assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_ok()));
-    assert_eq!(world.seen().len(), 120);
+    assert_eq!([seen_at(0), seen_at(1)], expected);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_shed_burst_that_cannot_wait_gets_five_retries_in_all() {
     let world = World::new(2, async |_, _| rejected());
     let phone = world.phone_at(0).await;
-    let fetched = join_all((0..60).map(|_| phone.fetch(hasty_get()))).await;
+    let fetched = join_all((0..60).map(|_| phone.fetch(interactive(hasty_get())))).await;
     assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_err()));
     pass(80_000).await;
-    assert_eq!(world.seen().len(), 65);
+    assert_eq!(world.seen().len(), 65 + TRY_AFTER_A_MOVE);
 }
 
 #[tokio::test(start_paused = true)]

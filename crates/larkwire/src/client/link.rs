@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
+use larkwire_h3::ShedOrder;
 use larkwire_h3::{Cause, Failure};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -23,7 +24,7 @@ use super::announcement::Announcement;
 use super::context::Context;
 use super::early::EarlyDial;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
-use super::overload::{self, Overload};
+use super::overload::{self, Ask, Overload, Room};
 use super::peer_kind::PeerKind;
 use super::rest::{Proof, Usage};
 use super::server_time::ServerTime;
@@ -150,11 +151,12 @@ impl Link {
         head: &Parts,
         controls: &Controls,
         profile: larkwire_h3::Profile,
+        ask: Ask,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        self.overload.check_ration(&head.headers, profile)?;
-        if !profile.can_wait() {
+        self.overload.check_ration(&head.headers, profile, ask)?;
+        if !(profile.is_read() && profile.shed_order() == ShedOrder::First) {
             return self.send_now(head, controls, body, timeouts).await;
         }
         self.overload
@@ -227,10 +229,12 @@ impl Link {
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 connection.pause_repair(self.overload.pauses_repair());
-                connection
-                    .exchange(head, controls, body, timeouts)
-                    .await
-                    .inspect_err(|error| self.overload.hear_of(error))
+                connection.exchange(head, controls, body, timeouts).await.inspect_err(|error| {
+                    if error.kind() == ErrorKind::Rejected && self.takes_requests() {
+                        self.overload.on_shed();
+                        self.activity.notify_one();
+                    }
+                })
             }
             Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), controls, timeouts))
                 .await
@@ -352,8 +356,13 @@ impl Link {
         self.activity.notify_one();
     }
 
-    pub(super) fn is_rationed(&self) -> bool {
-        self.overload.is_rationed()
+    /// Whether its server is one that tells a probe its load, and UDP gets through.
+    pub(super) fn can_be_probed(&self) -> bool {
+        self.quic().is_some_and(|connection| connection.inspect(|h3| h3.peer_is_larkwire()))
+    }
+
+    pub(super) fn room(&self) -> Room {
+        self.overload.room()
     }
 
     pub(super) fn time_since_request(&self) -> Duration {
@@ -526,6 +535,8 @@ impl Link {
             has_open_reads: self.reads.lock().iter().any(|read| read.strong_count() > 0),
             is_watched_for_death: self.is_dead.receiver_count() > 0,
             has_served: self.has_served(),
+            is_full: self.overload.is_full(),
+            is_shed: self.overload.has_just_shed() && self.can_be_probed(),
             edition: self.edition,
         }
     }

@@ -1,11 +1,11 @@
 //! Keeps the requests that an overloaded edge would turn away in the client.
 //!
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
-//! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
-//! *probe* ahead. If the probe is answered the rest follow. If it is shed they count as shed too, unsent.
+//! So once it has shed a bulk request, or has named a ration, each burst of them sends a *scout* ahead. If the scout is
+//! answered the rest follow. If it is shed they count as shed too, unsent.
 //!
-//! An edge that cannot even serve the interactive requests names a *ration*. No bulk request is then sent, and only that
-//! share of the interactive ones. Payments always are.
+//! An edge that is late even so names a *ration* to most of its clients, in turns. No bulk request is then sent, and only
+//! the named share of the interactive ones. Payments always are.
 
 use std::time::Duration;
 
@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::payment::{Query, Verdict};
-use crate::shedding::SHEDDING;
+use crate::shedding::{FULL, SHEDDING};
 use crate::{Error, ErrorKind, Outcome, semantics};
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
-/// For how long after a rejection bursts send a probe.
+/// For how long after a rejection bursts send a scout.
 const WARY_FOR: Duration = Duration::from_secs(30);
 /// How long after a rejection a new request is taken to belong to the same burst.
 const SHUT_FOR: Duration = Duration::from_millis(50);
@@ -28,8 +28,14 @@ const SHUT_FOR: Duration = Duration::from_millis(50);
 const SHUT_AFTER_WARNING: Duration = Duration::from_secs(1);
 /// How long after an answer the way is taken to be clear.
 const OPEN_FOR: Duration = Duration::from_millis(250);
-/// An edge sheds a bulk request sooner than this, so a probe that takes longer just has a slow backend.
+/// A scout that takes longer than this just has a slow backend...
 const TIMEOUT: Duration = Duration::from_millis(2500);
+/// ...unless its edge is full, and may keep it waiting for ten seconds.
+const TIMEOUT_AT_A_FULL_EDGE: Duration = Duration::from_secs(11);
+/// For how long a ration holds that is not named again. Each lapse lets a request out, beyond the share.
+const RATION_LIFE: Duration = Duration::from_secs(10);
+/// The same, for one that holds back only bulk requests. A turn comes every few seconds then.
+const MILD_RATION_LIFE: Duration = Duration::from_secs(2);
 /// Under a smaller ration than this, the edge's time is better spent on more requests than on copies of a few.
 const REPAIRED_PERCENT: u64 = 50;
 
@@ -37,14 +43,40 @@ const REPAIRED_PERCENT: u64 = 50;
 #[derive(Default)]
 pub(super) struct Overload {
     news: Mutex<News>,
-    /// Held by the probe.
+    /// Held by the scout.
     lead: tokio::sync::Mutex<()>,
+}
+
+/// Which of the requests that have waited an edge could take now.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Room {
+    /// They would take the phone past its ration.
+    None,
+    /// It takes all new interactive ones, and may have little time for more.
+    ForAFew,
+    /// Bulk ones would only push newer ones out.
+    ForInteractive,
+    ForAll,
+}
+
+/// How a request comes to be checked against a ration.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Ask {
+    First,
+    /// It has been shed or held back before. Its share was drawn then, and more draws would take the phone past the ration.
+    Again,
 }
 
 #[derive(Clone, Copy, Default)]
 struct News {
+    /// When the edge last shed a bulk request, and when any.
     shed_at: Option<Instant>,
-    /// When a probe was last answered.
+    any_shed_at: Option<Instant>,
+    /// When the last response came, if it said that the edge is full.
+    full_at: Option<Instant>,
+    /// The last warning left the edge no time for copies.
+    is_overwhelmed: bool,
+    /// When a scout was last answered.
     cleared_at: Option<Instant>,
     warned_at: Option<Instant>,
     ration: Option<Ration>,
@@ -55,11 +87,24 @@ struct Ration {
     /// When the edge last named it, or turned a request away.
     confirmed_at: Instant,
     percent: u64,
-    /// Each request adds `percent`, and sending one takes 100. That spaces them more evenly than dice would.
+    /// Each new request adds `percent`, and sending one takes 100. That spaces them more evenly than dice would.
     credit: u64,
 }
 
 impl Ration {
+    fn lets_out(&mut self, now: Instant, order: ShedOrder, ask: Ask) -> bool {
+        let life = if self.percent == 100 { MILD_RATION_LIFE } else { RATION_LIFE };
+        if now >= self.confirmed_at + life {
+            return true;
+        }
+        match (order, ask) {
+            (ShedOrder::Last, _) => true,
+            (ShedOrder::Later, Ask::First) => self.takes_one(),
+            (ShedOrder::Later, Ask::Again) => self.percent == 100,
+            (ShedOrder::First, _) => false,
+        }
+    }
+
     fn takes_one(&mut self) -> bool {
         let credit = self.credit + self.percent;
         self.credit = credit % 100;
@@ -74,35 +119,52 @@ impl Overload {
         is_recent(self.news.lock().warned_at, BUSY_FOR)
     }
 
-    pub(super) fn is_rationed(&self) -> bool {
-        self.news.lock().ration.is_some()
-    }
-
     /// Whether copies of packets would do more harm than good.
     pub(super) fn pauses_repair(&self) -> bool {
-        self.is_busy() && self.news.lock().ration.is_none_or(|ration| ration.percent < REPAIRED_PERCENT)
+        self.is_busy() && self.news.lock().is_overwhelmed
+    }
+
+    /// Whether requests wait for the edge's time.
+    pub(super) fn is_full(&self) -> bool {
+        is_recent(self.news.lock().full_at, BUSY_FOR)
+    }
+
+    pub(super) fn has_just_shed(&self) -> bool {
+        is_recent(self.news.lock().any_shed_at, BUSY_FOR)
+    }
+
+    /// What the last response has shown.
+    pub(super) fn room(&self) -> Room {
+        match *self.news.lock() {
+            News { ration: Some(Ration { percent: 100, .. }), .. } => Room::ForAFew,
+            News { ration: Some(_), .. } => Room::None,
+            News { full_at: Some(_), .. } => Room::ForInteractive,
+            _ => Room::ForAll,
+        }
     }
 
     /// Takes note of a response's headers.
     pub(super) fn hear(&self, headers: &HeaderMap) {
         let mut news = self.news.lock();
         let earlier = news.ration.take();
-        if !headers.contains_key(SHEDDING) {
-            return;
-        }
+        let warning = headers.get(SHEDDING);
+        news.full_at = (warning.is_some() || headers.contains_key(FULL)).then(Instant::now);
+        let Some(warning) = warning else { return };
         let now = Instant::now();
         news.warned_at = Some(now);
-        if let Some(percent @ 1..=100) = headers.get(SHEDDING).and_then(semantics::number) {
+        if let Some(percent @ 1..=100) = semantics::number(warning) {
             // Phones that hear of it together must not send together.
             let credit = earlier.map_or_else(|| rand::random_range(0..100), |ration| ration.credit);
             news.ration = Some(Ration { confirmed_at: now, percent, credit });
         }
+        news.is_overwhelmed = news.ration.is_none_or(|ration| ration.percent < REPAIRED_PERCENT);
     }
 
-    /// Takes note of a failed attempt. A rejection has no headers, so it stands for the last ones.
-    pub(super) fn hear_of(&self, error: &Error) {
-        if error.kind() == ErrorKind::Rejected
-            && let Some(ration) = &mut self.news.lock().ration
+    /// Takes note of a rejection. It has no headers, so it stands for the last ones.
+    pub(super) fn on_shed(&self) {
+        let mut news = self.news.lock();
+        news.any_shed_at = Some(Instant::now());
+        if let Some(ration) = &mut news.ration
             && ration.confirmed_at.elapsed() < WARY_FOR
         {
             ration.confirmed_at = Instant::now();
@@ -110,35 +172,36 @@ impl Overload {
     }
 
     /// Fails a request that is over the edge's ration.
-    pub(super) fn check_ration(&self, headers: &HeaderMap, profile: Profile) -> Result<(), Error> {
+    pub(super) fn check_ration(&self, headers: &HeaderMap, profile: Profile, ask: Ask) -> Result<(), Error> {
         let mut news = self.news.lock();
-        let ration = match &mut news.ration {
-            Some(ration) if ration.confirmed_at.elapsed() < BUSY_FOR => ration,
-            _ => return Ok(()),
-        };
-        let is_sent = match profile.shed_order() {
-            ShedOrder::Last => true,
-            // A payment waits for its answer.
-            _ if Query::from_headers(headers).is_some() => true,
-            ShedOrder::Later => ration.takes_one(),
-            ShedOrder::First => false,
-        };
-        if is_sent {
+        let Some(ration) = &mut news.ration else { return Ok(()) };
+        // A payment waits for the answer to a query.
+        let order =
+            if Query::from_headers(headers).is_some() { ShedOrder::Last } else { profile.shed_order() };
+        if ration.lets_out(Instant::now(), order, ask) {
             return Ok(());
         }
         let cause = "the edge is overloaded, and has asked for fewer requests, so this one was not sent";
         Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause))
     }
 
-    /// Runs `send` for a bulk request, with what is left of `limit`, unless its probe is shed.
+    /// Whether a burst is to send a scout ahead.
+    fn is_wary(&self) -> bool {
+        let News { shed_at, ration, .. } = *self.news.lock();
+        let rationed_at = ration.map(|ration| ration.confirmed_at);
+        self.is_busy() || is_recent(shed_at.max(rationed_at), WARY_FOR)
+    }
+
+    /// Runs `send` for a bulk request, with what is left of `limit`, unless its scout is shed.
     pub(super) async fn send<T, F: Future<Output = Result<T, Error>>>(
         &self,
         limit: Duration,
         send: impl FnOnce(Duration) -> F,
     ) -> Result<T, Error> {
         let (asked, mut lead) = (Instant::now(), None);
-        if self.is_busy() || is_recent(self.news.lock().shed_at, WARY_FOR) {
-            lead = Box::pin(timeout(TIMEOUT.min(limit / 2), self.lead.lock())).await.ok();
+        if self.is_wary() {
+            let patience = if self.is_full() { TIMEOUT_AT_A_FULL_EDGE } else { TIMEOUT };
+            lead = Box::pin(timeout(patience.min(limit / 2), self.lead.lock())).await.ok();
             let News { shed_at, cleared_at, .. } = *self.news.lock();
             let shut_for = if self.is_busy() { SHUT_AFTER_WARNING } else { SHUT_FOR };
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
@@ -175,7 +238,6 @@ mod tests {
 
     use futures_util::future::join_all;
     use http::Request;
-    use http::request::Parts;
     use tokio::time::sleep;
 
     use super::*;
@@ -214,7 +276,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_slow_probe_does_not_hold_the_others_for_long() {
+    async fn a_slow_scout_does_not_hold_the_others_for_long() {
         let overload = Overload::default();
         burst(&overload, true, ROUND_TRIP).await;
         assert_eq!(burst(&overload, false, 20 * SECOND).await, (40, 40, 20 * SECOND + TIMEOUT));
@@ -234,7 +296,9 @@ mod tests {
             kinds.map(|(method, name, value)| {
                 let request = Request::builder().method(method).header(name, value).body(()).unwrap();
                 let profile = semantics::profile(request.method(), request.headers());
-                (0..100).filter(|_| overload.check_ration(request.headers(), profile).is_ok()).count()
+                (0..100)
+                    .filter(|_| overload.check_ration(request.headers(), profile, Ask::First).is_ok())
+                    .count()
             })
         };
         for no_ration in ["?1", "0", "101", "-5"] {
@@ -246,8 +310,8 @@ mod tests {
         hear("30");
         assert!(overload.pauses_repair());
         sleep(BUSY_FOR - SECOND).await;
-        overload.hear_of(&Error::new(Outcome::NotProcessed, ErrorKind::Rejected, "shed"));
-        sleep(BUSY_FOR - SECOND).await;
+        overload.on_shed();
+        sleep(RATION_LIFE - SECOND).await;
         assert_eq!(sent_of_100(), [0, 30, 100, 100]);
         sleep(SECOND).await;
         assert_eq!(sent_of_100(), [100; 4]);
@@ -256,18 +320,14 @@ mod tests {
         assert_eq!(sent_of_100(), [100; 4]);
     }
 
-    #[test]
-    fn only_reads_that_the_app_calls_bulk_are_ever_held() {
-        let request = |method, priority| {
-            Request::builder().method(method).header("priority", priority).body(()).unwrap().into_parts().0
-        };
-        let is_bulk = |head: &Parts| semantics::profile(&head.method, &head.headers).can_wait();
-        assert!(is_bulk(&request("GET", "u=5, i")));
-        assert!(!is_bulk(&request("GET", "u=1")));
-        let mut two_lines = request("GET", "i");
-        two_lines.headers.append("priority", "u=5".parse().unwrap());
-        assert!(is_bulk(&two_lines));
-        assert!(!is_bulk(&request("POST", "u=5")));
-        assert!(!is_bulk(&Request::new(()).into_parts().0));
+    #[tokio::test(start_paused = true)]
+    async fn the_end_of_a_turn_under_a_ration_pauses_no_repair() {
+        let overload = Overload::default();
+        overload.hear(&[(SHEDDING, 100.into())].into_iter().collect());
+        overload.hear(&[(FULL, "?1".parse().unwrap())].into_iter().collect());
+        assert_eq!(
+            [overload.is_full(), overload.room() == Room::ForInteractive, overload.pauses_repair()],
+            [true, true, false]
+        );
     }
 }

@@ -7,6 +7,7 @@ use http::{Request, Response, StatusCode, Uri};
 use super::announcement::{Announcement, LastReading};
 use super::call::{Failure, edge_error};
 use super::link::Link;
+use super::overload::Ask;
 use super::peer_kind::PeerKind;
 use super::prepared::Prepared;
 use crate::controls::Controls;
@@ -170,7 +171,7 @@ impl Question {
         head.uri = self.uri;
         head.headers.insert(payment::QUERY, Query::Stamp.into());
         let profile = crate::semantics::profile(&head.method, &head.headers);
-        let answer = link.send(&head, &Controls::default(), profile, body, self.timeouts).await;
+        let answer = link.send(&head, &Controls::default(), profile, Ask::First, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
         if Verdict::from_headers(answer.headers()).is_some() {
             return Err(Failure::of_question(answer).await);

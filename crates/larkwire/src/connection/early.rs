@@ -37,7 +37,12 @@ pub(crate) struct EarlyRequest {
 
 impl EarlyConnection {
     /// Sends a request with no body, unless it may not go early, there is no room, or the handshake has ended.
-    pub(crate) fn send(&self, head: &Parts, timeouts: Timeouts) -> Option<EarlyRequest> {
+    pub(crate) fn send(
+        &self,
+        head: &Parts,
+        guess: Option<larkwire_h3::Guess>,
+        timeouts: Timeouts,
+    ) -> Option<EarlyRequest> {
         let session = self.shared.upgrade()?.session.clone();
         let fields = message::request_fields(head, Some(0)).ok()?;
         session.update(|state, now| {
@@ -45,7 +50,8 @@ impl EarlyConnection {
                 return None;
             }
             state.h3.set_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
-            let sent = state.h3.send_request(now, &fields, timeouts, true).ok()?;
+            let intent = larkwire_h3::Intent { guess, is_alone: false };
+            let sent = state.h3.start_request(now, &fields, timeouts, true, intent).ok()?;
             let receiver = Receiver::new(&session, state, sent.id);
             Some(EarlyRequest { shared: self.shared.clone(), receiver, header_bytes: sent.header_bytes })
         })

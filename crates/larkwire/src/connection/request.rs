@@ -40,7 +40,7 @@ impl Shared {
             .map_err(|cause| Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause))?;
         let content = body.as_bytes().cloned().or_else(|| body.is_end_stream().then(Default::default));
 
-        let request = Unsent { fields, content, timeouts, accepted: driver::now() };
+        let request = Unsent { fields, content, timeouts, accepted: driver::now(), guess: controls.guess };
         let started = self.control.waiting.start(&self.session, request).await?;
         if let Some(progress) = &controls.progress {
             let (session, id) = started.receiver.session();

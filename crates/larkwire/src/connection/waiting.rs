@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
-use larkwire_h3::{Connection, Field, HeaderBytes, SendError, Sent, Timeouts};
+use larkwire_h3::{Field, Guess, HeaderBytes, Intent, SendError, Timeouts};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -26,6 +26,7 @@ pub(super) struct Unsent {
     pub(super) content: Option<Bytes>,
     pub(super) timeouts: Timeouts,
     pub(super) accepted: Instant,
+    pub(super) guess: Option<Guess>,
 }
 
 /// A request whose head has been written to a stream.
@@ -51,8 +52,6 @@ struct Refusals {
     count: u32,
 }
 
-type SendRequest = fn(&mut Connection, Instant, &[Field], Timeouts, bool) -> Result<Sent, SendError>;
-
 /// Dropping it leaves the queue.
 struct Place<'a> {
     waiting: &'a Waiting,
@@ -72,7 +71,8 @@ impl Waiting {
                 return started;
             }
             if queue.refusals.is_one_of_few(request.accepted)
-                && let Some(started) = request.try_start_by(session, Connection::send_lone_request)
+                && let Some(started) =
+                    request.try_start_as(session, Intent { guess: request.guess, is_alone: true })
             {
                 return started;
             }
@@ -132,10 +132,10 @@ impl Refusals {
 impl Unsent {
     /// Gives `None` while the server has no room.
     fn try_start(&self, session: &Arc<Session>) -> Option<Result<Started, Error>> {
-        self.try_start_by(session, Connection::send_request)
+        self.try_start_as(session, Intent { guess: self.guess, is_alone: false })
     }
 
-    fn try_start_by(&self, session: &Arc<Session>, send: SendRequest) -> Option<Result<Started, Error>> {
+    fn try_start_as(&self, session: &Arc<Session>, intent: Intent) -> Option<Result<Started, Error>> {
         session.update(|state, now| {
             if let Phase::Closed(error) = &state.phase {
                 return Some(Err(error.clone().into()));
@@ -143,7 +143,13 @@ impl Unsent {
             state.h3.set_time(UNIX_EPOCH.elapsed().unwrap_or_default());
             let head = self.timeouts.head.saturating_sub(now - self.accepted);
             let end = self.content.as_ref().is_some_and(Bytes::is_empty);
-            let sent = match send(&mut state.h3, now, &self.fields, Timeouts { head, ..self.timeouts }, end) {
+            let sent = match state.h3.start_request(
+                now,
+                &self.fields,
+                Timeouts { head, ..self.timeouts },
+                end,
+                intent,
+            ) {
                 Ok(sent) => sent,
                 Err(SendError::Blocked) => return None,
                 Err(error) => return Some(Err(error.into())),

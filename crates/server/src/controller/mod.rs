@@ -32,7 +32,7 @@ const LATE: Duration = Duration::from_millis(100);
 /// From this delay on its clients take packets for lost that are only waiting, and copies would add to the wait.
 const STRAINED: Duration = Duration::from_millis(400);
 /// A ration starts once the worker has been late for this much longer than it has been on time.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(2);
 /// A worker that has had nothing to do for this long needs no ration.
 const LONG_REST: Duration = Duration::from_secs(1);
 /// How long any request may wait for its turn.

@@ -385,6 +385,9 @@ impl Model {
                 self.call(now, index, line, usize::from(!has_room(earlier)) + 2 * usize::from(was_waiting));
             }
         }
+        if warning == Some(Warning::Ration(100)) && request.refusals == 0 {
+            self.call(now, index, 1, 1);
+        }
         if warning.is_some() && now >= self.phones[index].next_look {
             self.phones[index].next_look = now + PAUSE;
             let load = |worker: usize| f64::from(self.workers[worker].controller.load(self.instant(now)));

@@ -72,12 +72,12 @@ impl Attempts {
             now: Instant::now(),
             body: self.body.state(),
             has_other_calls: self.has_other_calls(),
-            has_budget: self.route.budget.has_room(),
+            budget: *self.route.budget.lock(),
             jitter: jitter(&mut rand::rng()),
         };
         let action = self.machine.handle(event, facts);
         if let Action::Wait(Wait::Pause(Pause { is_charged: true, .. })) = action {
-            self.route.budget.spend();
+            self.route.budget.lock().spend();
         }
         if let Some(departure) = &self.departure {
             departure.set(self.machine.may_have_run());

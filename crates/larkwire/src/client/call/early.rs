@@ -71,6 +71,7 @@ impl Outgoing {
         let is_listed = self.options.is_edge_host;
         let check_peer = self.options.check_peer.clone();
         let began = log.elapsed();
+        let guess = self.options.controls.guess;
         let mut early = None;
         let send = async {
             let (target, connection) = route.early_dial().invitation().await;
@@ -82,7 +83,7 @@ impl Outgoing {
             {
                 let timeouts =
                     Timeouts { head: plan.deadline.saturating_duration_since(Instant::now()), ..timeouts };
-                early = connection.send(&head, timeouts).map(|request| {
+                early = connection.send(&head, guess, timeouts).map(|request| {
                     let sent = log.elapsed();
                     let attempt = Attempt {
                         edge: target.address,

@@ -60,7 +60,11 @@ impl Failure {
 }
 
 pub(super) fn edge_of(link: &Link) -> Edge {
-    Edge { address: link.target.address, round_trip: link.next_round_trip() }
+    Edge {
+        address: link.target.address,
+        round_trip: link.next_round_trip(),
+        can_be_probed: link.can_be_probed(),
+    }
 }
 
 /// The end of an attempt whose link was abandoned.

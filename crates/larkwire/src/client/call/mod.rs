@@ -26,7 +26,8 @@ use self::attempts::Attempts;
 pub(super) use self::attempts::Reply;
 pub(super) use self::failure::{Failure, conclude, edge_error, left_behind};
 use self::machine::{
-    Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Wait,
+    Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Turn,
+    Wait, Way,
 };
 pub(super) use self::machine::{Replay, retry_after};
 use self::options::Options;
@@ -322,8 +323,7 @@ impl Call {
         else {
             unreachable!("an attempt that has left is waited for")
         };
-        let mut exchange =
-            self.request.exchange(&link, head, body, early.map(|it| it.request), plan.deadline);
+        let mut exchange = self.request.exchange(&link, head, body, early.map(|it| it.request), plan);
         let seen =
             self.attempts.meanwhile(pin!(self.request.watch(&mut exchange, &link, watch, plan))).await?;
         self.credit_upload(connected);
@@ -405,16 +405,22 @@ impl Call {
                 Event::Time
             }
             // It waits for its turn, or for those of others to find a better edge.
-            Wait::Turn { until } => {
+            Wait::Turn(Turn { from, until, way }) => {
                 let was_on_detour = request.detour.take().is_some();
-                let chance = async {
-                    tokio::select! {
-                        () = request.route.leaves(last_edge), if !was_on_detour => {}
-                        () = request.route.shed.line(request.profile).turn() => {}
+                let route = &request.route;
+                let turn = async {
+                    if was_on_detour || route.is_at(last_edge) {
+                        sleep_until(from).await;
+                        route.shed.turn(request.profile, route.moves()).await;
                     }
                 };
-                let chance = attempts.meanwhile(pin!(timeout_at(until, chance))).await?;
-                if chance.is_ok() { Event::Turn } else { Event::Time }
+                if attempts.meanwhile(pin!(timeout_at(until, turn))).await?.is_err() {
+                    return Ok(attempts.tell(Event::Time));
+                }
+                if request.route.is_at(last_edge) {
+                    request.turn(way, last_edge);
+                }
+                Event::Turn
             }
             Wait::OpenAttempts => {
                 request.detour = None;
@@ -439,11 +445,8 @@ impl Call {
             self.request.body.end_replays();
         }
         let Outgoing { route, profile, handle, log, .. } = &self.request;
-        route.budget.earn();
-        // Under a ration, followers would take the phone past its share.
-        if delivery.was_shed && !link.is_rationed() {
-            route.shed.line(*profile).call_followers();
-        }
+        route.budget.lock().earn();
+        route.shed.on_response(link.room(), delivery.was_refused.then_some(*profile));
         let mut record = log.record();
         if record.answered_by.replace(delivery.attempt.0).is_none() {
             record.status = Some(response.status());

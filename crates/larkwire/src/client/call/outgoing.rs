@@ -28,7 +28,7 @@ use crate::connection::EarlyRequest;
 use crate::order::ORDER;
 use crate::payment::{Handle, KEY};
 use crate::whole_writes::{FLAG, STREAM};
-use crate::{Body, Error, Outcome, Timeouts, semantics, untimed};
+use crate::{Body, Error, Outcome, Timeouts, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -74,9 +74,11 @@ impl Outgoing {
         if routes.context().has_edges && (head.method.is_safe() || has_key) {
             options.controls.sick_notice = Some(Arc::default());
         }
+        let (profile, guess) = route.classify(&head);
+        options.controls.guess = guess;
         Ok(Self {
             route,
-            profile: semantics::profile(&head.method, &head.headers),
+            profile,
             needs_number: options.latest.is_some() && !head.method.is_safe(),
             head: Arc::new(head),
             body: Upload::default(),
@@ -185,7 +187,7 @@ impl Outgoing {
         head: Arc<Parts>,
         body: Body,
         early: Option<EarlyRequest>,
-        deadline: Instant,
+        Plan { deadline, ask, .. }: Plan,
     ) -> Exchange {
         if self.route.context.tcp.is_some() && head.method == Method::GET && body.is_end_stream() {
             link.on_read(&self.head);
@@ -200,7 +202,7 @@ impl Outgoing {
         Box::pin(async move {
             let mut response = match early {
                 Some(early) => Box::pin(link.see_out(early, &head, &controls, timeouts)).await?,
-                None => link.send(&head, &controls, profile, body, timeouts).await?,
+                None => link.send(&head, &controls, profile, ask, body, timeouts).await?,
             };
             untimed::lift_limit(&mut response);
             Ok(response)

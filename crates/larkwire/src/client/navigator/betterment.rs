@@ -9,6 +9,7 @@ use super::action::{Action, Direction, Haste, LinkId, Transport};
 use super::board::{Board, Stage};
 use super::event::Measurement;
 use super::progress::{Finding, MOST_SCRAPS, Watch};
+use super::refuge;
 use super::search::{Found, Search};
 use super::survey::Survey;
 use super::suspicion::PING_INTERVAL;
@@ -33,6 +34,8 @@ pub(super) struct Betterment {
     /// It is the link's first turn, which counts as a use.
     is_new: bool,
     survey: Option<Survey>,
+    /// When it may next look for an edge with room.
+    next_look: Instant,
     redial: Redial,
     watch: Watch,
     /// The try at the other transport.
@@ -85,6 +88,7 @@ impl Betterment {
         Self {
             is_new: true,
             survey: None,
+            next_look: board.now,
             redial: Redial::Unasked,
             watch: Watch::default(),
             attempt: None,
@@ -172,6 +176,11 @@ impl Betterment {
     }
 
     fn survey(&mut self, board: &mut Board, own: LinkId, is_used: bool) -> Option<LinkId> {
+        let vitals = board.vitals(own);
+        if self.survey.is_none() && (vitals.is_full || vitals.is_shed) && board.now >= self.next_look {
+            self.next_look = board.after_about(refuge::PAUSE);
+            self.survey = refuge::look(board, own).map(Survey::SeekingRoom);
+        }
         if self.survey.is_none() && is_used && board.edges.begin_survey(board.now) {
             self.survey = Some(Survey::begin(board, own));
         }

@@ -473,7 +473,7 @@ impl Edges {
     }
 
     /// Up to `most` of `items`, in random order.
-    fn draw<T>(&mut self, mut items: Vec<T>, most: usize) -> Vec<T> {
+    pub(super) fn draw<T>(&mut self, mut items: Vec<T>, most: usize) -> Vec<T> {
         items.shuffle(&mut self.random);
         items.truncate(most);
         items

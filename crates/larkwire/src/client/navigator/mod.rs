@@ -32,6 +32,7 @@ mod network;
 mod parting;
 mod progress;
 mod ranging;
+mod refuge;
 mod search;
 mod survey;
 mod suspicion;

@@ -12,6 +12,7 @@ use super::echo::{Echo, share_to_move};
 use super::edges::{NEAR_MS, Target, WORTH_A_MOVE_MS};
 use super::health::Fault;
 use super::homing::Homing;
+use super::refuge;
 
 /// How many edges a survey takes in, beside the current one.
 const SAMPLE: usize = 16;
@@ -25,9 +26,17 @@ const AGREEING_ROUNDS: u32 = 2;
 
 pub(super) enum Survey {
     Homing(Homing),
-    LookingUp { until: Instant },
+    LookingUp {
+        until: Instant,
+    },
     Comparing(Round),
-    Confirming { round: Round, rounds: u32, agreed: u32 },
+    Confirming {
+        round: Round,
+        rounds: u32,
+        agreed: u32,
+    },
+    /// The current edge is full.
+    SeekingRoom(Round),
     Dialling(LinkId),
 }
 
@@ -35,8 +44,8 @@ pub(super) enum Survey {
 pub(super) struct Round {
     others: Vec<Target>,
     began: Instant,
-    own: Option<Echo>,
-    echoes: Vec<Echo>,
+    pub(super) own: Option<Echo>,
+    pub(super) echoes: Vec<Echo>,
 }
 
 impl Survey {
@@ -78,6 +87,11 @@ impl Survey {
                 std::task::ready!(round.advance(board, link));
                 choose(board, link, round)
             }
+            Self::SeekingRoom(round) => {
+                std::task::ready!(round.advance(board, link));
+                let target = refuge::choose(board, link, round);
+                target.map(|target| Self::Dialling(board.dial(target, Transport::Quic, Haste::Usual)))
+            }
             Self::Confirming { round, rounds, agreed } => {
                 std::task::ready!(round.advance(board, link));
                 let lead = round.own.zip(round.echoes.first()).map(|(own, other)| lead(&own, other));
@@ -111,7 +125,7 @@ impl Survey {
 }
 
 impl Round {
-    fn begin(board: &mut Board, link: LinkId, others: Vec<Target>) -> Self {
+    pub(super) fn begin(board: &mut Board, link: LinkId, others: Vec<Target>) -> Self {
         let own = board.target(link).address;
         // It goes first, so that a stall in between cannot make another look nearer.
         for edge in [own, own].into_iter().chain(others.iter().map(|target| target.address)) {
@@ -121,7 +135,7 @@ impl Round {
         Self { others, began: board.now, own: None, echoes: Vec::new() }
     }
 
-    fn advance(&mut self, board: &mut Board, link: LinkId) -> Poll<()> {
+    pub(super) fn advance(&mut self, board: &mut Board, link: LinkId) -> Poll<()> {
         for echo in board.news.echoes.iter().filter(|echo| echo.sent >= self.began) {
             if echo.edge == board.target(link).address {
                 self.own.get_or_insert(*echo);
@@ -136,7 +150,7 @@ impl Round {
         if has_all || board.is_due(ends) { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn target_of(&self, echo: &Echo) -> Option<&Target> {
+    pub(super) fn target_of(&self, echo: &Echo) -> Option<&Target> {
         self.others.iter().find(|target| target.address == echo.edge)
     }
 }

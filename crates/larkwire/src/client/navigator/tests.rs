@@ -168,6 +168,8 @@ fn healthy(now: Instant) -> Vitals {
         has_open_reads: false,
         is_watched_for_death: false,
         has_served: true,
+        is_full: false,
+        is_shed: false,
         edition: None,
     }
 }

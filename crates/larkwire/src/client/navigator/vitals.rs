@@ -37,6 +37,10 @@ pub(in crate::client) struct Vitals {
     pub(in crate::client) is_watched_for_death: bool,
     /// Any response has come over it.
     pub(in crate::client) has_served: bool,
+    /// Its edge has just said that it is full.
+    pub(in crate::client) is_full: bool,
+    /// Its edge has just shed a request.
+    pub(in crate::client) is_shed: bool,
     /// That of the directory which its edge has announced.
     pub(in crate::client) edition: Option<Edition>,
 }

@@ -16,9 +16,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use http::Uri;
+use http::request::Parts;
 use http::uri::Scheme;
+use larkwire_h3::{Classifier, Guess, Profile, Urgency};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
@@ -126,14 +127,14 @@ impl Routes {
 /// A set of edges that can stand in for each other.
 pub(super) struct Route {
     pub(super) context: Arc<Context>,
-    pub(super) budget: RetryBudget,
+    pub(super) budget: Mutex<RetryBudget>,
     pub(super) shed: ShedRequests,
     pub(super) numbers: Numbers,
     shared: Arc<Shared>,
     driver: Mutex<Option<AbortHandle>>,
     /// Its lock is taken before the state's.
     detour: Mutex<Weak<Detour>>,
-    promoted: Notify,
+    classifier: Mutex<Classifier>,
 }
 
 /// The way to another edge, for the requests that theirs has turned away.
@@ -149,14 +150,31 @@ impl Route {
         let navigator = Navigator::new(Instant::now().into_std(), settings, edges, saved, rand::random());
         Arc::new(Self {
             context: context.clone(),
-            budget: RetryBudget::default(),
+            budget: Mutex::default(),
             shed: ShedRequests::default(),
             numbers: Numbers::default(),
             shared: Arc::new(Shared::new(context.clone(), navigator)),
             driver: Mutex::default(),
             detour: Mutex::default(),
-            promoted: Notify::new(),
+            classifier: Mutex::default(),
         })
+    }
+
+    /// Decides once what a new request is. Rations, the lines for shed requests and the edge all go by that.
+    pub(super) fn classify(&self, head: &Parts) -> (Profile, Option<Guess>) {
+        let profile = crate::semantics::profile(&head.method, &head.headers);
+        if matches!(profile.urgency, Urgency::Stated(_)) {
+            return (profile, None);
+        }
+        let (method, path) = (head.method.as_str().as_bytes(), head.uri.path().as_bytes());
+        let now = Instant::now().into_std();
+        let guess = match self.current().as_ref().and_then(Link::quic) {
+            Some(connection) => {
+                connection.inspect(|h3| self.classifier.lock().guess(now, method, path, Some(h3)))
+            }
+            None => self.classifier.lock().guess(now, method, path, None),
+        };
+        (if guess == Some(Guess::Bulk) { profile.or_bulk() } else { profile }, guess)
     }
 
     /// Waits for a link that takes requests.
@@ -209,11 +227,19 @@ impl Route {
         self.tell(Event::DetourRefused(refuser.clone()));
     }
 
-    /// Waits for the main link to be to some other address than `target`'s.
-    pub(super) async fn leaves(&self, target: &Target) {
-        let promoted = self.promoted.notified();
-        if self.current().is_some_and(|link| link.target == *target) {
-            promoted.await;
+    /// Whether the main link is to `target`'s address.
+    pub(super) fn is_at(&self, target: &Target) -> bool {
+        self.current().is_some_and(|link| link.target == *target)
+    }
+
+    /// Waits until there is a main link to some other address than the one that it has now.
+    pub(super) async fn moves(&self) {
+        let left = self.current().map(|link| link.target.clone());
+        loop {
+            self.shared.moved.notified().await;
+            if self.current().is_some_and(|link| Some(&link.target) != left.as_ref()) {
+                return;
+            }
         }
     }
 
@@ -272,7 +298,7 @@ impl Detour {
 
     /// Makes `link`, which has served a request, the main one, unless the detour has left it since.
     pub(super) fn promote(&self, link: &Link) {
-        let Route { shared, detour, promoted, .. } = &*self.route;
+        let Route { shared, detour, .. } = &*self.route;
         let mut open = detour.lock();
         let mut state = shared.state.lock();
         if let Some(served) = state.navigator.link(Way::Detour).filter(|id| state.links[id] == *link)
@@ -281,7 +307,6 @@ impl Detour {
             *open = Weak::new();
             shared.tell(&mut state, Event::DetourServed(served));
             shared.queue.call_all(Order::AsAsked);
-            promoted.notify_waiters();
         }
     }
 }

@@ -4,6 +4,7 @@ use tokio::time::Instant;
 
 use super::event::AttemptId;
 use crate::Outcome;
+use crate::client::overload::Ask;
 use crate::client::route::Caution;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,6 +24,7 @@ pub(in crate::client) struct Plan {
     pub(in crate::client) deadline: Instant,
     pub(in crate::client) caution: Caution,
     pub(in crate::client) may_change: MayChange,
+    pub(in crate::client) ask: Ask,
 }
 
 /// How much of a payment's handle may be fitted to the ledger that it is about to meet.
@@ -40,8 +42,8 @@ pub(in crate::client) enum Wait {
     Answer(Watch),
     /// For the time of the next attempt, which may have come already.
     Pause(Pause),
-    /// In line with other requests that an overloaded edge has turned away.
-    Turn { until: Instant },
+    /// In line with other requests that have been turned away.
+    Turn(Turn),
     /// For the attempts that were left open. There will be no other.
     OpenAttempts,
 }
@@ -61,6 +63,15 @@ pub(in crate::client) struct Pause {
     pub(in crate::client) way: Way,
     /// The route's retry budget pays for the next attempt.
     pub(in crate::client) is_charged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(in crate::client) struct Turn {
+    /// The edge has asked for no attempt before this.
+    pub(in crate::client) from: Instant,
+    /// With no turn by then, the call fails.
+    pub(in crate::client) until: Instant,
+    pub(in crate::client) way: Way,
 }
 
 /// Where the next attempt goes.
@@ -89,6 +100,6 @@ pub(in crate::client) struct Delivery {
     pub(in crate::client) attempt: AttemptId,
     /// It is a ledger's refusal, and no attempt of any call with this handle may have run.
     pub(in crate::client) leaves_handle_unused: bool,
-    /// An overloaded edge had turned the request away.
-    pub(in crate::client) was_shed: bool,
+    /// An edge had turned the request away, so others may be waiting in line.
+    pub(in crate::client) was_refused: bool,
 }

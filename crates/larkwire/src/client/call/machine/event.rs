@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::pace::Remedy;
 use crate::ErrorKind;
+use crate::client::shed::RetryBudget;
 use crate::payment::{REASON, SLOTS, Verdict};
 
 /// Tells one call's attempts apart.
@@ -57,8 +58,8 @@ pub(in crate::client) struct Facts {
     pub(in crate::client) body: Replay,
     /// Another call has taken the same handle.
     pub(in crate::client) has_other_calls: bool,
-    /// The route's retry budget could pay for one more.
-    pub(in crate::client) has_budget: bool,
+    /// The route's.
+    pub(in crate::client) budget: RetryBudget,
     /// What a pause is multiplied by, so that clients which failed together do not return together.
     pub(in crate::client) jitter: f64,
 }
@@ -88,6 +89,8 @@ pub(in crate::client) struct Setback {
 pub(in crate::client) struct Edge {
     pub(in crate::client) address: SocketAddr,
     pub(in crate::client) round_trip: Duration,
+    /// Probes can show whether others have room.
+    pub(in crate::client) can_be_probed: bool,
 }
 
 /// All of a response's head that decides anything.

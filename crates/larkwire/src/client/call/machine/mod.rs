@@ -17,7 +17,7 @@ use http::StatusCode;
 use tokio::time::Instant;
 
 pub(in crate::client) use self::action::{
-    Action, Delivery, Finish, MayChange, Pause, Plan, Wait, Watch, Way,
+    Action, Delivery, Finish, MayChange, Pause, Plan, Turn, Wait, Watch, Way,
 };
 use self::doubt::{Departure, Doubt};
 pub(in crate::client) use self::event::{
@@ -26,7 +26,9 @@ pub(in crate::client) use self::event::{
 use self::pace::Pace;
 pub(in crate::client) use self::pace::{LinkState, Remedy};
 use self::verdicts::{Judgement, Worth};
+use crate::client::overload::Ask;
 use crate::client::route::Caution;
+use crate::client::shed::{LONGEST_PAUSE, Refusal};
 use crate::deadline::{SUSPENSION, after};
 use crate::payment::Verdict;
 use crate::safeguard::Safeguard;
@@ -93,7 +95,7 @@ pub(in crate::client) struct Machine {
     limit: Duration,
     /// The status of the last refusal with no verdict, which has been asked about.
     doubted: Option<StatusCode>,
-    was_shed: bool,
+    was_refused: bool,
 }
 
 #[cfg_attr(test, derive(Clone, Debug, PartialEq, Eq, Hash))]
@@ -134,7 +136,7 @@ impl Machine {
             deadline: after(accepted, limit),
             limit,
             doubted: None,
-            was_shed: false,
+            was_refused: false,
         }
     }
 
@@ -234,7 +236,8 @@ impl Machine {
             Kind::Payment(_) if may_change == MayChange::Nothing => Caution::Write,
             Kind::Payment(_) | Kind::Write { .. } => Caution::OnlyOnce,
         };
-        Plan { deadline: self.deadline, caution, may_change }
+        let ask = if self.was_refused { Ask::Again } else { Ask::First };
+        Plan { deadline: self.deadline, caution, may_change, ask }
     }
 
     fn protection(&self) -> Protection {
@@ -376,11 +379,27 @@ impl Machine {
             self.deadline - LAST_ATTEMPT.min(self.limit / 4).max(2 * setback.edge.round_trip);
 
         let is_shed = setback.remedy == Remedy::Shed;
-        let is_charged = is_shed && !is_payment;
-        self.was_shed |= is_shed;
-        if is_shed && pause.is_none() || is_charged && !facts.has_budget {
+        self.was_refused |= is_shed || matches!(setback.remedy, Remedy::BackOff(_));
+        let can_pay = |refusal| is_payment || facts.budget.allows(refusal);
+        let turn = match setback.remedy {
+            Remedy::Shed if pause.is_none() || !can_pay(Refusal::Overload) => {
+                Some(Turn { from: facts.now, until: last_departure, way: Way::Main })
+            }
+            // A fault may last, and the app is soon told of it.
+            Remedy::BackOff(asked_for) if pause.is_some() && !can_pay(Refusal::Fault) => {
+                self.pace.on_wait_in_line();
+                let from = facts.now + asked_for;
+                let until = last_departure.min(from + LONGEST_PAUSE);
+                Some(Turn { from, until, way: Way::Other { shuns_edge: true } })
+            }
+            _ => None,
+        };
+        if let Some(turn) = turn {
+            if turn.from >= turn.until {
+                return self.close();
+            }
             self.phase = Phase::InLine;
-            return Action::Wait(Wait::Turn { until: last_departure });
+            return Action::Wait(Wait::Turn(turn));
         }
 
         let Some(pause) = pause else { return self.close() };
@@ -393,10 +412,19 @@ impl Machine {
             Remedy::BackOff(asked_for) | Remedy::AwaitLedger(asked_for) => {
                 (Way::Other { shuns_edge: true }, facts.now + asked_for)
             }
+            // The navigator moves the whole client, if another edge shows room.
+            Remedy::Shed if setback.edge.can_be_probed => (Way::Main, facts.now),
+            // Only a request can find that out.
             Remedy::Shed => (Way::Other { shuns_edge: false }, facts.now),
             Remedy::AskAgain(asked_for) => (Way::Same, facts.now + asked_for),
             _ if setback.kind == ErrorKind::Silent => (Way::Main, setback.quiet_since),
             _ => (Way::Same, setback.quiet_since),
+        };
+        let is_charged = match setback.remedy {
+            Remedy::Shed | Remedy::BackOff(_) | Remedy::AwaitLedger(_) => true,
+            // A payment that is told to ask again is running.
+            Remedy::AskAgain(_) => !is_payment,
+            Remedy::None | Remedy::Resend | Remedy::Requeue => false,
         };
         self.phase = Phase::Pausing { until, waiting_since };
         Action::Wait(Wait::Pause(Pause { until, way, is_charged }))
@@ -425,7 +453,7 @@ impl Machine {
         self.left_open.clear();
         self.withheld = None;
         self.phase = Phase::Delivered;
-        let was_shed = std::mem::take(&mut self.was_shed);
-        Action::Finish(Finish::Deliver(Delivery { attempt, leaves_handle_unused, was_shed }))
+        let was_refused = std::mem::take(&mut self.was_refused);
+        Action::Finish(Finish::Deliver(Delivery { attempt, leaves_handle_unused, was_refused }))
     }
 }

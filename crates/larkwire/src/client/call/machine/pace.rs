@@ -25,9 +25,10 @@ pub(in crate::client) enum Remedy {
     Resend,
     /// The connection was retired before this had its turn, so this did it no harm. Try the next, however many it takes.
     Requeue,
-    /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
+    /// The edge is up but did not serve this. Pause at least so long, and try another if there is one. Like a shed
+    /// request, it waits in line once the route's retry budget is spent.
     BackOff(Duration),
-    /// The edge is overloaded. Back off, and only within the route's retry budget.
+    /// The edge is overloaded. Back off, and stay: another edge may be as full.
     Shed,
     /// Back off, for as long as the deadline allows. Only payments get this, and a failover ends within their deadline.
     AwaitLedger(Duration),
@@ -98,6 +99,11 @@ pub(super) struct Pace {
 impl Pace {
     pub(super) fn has_been_refused(&self) -> bool {
         self.refusals > 0
+    }
+
+    /// A wait in line takes as long as several pauses.
+    pub(super) fn on_wait_in_line(&mut self) {
+        self.refusals += 1;
     }
 
     /// Counts a failure, and returns how long to pause, or `None` to give up.

@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::event::Reason;
 use super::*;
+use crate::client::shed::RetryBudget;
 
 const LIMIT: Duration = Duration::from_secs(75);
 /// How many attempts and questions may fail in one order of events.
@@ -56,7 +57,7 @@ struct Truth {
 }
 
 fn edge() -> Edge {
-    Edge { address: ([10, 0, 0, 1], 443).into(), round_trip: Duration::from_millis(80) }
+    Edge { address: ([10, 0, 0, 1], 443).into(), round_trip: Duration::from_millis(80), can_be_probed: true }
 }
 
 fn setback(kind: ErrorKind, outcome: Outcome, link: LinkState, now: Instant) -> Setback {
@@ -275,10 +276,14 @@ impl World {
             }
             Action::Wait(Wait::Pause(pause)) => {
                 assert!(may_send && pause.until < self.machine.deadline(), "it waits in vain");
-                assert!(!pause.is_charged || self.outside.has_budget);
+                if let Event::Hindered(it) | Event::Refused(_, it) | Event::Broken(_, it) = event
+                    && matches!(it.remedy, Remedy::Shed | Remedy::BackOff(_))
+                {
+                    assert!(pause.is_charged && (self.outside.has_budget || self.payment().is_some()));
+                }
                 (Step::Pause, "pause")
             }
-            Action::Wait(Wait::Turn { until }) => {
+            Action::Wait(Wait::Turn(Turn { until, .. })) => {
                 assert!(may_send && until < self.machine.deadline(), "it waits in vain");
                 (Step::Line, "line")
             }
@@ -347,12 +352,13 @@ impl Search {
         for outside in world.outsides() {
             let now = if outside.is_late { self.start + LIMIT - Duration::from_secs(1) } else { self.start };
             let Outside { body, has_other_calls, has_budget, .. } = outside;
+            let budget = if has_budget { RetryBudget::default() } else { RetryBudget::SPENT };
             for (event, may_run) in world.events(now) {
                 self.trail.0.push((event, outside));
                 let mut next = World { outside, ..world.clone() };
                 next.note(event, may_run);
                 let action =
-                    next.machine.handle(event, Facts { now, body, has_other_calls, has_budget, jitter: 1.0 });
+                    next.machine.handle(event, Facts { now, body, has_other_calls, budget, jitter: 1.0 });
                 self.actions.insert(next.check(event, action, now));
                 self.steps += 1;
                 self.visit(&next);
@@ -421,13 +427,13 @@ fn any_one_failure_that_goes_on_for_ever_ends_the_call_by_its_deadline() {
                     now,
                     body: Replay::Shared,
                     has_other_calls: false,
-                    has_budget: true,
+                    budget: RetryBudget::default(),
                     jitter: 0.75,
                 };
                 (now, event) = match machine.handle(event, facts) {
                     Action::Send(_) => (now, Event::Sent { attempt: AttemptId(0), has_stamp: true }),
                     Action::Wait(Wait::Answer(_)) => (now, ends_of(AttemptId(0), now)[failure].0),
-                    Action::Wait(Wait::Pause(Pause { until, .. }) | Wait::Turn { until }) => {
+                    Action::Wait(Wait::Pause(Pause { until, .. }) | Wait::Turn(Turn { until, .. })) => {
                         (until, Event::Time)
                     }
                     Action::Finish(_) => return true,

@@ -1,0 +1,163 @@
+//! What a phone does about an edge that is full: how it tells its requests apart, how often it retries, and when it moves.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::{Request, Response};
+use larkwire::payment::Verdict;
+use larkwire::server::Allowance;
+use larkwire::{Body, Outcome};
+use tokio::time::Instant;
+
+use crate::refusals::refusal;
+use crate::retries::rejected;
+use crate::world::{Visit, World, get, ok, pass, unkeyed_post};
+
+fn at(path: &str) -> Request<Body> {
+    let mut request = get();
+    *request.uri_mut() = format!("https://{}{path}", request.uri().authority().unwrap()).parse().unwrap();
+    request
+}
+
+fn unmarked_pan() -> impl Iterator<Item = Request<Body>> {
+    (0..40).map(|number| at(&format!("/tiles/{number}")))
+}
+
+/// Whether the edge took each request that it has seen for bulk, with its path.
+fn classes(world: &World) -> Vec<(String, bool)> {
+    let is_bulk =
+        |head: &http::request::Parts| !head.extensions.get::<Allowance>().unwrap().profile().is_interactive();
+    world.seen().iter().map(|(_, head)| (head.uri.path().to_owned(), is_bulk(head))).collect()
+}
+
+/// The fourth of a pan shows that it is one.
+fn follows_the_first_three(path: &str) -> bool {
+    path.strip_prefix("/tiles/").is_some_and(|number| number.parse::<usize>().unwrap() >= 3)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_ride_does_not_wait_behind_its_phones_unmarked_tiles() {
+    let storm_ends = Instant::now() + Duration::from_secs(4);
+    let world = World::new(1, move |_, request| async move {
+        let is_shed = Instant::now() < storm_ends || follows_the_first_three(request.uri().path());
+        if is_shed { rejected() } else { ok() }
+    });
+    let phone = world.connected_phone().await;
+    let _tiles = Vec::from_iter(unmarked_pan().map(|tile| phone.fetch(tile)));
+    pass(1000).await;
+    assert_eq!(phone.fetch(unkeyed_post()).await.unwrap().unwrap(), "ok");
+    assert!(storm_ends.elapsed() < Duration::from_secs(5), "{:?}", storm_ends.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_takes_an_unmarked_tile_for_bulk_also_when_its_retry_comes_alone() {
+    let world = World::new(1, async |_, _| rejected());
+    let phone = world.connected_phone().await;
+    let _tiles = Vec::from_iter(unmarked_pan().map(|tile| phone.fetch(tile)));
+    pass(20_000).await;
+    let mut followers = classes(&world);
+    followers.retain(|(path, _)| follows_the_first_three(path));
+    assert!(followers.len() > 40 && followers.iter().all(|(_, is_bulk)| *is_bulk), "{followers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_takes_lone_reads_for_interactive_although_they_reach_it_together() {
+    let world = World::new(1, async |_, _| ok());
+    let phone = world.connected_phone().await;
+    phone.radio.set_in_tunnel(true);
+    let mut reads = Vec::new();
+    for number in 0..6 {
+        reads.push(phone.fetch(at(&format!("/rides/{number}"))));
+        pass(100).await;
+    }
+    phone.radio.set_in_tunnel(false);
+    assert!(join_all(reads).await.into_iter().all(|read| read.unwrap().is_ok()));
+    assert!(classes(&world).iter().all(|(_, is_bulk)| !is_bulk), "{:?}", classes(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_with_a_reason_spend_from_the_same_budget() {
+    let world = World::new(2, async |_, _| refusal(503, Verdict::Unavailable, "backend_busy"));
+    let phone = world.connected_phone().await;
+    let began = Instant::now();
+    for fetched in join_all(unmarked_pan().map(|tile| phone.fetch(tile))).await {
+        assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+    }
+    assert!(world.seen().len() <= 40 + 15, "{}", world.seen().len());
+    assert!(began.elapsed() < Duration::from_secs(15), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_with_no_budget_left_still_leaves_an_edge_whose_backends_are_down() {
+    let both_fail_until = Instant::now() + Duration::from_secs(30);
+    let world = World::new(2, move |visit: Visit, _| async move {
+        let is_down = visit.edge == 0 || Instant::now() < both_fail_until;
+        if is_down { refusal(503, Verdict::Unavailable, "backend_down") } else { ok() }
+    });
+    let phone = world.phone_at(0).await;
+    join_all(unmarked_pan().map(|tile| phone.fetch(tile))).await;
+    tokio::time::sleep_until(both_fail_until).await;
+    for fetched in join_all(unmarked_pan().map(|tile| phone.fetch(tile))).await {
+        assert_eq!(fetched.unwrap().unwrap(), "ok");
+    }
+}
+
+/// Two edges, of which the first says that it is full. A request for `/fill` makes one tell a load of 85%.
+fn world_with_a_full_edge() -> World {
+    const BUDGET: usize = 1 << 30;
+    let mut world = World::new(2, async |visit: Visit, request: Request<Body>| {
+        if request.uri().path() == "/fill" {
+            std::mem::forget(request.extensions().get::<Allowance>().unwrap().count(BUDGET / 100 * 83));
+        }
+        let head = Response::builder();
+        if visit.edge == 0 { head.header("larkwire-full", "?1") } else { head }.body("ok".into()).unwrap()
+    });
+    for edge in 0..2 {
+        world.kill(edge);
+        world.start_with(edge, |builder| builder.memory_budget(BUDGET));
+    }
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn phones_leave_a_full_edge_only_for_one_that_shows_room_and_not_all_at_once() {
+    for other_has_room in [true, false] {
+        let world = world_with_a_full_edge();
+        let other = world.phone_at(1).await;
+        let phones = join_all((0..40).map(|_| world.phone_at(0))).await;
+        let dials = || phones.iter().map(|phone| phone.client.stats().dials).sum::<u64>();
+        let dials_before = dials();
+        if !other_has_room {
+            other.fetch(at("/fill")).await.unwrap().unwrap();
+        }
+        phones[0].fetch(at("/fill")).await.unwrap().unwrap();
+        let mut moved = Vec::new();
+        for _ in 0..15 {
+            join_all(phones.iter().map(|phone| phone.fetch(unkeyed_post()))).await;
+            pass(1000).await;
+            moved.push(phones.iter().filter(|phone| phone.edge() == 1).count());
+        }
+        if other_has_room {
+            assert!((8..=32).contains(&moved[0]) && moved[14] >= 32, "{moved:?}");
+        } else {
+            assert_eq!((moved[14], dials()), (0, dials_before));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rides_that_were_held_back_follow_soon_once_a_ration_takes_all_new_ones() {
+    let eases = Instant::now() + Duration::from_secs(3);
+    let world = World::new(1, move |_, _| async move {
+        let percent = if Instant::now() < eases { 10 } else { 100 };
+        Response::builder().header("larkwire-shedding", percent).body(Body::empty()).unwrap()
+    });
+    let phone = world.connected_phone().await;
+    phone.fetch(unkeyed_post()).await.unwrap().unwrap();
+    let held = Vec::from_iter((0..12).map(|_| phone.fetch(unkeyed_post())));
+    for _ in 0..40 {
+        pass(500).await;
+        drop(phone.fetch(unkeyed_post()));
+    }
+    assert!(held.iter().all(|ride| ride.is_finished()));
+}
