@@ -5,8 +5,6 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHasher;
 
-use crate::Connection;
-
 /// What a client takes a request for that carries no priority. It tells a Larkwire server, which then does not guess.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Guess {
@@ -14,31 +12,6 @@ pub enum Guess {
     Interactive,
     /// It is one of many downloads or uploads.
     Bulk,
-}
-
-/// Judges a client's requests as the app makes them. Later, a stall can bunch lone ones, and retries can spread a burst out.
-#[derive(Debug, Default)]
-pub struct Classifier(Burst<()>);
-
-impl Classifier {
-    /// For a request with no priority, which is likely to go over `connection`. POSTs get no guess, since those that are
-    /// made together, such as payments, are no burst.
-    pub fn guess(
-        &mut self,
-        now: Instant,
-        method: &[u8],
-        path: &[u8],
-        connection: Option<&Connection>,
-    ) -> Option<Guess> {
-        if method == b"POST" {
-            return None;
-        }
-        let family = Family::of(method, path);
-        let is_in_burst = self.0.siblings(now, family).is_some();
-        self.0.record(now, family, ());
-        let is_bulk = is_in_burst || connection.is_some_and(|connection| connection.has_many_of(family));
-        Some(if is_bulk { Guess::Bulk } else { Guess::Interactive })
-    }
 }
 
 /// What sibling requests, such as the images of a page, have in common: their method, and their path but for the segments

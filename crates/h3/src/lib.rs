@@ -6,6 +6,7 @@
 //! [`quic`] is the transport: it schedules, paces and repairs. A [`Connection`] speaks HTTP/3 (RFC 9114) over it.
 
 mod burst;
+mod classifier;
 mod config;
 mod connection;
 mod error;
@@ -16,7 +17,8 @@ mod priority;
 mod profile;
 mod settings;
 
-pub use burst::{Classifier, Guess};
+pub use burst::Guess;
+pub use classifier::Classifier;
 pub use config::{Config, Timeouts};
 pub use connection::{
     Connection, Event, HeaderBytes, Intent, LAST_WORD_TIME, OnSilence, Recv, Sent, StandIn, Stats,

@@ -192,7 +192,12 @@ impl Fault {
             }
             Self::OverloadEdge => {
                 lasts(Node::Edge(e));
-                edge.crowd.gather(edge, length).await;
+                let send = |datagram| {
+                    if let Some(inbox) = edge.port.borrow().upgrade() {
+                        inbox.push(datagram);
+                    }
+                };
+                edge.crowd.gather(length, send).await;
             }
             Self::SlowEdgeDisk => {
                 lasts(Node::Edge(e));

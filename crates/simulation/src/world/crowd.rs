@@ -13,7 +13,6 @@ use tokio::time::sleep;
 use crate::draw::pick;
 use crate::kernel;
 use crate::story::{self, WORLD};
-use crate::world::edge::Edge;
 
 /// What a datagram costs meanwhile.
 const COST: Duration = Duration::from_micros(400);
@@ -29,16 +28,15 @@ pub(crate) struct Crowd {
 }
 
 impl Crowd {
-    pub(crate) async fn gather(&self, edge: &Edge, length: Duration) {
+    /// `send` gives the edge a datagram.
+    pub(crate) async fn gather(&self, length: Duration, send: impl Fn(Datagram)) {
         let ends = kernel::elapsed() + length;
         self.until.set(self.until.get().max(Some(ends)));
         let burst = GAP.mul_f64(pick(&[0.9, 1.05, 1.5, 4.0])).div_duration_f64(COST) as usize;
         while kernel::elapsed() < ends {
-            for inbox in
-                edge.port.borrow().upgrade().iter().flat_map(|inbox| std::iter::repeat_n(inbox, burst))
-            {
+            for _ in 0..burst {
                 let remote = ([192, 0, 2, 1], 1).into();
-                inbox.push(Datagram { remote, local_ip: None, ecn: None, payload: BytesMut::zeroed(1) });
+                send(Datagram { remote, local_ip: None, ecn: None, payload: BytesMut::zeroed(1) });
             }
             sleep(GAP).await;
         }

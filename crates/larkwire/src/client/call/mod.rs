@@ -26,8 +26,7 @@ use self::attempts::Attempts;
 pub(super) use self::attempts::Reply;
 pub(super) use self::failure::{Failure, conclude, edge_error, left_behind};
 use self::machine::{
-    Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Turn,
-    Wait, Way,
+    Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Turn, Wait,
 };
 pub(super) use self::machine::{Replay, retry_after};
 use self::options::Options;

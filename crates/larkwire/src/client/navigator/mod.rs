@@ -33,6 +33,7 @@ mod parting;
 mod progress;
 mod ranging;
 mod refuge;
+mod round;
 mod search;
 mod survey;
 mod suspicion;

@@ -10,7 +10,7 @@ use super::board::Board;
 use super::echo::{Echo, share_to_move};
 use super::edges::Target;
 use super::health::Fault;
-use super::survey::Round;
+use super::round::Round;
 use crate::probe::Load;
 
 /// The mean time between looks. It is longer than an edge's load takes to show those that have come.
