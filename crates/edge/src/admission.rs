@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use http::Method;
 use http_body::Body as _;
-use larkwire::Body;
+use larkwire_runtime::Body;
 
 use crate::head::Head;
 use crate::rate_limit::{Arrival, RateLimit};
@@ -88,7 +88,7 @@ pub(crate) fn admit(gates: &[Gate], head: &Head, kind: Kind, arrival: Arrival) -
 }
 
 fn may_write(head: &Head) -> bool {
-    !methods(head).all(|method| larkwire::semantics::is_surely_safe(method.as_bytes()))
+    !methods(head).all(|method| larkwire_runtime::semantics::is_surely_safe(method.as_bytes()))
 }
 
 /// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.

@@ -1,7 +1,7 @@
 //! What a write's end depends on, in either form of a response: a payment's has a `HeaderMap`, and no other does.
 
 use http::{Response, StatusCode};
-use larkwire::Body;
+use larkwire_runtime::Body;
 
 pub(crate) trait Answered {
     fn status(&self) -> StatusCode;

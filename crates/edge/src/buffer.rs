@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use http::HeaderMap;
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
-use larkwire::{Body, Error};
+use larkwire_runtime::{Body, Error};
 
 /// A request body up to this size leaves with its head.
 pub(crate) const SMALL_BODY_BYTES: usize = 4096;

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use http::HeaderName;
-use larkwire::payment::KEY;
+use larkwire_runtime::payment::KEY;
 use ring::digest::{SHA256, digest};
 
 use crate::config::{CanarySettings, RouteSettings};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use futures_util::{StreamExt, stream};
-use larkwire::directory::file::{self, Address};
-use larkwire::directory::{CityId, Directory, Question};
+use larkwire_runtime::directory::file::{self, Address};
+use larkwire_runtime::directory::{CityId, Directory, Question};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;

@@ -199,7 +199,7 @@ impl Edge {
     }
 
     /// The totals of its server, which `/metrics` shows too.
-    pub fn stats(&self) -> larkwire::server::Stats {
+    pub fn stats(&self) -> larkwire_server::Stats {
         self.running.server.stats()
     }
 

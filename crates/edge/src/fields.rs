@@ -1,7 +1,7 @@
 //! Reads a head that is an ordered list of fields, with names in lower case.
 
-use larkwire::Field;
-use larkwire::server::ResponseHead;
+use larkwire_h3::Field;
+use larkwire_server::ResponseHead;
 
 use crate::headers;
 

@@ -13,9 +13,9 @@ use bytes::Bytes;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use http_body::Body as _;
-use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
-use larkwire::{Body, Field, Sensitivity, message, semantics};
-use larkwire_h3::Profile;
+use larkwire_h3::{Field, Profile, Sensitivity};
+use larkwire_runtime::{Body, message, semantics};
+use larkwire_server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
 
 use crate::fields::Fields;
 use crate::headers::{self, Removed};

@@ -69,8 +69,8 @@ impl Removed {
     }
 
     fn strip(&self, headers: &mut HeaderMap) {
-        larkwire::semantics::remove_in_order(headers, |name| self.has(name.as_ref()));
-        headers.values_mut().for_each(larkwire::semantics::trim);
+        larkwire_runtime::semantics::remove_in_order(headers, |name| self.has(name.as_ref()));
+        headers.values_mut().for_each(larkwire_runtime::semantics::trim);
     }
 }
 

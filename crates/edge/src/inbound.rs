@@ -1,8 +1,9 @@
 //! A request's head as its client sent it. It has this one form over HTTP/3 and TCP, until it is cleaned into a `Head`.
 
 use http::HeaderMap;
-use larkwire::server::RequestHead;
-use larkwire::{Field, message};
+use larkwire_h3::Field;
+use larkwire_runtime::message;
+use larkwire_server::RequestHead;
 
 use crate::fields::Fields;
 use crate::headers;

@@ -5,7 +5,8 @@
 
 use std::ops::BitOr;
 
-use larkwire::{Field, semantics};
+use larkwire_h3::Field;
+use larkwire_runtime::semantics;
 
 use crate::headers;
 

@@ -1,8 +1,8 @@
 //! A response as its client will get it. It has this one form for HTTP/3 and TCP, whoever made it.
 
 use http::{Response, StatusCode};
-use larkwire::Body;
-use larkwire::server::{Content, Responder, ResponseHead};
+use larkwire_runtime::Body;
+use larkwire_server::{Content, Responder, ResponseHead};
 
 use crate::answered::Answered;
 use crate::backend::{Reply, ReplyBody, UploadAtRisk};

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use larkwire::Server;
-use larkwire::server::Builder;
 use larkwire_ledger::{Ledger, WitnessFolder};
+use larkwire_server::{Builder, Server};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use larkwire::{Body, Error};
+use larkwire_runtime::{Body, Error};
 
 use crate::buffer::SMALL_BODY_BYTES;
 

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::Path;
 
 use http::HeaderMap;
-use larkwire::BoxError;
+use larkwire_runtime::BoxError;
 use ring::digest::{Digest, SHA256, digest};
 
 use crate::headers;

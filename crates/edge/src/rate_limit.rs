@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
-use larkwire::server::ConnectionKey;
+use larkwire_server::ConnectionKey;
 use parking_lot::Mutex;
 
 use crate::config::{CountedBy, RateSettings};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
-use larkwire::Body;
-use larkwire::payment::{REASON, VERDICT, Verdict};
+use larkwire_runtime::Body;
+use larkwire_runtime::payment::{REASON, VERDICT, Verdict};
 
 /// What a client is told.
 pub(crate) type Answer = Result<Response<Body>, Refusal>;

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use http::uri::Authority;
 use http::{HeaderName, Method};
-use larkwire::server::Allowance;
+use larkwire_server::Allowance;
 
 use crate::admission::Gate;
 use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};

@@ -12,7 +12,7 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
 use http::{Response, StatusCode};
 use http_body::{Body as HttpBody, Frame};
-use larkwire::{Body, BoxError, semantics};
+use larkwire_runtime::{Body, BoxError, semantics};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 

@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use jsonwebtoken::Validation;
-use larkwire::BoxError;
+use larkwire_runtime::BoxError;
 use quick_cache::sync::Cache;
 use ring::digest::{SHA256, digest};
 use serde::Deserialize;

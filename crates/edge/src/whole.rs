@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use http::HeaderMap;
-use larkwire::Body;
+use larkwire_runtime::Body;
 
 use crate::spool::Spooled;
 

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use larkwire::semantics;
-use larkwire::server::Hold;
+use larkwire_runtime::semantics;
+use larkwire_server::Hold;
 
 use super::alarm::{self, NO_HURRY};
 use super::attempt::{Answer, Attempt};

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::HeaderMap;
 use http_body::{Body as HttpBody, Frame, SizeHint};
-use larkwire::server::Hold;
-use larkwire::{Body, BoxError, Timeouts};
+use larkwire_h3::Timeouts;
+use larkwire_runtime::{Body, BoxError};
+use larkwire_server::Hold;
 use tokio::time::{Sleep, sleep_until};
 
 use super::alarm;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::HeaderMap;
 use http_body::Frame;
-use larkwire::BoxError;
+use larkwire_runtime::BoxError;
 
 use super::connection::Connection;
 use super::transport::{BLIND_READ_BYTES, Uploaded};

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 
 use http::{HeaderMap, StatusCode};
-use larkwire::Body;
+use larkwire_runtime::Body;
 use prost::Message;
 
 use super::connection::Connection;

@@ -14,7 +14,7 @@ use arc_swap::{ArcSwap, Guard};
 use futures_util::future::join_all;
 use http::Method;
 use http::uri::Authority;
-use larkwire::Body;
+use larkwire_runtime::Body;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 

@@ -16,13 +16,12 @@ use http::header::CONTENT_LENGTH;
 use http::uri::{InvalidUri, PathAndQuery, Scheme};
 use http::{HeaderMap, Method, Request, Uri};
 use http_body::{Body as _, Frame, SizeHint};
-use larkwire::net::unacknowledged;
-use larkwire::semantics;
-use larkwire::server::http2_credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
-use larkwire::server::{
+use larkwire_runtime::net::unacknowledged;
+use larkwire_runtime::{Body, BoxError, semantics};
+use larkwire_server::http2_credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
+use larkwire_server::{
     Http2Body, has_declined, mark_never_indexed, observe_http2, receive_growing_http2_body, send_http2_body,
 };
-use larkwire::{Body, BoxError};
 use percent_encoding::{CONTROLS, utf8_percent_encode};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use larkwire::{BoxError, Error, ErrorKind, Outcome};
+use larkwire_runtime::{BoxError, Error, ErrorKind, Outcome};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

@@ -34,11 +34,11 @@ impl Lingering {
 }
 
 impl AsyncRead for Lingering {
-    larkwire::server::forward_io!(reads to io);
+    larkwire_server::forward_io!(reads to io);
 }
 
 impl AsyncWrite for Lingering {
-    larkwire::server::forward_io!(writes to io);
+    larkwire_server::forward_io!(writes to io);
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { io, linger, timer, .. } = self.get_mut();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use larkwire::server::Ailments;
+use larkwire_server::Ailments;
 use tokio::task::JoinHandle;
 
 use super::condition::{Echo, Event, Health};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use larkwire::BoxError;
+use larkwire_runtime::BoxError;
 
 use super::connection::Unprocessed;
 use super::response_head::ResponseHead;

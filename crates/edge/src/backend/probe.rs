@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::time::{Duration, Instant};
 
 use http::StatusCode;
-use larkwire::Body;
+use larkwire_runtime::Body;
 
 use super::expect::Expect;
 use super::http1::Http1;

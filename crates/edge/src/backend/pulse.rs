@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
-use larkwire::server::Http2Observer;
+use larkwire_server::Http2Observer;
 use nix::libc;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};

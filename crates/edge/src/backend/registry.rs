@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join_all;
-use larkwire::server::Ailments;
+use larkwire_server::Ailments;
 use parking_lot::Mutex;
 
 use super::closing::Closing;

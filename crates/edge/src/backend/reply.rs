@@ -5,8 +5,9 @@
 
 use futures_util::future::BoxFuture;
 use http::{Method, Response, StatusCode};
-use larkwire::server::Protocol;
-use larkwire::{Body, Field, Timeouts, semantics};
+use larkwire_h3::{Field, Timeouts};
+use larkwire_runtime::{Body, semantics};
+use larkwire_server::Protocol;
 
 use super::attempt::Answer;
 use super::connection::Connection;

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use http::{HeaderMap, Response, StatusCode};
-use larkwire::{Field, message};
+use larkwire_h3::Field;
+use larkwire_runtime::message;
 
 use crate::headers::{self, Removed};
 

@@ -3,7 +3,7 @@
 //! No connection ever sends a request again by itself. For a request that may run only once it takes proof that nothing
 //! ran, and only such proof for every attempt lets it end as not processed.
 
-use larkwire::safeguard::Safeguard;
+use larkwire_runtime::safeguard::Safeguard;
 
 use super::delivery::Delivery;
 use super::outcome::Outcome;
@@ -92,7 +92,7 @@ pub(super) fn may_repeat(delivery: Delivery, backend_deduplicates: bool, has_pee
 
 #[cfg(test)]
 mod tests {
-    use larkwire::payment::Verdict;
+    use larkwire_runtime::payment::Verdict;
 
     use super::*;
     use crate::backend::connection::Unprocessed;

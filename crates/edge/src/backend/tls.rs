@@ -7,7 +7,7 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larkwire::tls::ClientTls;
+use larkwire_runtime::tls::ClientTls;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -76,7 +76,7 @@ mod tests {
         {
             let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
             let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
-            let mut provider = Arc::unwrap_or_clone(larkwire::tls::provider());
+            let mut provider = Arc::unwrap_or_clone(larkwire_runtime::tls::provider());
             provider.kx_groups = groups;
             let config = rustls::ServerConfig::builder_with_provider(provider.into());
             let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();

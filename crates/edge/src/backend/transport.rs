@@ -5,9 +5,9 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use larkwire::BoxError;
-use larkwire::net::Stream;
-use larkwire::server::{Allowance, Hold, Protocol};
+use larkwire_runtime::BoxError;
+use larkwire_runtime::net::Stream;
+use larkwire_server::{Allowance, Hold, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::client::TlsStream;

@@ -11,7 +11,7 @@ use futures_util::future::{Either, select};
 use futures_util::stream;
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use larkwire::Body;
+use larkwire_runtime::Body;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf, split};
 use tokio::sync::mpsc;
 

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_body_util::BodyExt;
-use larkwire::server::Allowance;
-use larkwire::{Body, Error};
+use larkwire_runtime::{Body, Error};
+use larkwire_server::Allowance;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 

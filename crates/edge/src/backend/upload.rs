@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures_util::future::BoxFuture;
-use larkwire::Body;
 use larkwire_ledger::Tenure;
+use larkwire_runtime::Body;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use larkwire::server::ConnectionKey;
+use larkwire_server::ConnectionKey;
 use parking_lot::Mutex;
 
 use super::hedge::Hedges;

@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http::{Method, StatusCode};
-use larkwire::server::ResponseHead;
-use larkwire::{Body, Field, message};
-use larkwire_h3::PreparedHead;
+use larkwire_h3::{Field, PreparedHead};
+use larkwire_runtime::{Body, message};
+use larkwire_server::ResponseHead;
 use tokio::time::Instant;
 
 use super::narrow::{narrow, opaque_tag};

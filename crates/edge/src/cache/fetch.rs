@@ -10,8 +10,9 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use http::StatusCode;
 use http_body_util::BodyExt;
-use larkwire::server::{Hold, ResponseHead};
-use larkwire::{Body, Field};
+use larkwire_h3::Field;
+use larkwire_runtime::Body;
+use larkwire_server::{Hold, ResponseHead};
 
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::stream;
 use http_body::{Body as HttpBody, Frame};
 use http_body_util::StreamBody;
-use larkwire::{Body, BoxError};
+use larkwire_runtime::{Body, BoxError};
 use parking_lot::Mutex;
 
 use super::room::Kept;

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use http::Method;
 use http_body::Body as _;
-use larkwire::Body;
+use larkwire_runtime::Body;
 use tokio::time::{Instant, timeout_at};
 
 use self::areas::Writes;

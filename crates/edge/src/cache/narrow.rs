@@ -7,8 +7,9 @@ use bytes::{Buf, Bytes};
 use http::{Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use http_range_header::{ParsedRanges, StartPosition, parse_range_header};
-use larkwire::server::ResponseHead;
-use larkwire::{Body, BoxError, Field};
+use larkwire_h3::Field;
+use larkwire_runtime::{Body, BoxError};
+use larkwire_server::ResponseHead;
 
 use super::policy::{date, is_coded};
 use crate::fields::{self, Fields};

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larkwire::Field;
+use larkwire_h3::Field;
 
 #[derive(Clone, Copy)]
 pub(super) enum Outcome {

@@ -4,8 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use http::header::ACCEPT_ENCODING;
 use http::{HeaderName, StatusCode};
-use larkwire::safeguard::Safeguard;
-use larkwire::{Field, semantics};
+use larkwire_h3::Field;
+use larkwire_runtime::safeguard::Safeguard;
+use larkwire_runtime::semantics;
 
 use super::directives::{directives, seconds};
 use crate::fields::Fields;

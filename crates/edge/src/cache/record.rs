@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use larkwire::Sensitivity;
+use larkwire_h3::Sensitivity;
 use prost::Message;
 
 /// One stored response. Its body follows it.
@@ -68,12 +68,12 @@ pub(super) struct ScopeRecord {
 
 impl Record {
     /// The fields begin with `:status`, and have yet to be checked.
-    pub(super) fn head(&self) -> Option<(StatusCode, Vec<larkwire::Field>)> {
+    pub(super) fn head(&self) -> Option<(StatusCode, Vec<larkwire_h3::Field>)> {
         let status = StatusCode::from_u16(self.status.try_into().ok()?).ok()?;
-        let mut fields = vec![larkwire::Field::new(":status", status.as_str().to_owned())];
+        let mut fields = vec![larkwire_h3::Field::new(":status", status.as_str().to_owned())];
         for Field { name, value, is_sensitive } in &self.fields {
             let sensitivity = if *is_sensitive { Sensitivity::NeverIndex } else { Sensitivity::Normal };
-            fields.push(larkwire::Field::new(name.clone(), value.clone()).with_sensitivity(sensitivity));
+            fields.push(larkwire_h3::Field::new(name.clone(), value.clone()).with_sensitivity(sensitivity));
         }
         Some((status, fields))
     }
@@ -83,8 +83,8 @@ impl Record {
     }
 }
 
-impl From<&larkwire::Field> for Field {
-    fn from(field: &larkwire::Field) -> Self {
+impl From<&larkwire_h3::Field> for Field {
+    fn from(field: &larkwire_h3::Field) -> Self {
         Self {
             name: String::from_utf8_lossy(&field.name).into(),
             value: field.value.to_vec(),

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http_body::{Body as HttpBody, Frame, SizeHint};
-use larkwire::payment::Verdict;
-use larkwire::{Body, Error};
+use larkwire_runtime::payment::Verdict;
+use larkwire_runtime::{Body, Error};
 
 use super::areas::Permit;
 use super::key::Key;

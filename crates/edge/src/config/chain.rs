@@ -36,7 +36,7 @@ fn is_signed_by(der: &[u8], issuer: &Certificate) -> Option<bool> {
     if named.key_identifier? != identifier || !matches!(key.len(), 32 | 65 | 97 | 133 | 270..=1038) {
         return None;
     }
-    let algorithms = larkwire::tls::provider().signature_verification_algorithms.all;
+    let algorithms = larkwire_runtime::tls::provider().signature_verification_algorithms.all;
     let algorithm = algorithms.iter().find(|it| {
         is_same(&issuer.subject_public_key_info.algorithm, &it.public_key_alg_id())
             && is_same(&certificate.signature_algorithm, &it.signature_alg_id())

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use larkwire::tls::{ClientTls, ServerTls};
+use larkwire_runtime::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
 use super::values::Location;
@@ -125,7 +125,7 @@ impl Source<'_> {
         cert: &Spanned<PathBuf>,
         key: &Spanned<PathBuf>,
         roots: &[x509_cert::Certificate],
-        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
+        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire_runtime::tls::Error>,
     ) -> Result<ServerTls, ConfigError> {
         let key_pem = self.read(key, |path| fs::read(path))?;
         let unusable = |cause: &dyn std::fmt::Display| {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use larkwire::directory::file::{self, Address, Line, Site};
+use larkwire_runtime::directory::file::{self, Address, Line, Site};
 
 use super::{Config, ConfigError};
 use crate::followed_file;

@@ -63,7 +63,7 @@ impl File {
 
     /// The default is half of what the default `memory_budget` leaves.
     pub(crate) fn cache_budget(&self) -> usize {
-        self.cache_budget.as_deref().copied().unwrap_or_else(|| larkwire::server::machine_memory() / 8)
+        self.cache_budget.as_deref().copied().unwrap_or_else(|| larkwire_server::machine_memory() / 8)
     }
 
     pub(crate) fn memory_budget(&self) -> Option<usize> {

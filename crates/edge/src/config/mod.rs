@@ -17,8 +17,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use larkwire::net::Network;
-use larkwire::tls::{ClientTls, ServerTls};
+use larkwire_runtime::net::Network;
+use larkwire_runtime::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
 pub use self::backend_url::BackendUrl;
@@ -48,7 +48,7 @@ pub struct Config {
     pub(crate) names_ledger: bool,
     pub(crate) directory: Option<DirectoryFile>,
     /// Names the edge's own line there, if `listen` does not.
-    listed_as: Option<larkwire::directory::file::Address>,
+    listed_as: Option<larkwire_runtime::directory::file::Address>,
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
     pub(crate) purgers: Purgers,

@@ -1,6 +1,6 @@
 //! What an edge runs on, as metrics: its release, its certificates, and whether its settings are the latest.
 
-use larkwire::tls::ServerTls;
+use larkwire_runtime::tls::ServerTls;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 

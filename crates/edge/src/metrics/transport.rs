@@ -1,6 +1,6 @@
 //! The server's own statistics, as metrics.
 
-use larkwire::server::{Software, Stats};
+use larkwire_server::{Software, Stats};
 
 use super::Snapshot;
 

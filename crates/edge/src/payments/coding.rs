@@ -53,7 +53,7 @@ pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
 
 /// Takes from the headers or trailers of a decoded body what is no longer true of it.
 pub(super) fn forget_coded_bytes(fields: &mut HeaderMap) {
-    larkwire::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
+    larkwire_runtime::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
 }
 
 /// `None` for a coding that is unknown. Reading fails on data that is damaged, cut short or followed by more.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Response, Uri};
-use larkwire::Body;
 use larkwire_ledger::{AttemptId, Author, Ending, PaymentId, Question, Word};
+use larkwire_runtime::Body;
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};

@@ -5,7 +5,7 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
-use larkwire::Body;
+use larkwire_runtime::Body;
 
 use super::coding;
 use crate::headers::{RESULT, VOID};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue};
-use larkwire::payment::{self, Drawn, Reading, Stamp};
-use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
+use larkwire_runtime::payment::{self, Drawn, Reading, Stamp};
+use larkwire_server::{Allowance, Hold};
 
 use super::name::OPERATION_HEADERS;
 use super::{coding, credentials, grpc};

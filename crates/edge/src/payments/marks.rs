@@ -1,8 +1,8 @@
 //! The fields `larkwire-result` and `larkwire-void` of a backend's response.
 
 use http::{HeaderMap, HeaderValue};
-use larkwire::semantics;
 use larkwire_ledger::{AttemptId, Author, Ending, Word};
+use larkwire_runtime::semantics;
 
 use crate::headers::{RESULT, VOID};
 

@@ -27,8 +27,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, Response};
-use larkwire::payment::{self, LedgerId, Reading, Slots, Stamp, Verdict};
 use larkwire_ledger::{Error, Ledger, Reclaim, Status};
+use larkwire_runtime::payment::{self, LedgerId, Reading, Slots, Stamp, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use http::StatusCode;
-use larkwire::payment::{KEY, Verdict};
 use larkwire_ledger::{Claim, Decision, Inquiry, Status};
+use larkwire_runtime::payment::{KEY, Verdict};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 

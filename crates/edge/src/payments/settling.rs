@@ -1,9 +1,9 @@
 //! Ends claims by their backends' word: a request's own, one that is in a retry's way, and those that a sweep finds.
 
 use http::Response;
-use larkwire::Body;
-use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::{Author, Ending, Freed, Inquiry, Question, Standing, Status, Void};
+use larkwire_runtime::Body;
+use larkwire_runtime::payment::{VERDICT, Verdict};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::contract::{Asking, Heard, Ran};

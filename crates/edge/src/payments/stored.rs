@@ -8,9 +8,9 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use larkwire::Body;
-use larkwire::payment::{VERDICT, Verdict};
 use larkwire_ledger::Ending;
+use larkwire_runtime::Body;
+use larkwire_runtime::payment::{VERDICT, Verdict};
 
 use super::keyed::Keyed;
 use super::turns::Turns;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use http::header::{LOCATION, SERVER, VIA};
 use http::{Response, StatusCode, Uri};
-use larkwire::payment::{VERDICT, Verdict};
-use larkwire::safeguard::Safeguard;
 use larkwire_ledger::{Author, Claim};
+use larkwire_runtime::payment::{VERDICT, Verdict};
+use larkwire_runtime::safeguard::Safeguard;
 use tokio::sync::Notify;
 
 use super::marks::Marks;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::{Method, StatusCode, Uri};
 use http_body::{Body as _, Frame, SizeHint};
-use larkwire::payment::{VERDICT, Verdict};
-use larkwire::server::{Allowance, Peer, Protocol, RequestHead};
-use larkwire::{Body, Error, message};
+use larkwire_runtime::payment::{VERDICT, Verdict};
+use larkwire_runtime::{Body, Error, message};
+use larkwire_server::{Allowance, Peer, Protocol, RequestHead};
 
 use crate::fields::Fields;
 use crate::outgoing::Outgoing;

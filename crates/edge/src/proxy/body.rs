@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body::Frame;
 use http_body_util::{BodyExt, Limited};
-use larkwire::Body;
+use larkwire_runtime::Body;
 use tokio::time::timeout;
 
 use crate::backend::Upload;

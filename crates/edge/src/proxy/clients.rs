@@ -5,9 +5,9 @@
 //! count against the edge's health.
 
 use http::{HeaderMap, HeaderName};
-use larkwire::payment::{Drawn, QUERY, READING, SECRET, STAMP};
-use larkwire::server::{RequestHead, Software};
-use larkwire::whole_writes::UPLOAD;
+use larkwire_runtime::payment::{Drawn, QUERY, READING, SECRET, STAMP};
+use larkwire_runtime::whole_writes::UPLOAD;
+use larkwire_server::{RequestHead, Software};
 
 use crate::refusal::Refusal;
 

@@ -6,8 +6,8 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use http::{Request, Response};
-use larkwire::Body;
-use larkwire::server::{Handler, RequestHead, Responder};
+use larkwire_runtime::Body;
+use larkwire_server::{Handler, RequestHead, Responder};
 
 use super::finish::Turn;
 use super::{Begun, Proxy, Waiting};

@@ -1,7 +1,7 @@
 //! A read that has come before the end of its handshake, and so may be a copy (RFC 8470).
 
-use larkwire::Field;
-use larkwire::server::{EarlyData, RequestHead};
+use larkwire_h3::Field;
+use larkwire_server::{EarlyData, RequestHead};
 
 use super::finish::{Shelf, Turn};
 

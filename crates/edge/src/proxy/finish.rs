@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use http::{HeaderName, HeaderValue, Response, StatusCode};
-use larkwire::payment::Verdict;
-use larkwire::server::{Peer, RequestHead};
-use larkwire::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
-use larkwire::{Body, Field, Timeouts};
+use larkwire_h3::{Field, Timeouts};
+use larkwire_runtime::Body;
+use larkwire_runtime::payment::Verdict;
+use larkwire_runtime::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
+use larkwire_server::{Peer, RequestHead};
 
 use super::access::Line;
 use crate::fields;

@@ -28,8 +28,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use http::{Response, StatusCode};
-use larkwire::server::RequestHead;
-use larkwire::{Body, semantics};
+use larkwire_runtime::{Body, semantics};
+use larkwire_server::RequestHead;
 use parking_lot::Mutex;
 
 use self::finish::{Turn, Visit};

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, Method, Response, StatusCode, Uri};
 use http_body::Body as _;
-use larkwire::directory::Question;
-use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP};
-use larkwire::server::Peer;
-use larkwire::whole_writes;
-use larkwire::{Body, semantics};
+use larkwire_runtime::directory::Question;
+use larkwire_runtime::payment::{KEY, QUERY, Query, SECRET, STAMP};
+use larkwire_runtime::{Body, semantics, whole_writes};
+use larkwire_server::Peer;
 
 use super::{body, clients, forwarded};
 use crate::admission::{self, Kind};

@@ -9,7 +9,7 @@ mod tape;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkwire::server::{Allowance, Hold};
+use larkwire_server::{Allowance, Hold};
 
 pub(crate) use self::disk::{Disk, check_folder};
 pub(crate) use self::tape::{NoRoom, Spooled, Tape};

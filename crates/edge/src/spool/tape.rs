@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::HeaderMap;
 use http_body::{Frame, SizeHint};
-use larkwire::Body;
-use larkwire::server::Hold;
+use larkwire_runtime::Body;
+use larkwire_server::Hold;
 use tokio::time::{Instant, sleep};
 
 use super::Share;

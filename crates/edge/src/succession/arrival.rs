@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use larkwire::server::Ports;
+use larkwire_server::Ports;
 use tokio::time::{Instant, timeout};
 
 use super::TICK;

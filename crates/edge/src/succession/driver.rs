@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use larkwire::server::Feeds;
+use larkwire_server::Feeds;
 use rustix::process::{PidfdFlags, Signal as Kill, getpid, pidfd_open, pidfd_send_signal};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};

@@ -17,8 +17,8 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use http::{Method, StatusCode};
 use http_body::Frame;
-use larkwire::net::unacknowledged;
-use larkwire::{Body, BoxError, semantics};
+use larkwire_runtime::net::unacknowledged;
+use larkwire_runtime::{Body, BoxError, semantics};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::time::{Sleep, sleep};
 

@@ -10,7 +10,7 @@ use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAI
 use http::uri::Authority;
 use http::{HeaderMap, HeaderName};
 use http_body::{Body as _, Frame};
-use larkwire::{Body, BoxError};
+use larkwire_runtime::{Body, BoxError};
 use tokio::io::AsyncWrite;
 
 use crate::backend::expect::Expect;

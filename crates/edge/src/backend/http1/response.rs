@@ -6,7 +6,8 @@ use bytes::{Buf, Bytes};
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::Frame;
 use httparse::{Header, ParserConfig, Status};
-use larkwire::{BoxError, Field, semantics};
+use larkwire_h3::Field;
+use larkwire_runtime::{BoxError, semantics};
 
 use crate::backend::response_head::ResponseHead;
 
