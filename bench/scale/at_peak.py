@@ -262,7 +262,7 @@ def phones_at(bench: Bench, cpus: Cpus, build: Build, share: float) -> float:
 
 def loss(bench: Bench) -> None:
     args = bench.args
-    before, away, after = range(2, 6), range(6, 6 + args.away), range(6 + args.away, 18 + args.away)
+    before, away, after = range(2, 6), range(6, 6 + args.away), range(6 + args.away, 16 + args.away)
 
     def strike(site: Site, start: float, fault: str) -> None:
         victim, *survivors = site.edges
@@ -430,7 +430,7 @@ def main() -> None:
     parser.add_argument(
         "--cpu", type=int, nargs="+", default=[70, 85], metavar="PERCENT", help="loss: before the fault"
     )
-    parser.add_argument("--away", type=int, default=14, metavar="S", help="loss: until the edge returns")
+    parser.add_argument("--away", type=int, default=12, metavar="S", help="loss: until the edge returns")
     parser.add_argument("--workers", type=int, default=4, help="storm: 1,875 phones come for each")
     parser.add_argument(
         "--stock", type=Path, metavar="PROGRAM", help="storm: bench's `compare`, for a third party's phones"

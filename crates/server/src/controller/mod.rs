@@ -261,10 +261,7 @@ impl<T> Controller<T> {
     }
 
     fn is_full(&self, now: Instant) -> bool {
-        self.ration(now).is_some()
-            || self.is_strained()
-            || self.bulk.has_stale(now)
-            || self.bulk.is_nearly_full()
+        self.ration(now).is_some() || self.is_strained() || self.bulk.is_long(now)
     }
 
     fn ration(&self, now: Instant) -> Option<&Ration> {

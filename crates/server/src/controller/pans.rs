@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// For how long a pan is fresh.
-const FRESH: Duration = Duration::from_secs(1);
+/// For how long a pan is fresh. A worker that is just about full then keeps every wait short, and starves no pan.
+const FRESH: Duration = Duration::from_secs(2);
 /// Long enough for a pan to arrive.
 const ARRIVAL: Duration = Duration::from_millis(250);
 
@@ -78,8 +78,9 @@ impl<T> Pans<T> {
         self.bytes > self.budget - self.budget / 8
     }
 
-    pub(super) fn has_stale(&self, now: Instant) -> bool {
-        self.lag(now) >= FRESH
+    /// Whether more waits than pans that meet by chance explain.
+    pub(super) fn is_long(&self, now: Instant) -> bool {
+        self.lag(now) >= FRESH / 2 || self.is_nearly_full()
     }
 
     /// Whether pans now come faster than they start, so that some are about to go stale.
