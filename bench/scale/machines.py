@@ -12,6 +12,8 @@ import argparse
 import json
 import os
 import re
+import socket
+import statistics
 import subprocess
 import time
 import urllib.error
@@ -72,6 +74,7 @@ def site(args: argparse.Namespace, running: ExitStack) -> Report:
             raise SystemExit(f"the {name} did not start: see {args.folder}/{name}.log")
         return Server(process.pid, addresses[0], addresses[-1])
 
+    result["ledger_round_trip_s"] = round_trip(args.ledger or "")
     backend = serve("backend", rest, lab, "backend", "--threads=1")
     sleep_until(args.start)
     flags = [f"--cert={args.tls}/cert.pem", f"--key={args.tls}/key.pem", f"--backend=http://{backend.address}"]
@@ -119,6 +122,18 @@ def probe() -> float:
         return time.perf_counter() - began
 
     return min(once() for _ in range(5))
+
+
+def round_trip(ledger: str) -> float:
+    """The mean over the ledger's servers of the typical time to connect. A file has none."""
+
+    def once(host: str, port: str) -> float:
+        began = time.perf_counter()
+        with socket.create_connection((host, int(port))):
+            return time.perf_counter() - began
+
+    servers = re.findall(r"[@,]([\w.-]+):(\d+)", ledger)
+    return statistics.fmean([statistics.median(once(*server) for _ in range(3)) for server in servers] or [0])
 
 
 def is_ready(edge: Server) -> bool:

@@ -61,10 +61,13 @@ CAUSES: dict[str, Figure] = {
     "Answers a second": answers_a_second,
     "CPU for an answer, µs": micros_an_answer,
     "A fixed piece of work, ms": lambda site: site["probe_s"] * 1e3,
+    "A round trip to the ledger, ms": lambda site: site["ledger_round_trip_s"] * 1e3,
     "The phones' CPU, % of a core": share_of_time("phones"),
     "Requests that phones started late": lambda site: site["report"]["counters"].get("requests_started_late", 0),
     "Packets that found the edge's socket full": lambda site: site["dropped_packets"],
     "The edge's memory, MiB": lambda site: site["edge_mib"],
+    "Rides' p50, ms": lambda site: site["report"]["ride_ms"]["p50"],
+    "Payments' p50, ms": lambda site: site["report"]["payment_ms"]["p50"],
     "Small requests' p99, ms": small_p99,
 }
 
