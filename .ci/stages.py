@@ -40,7 +40,7 @@ QUICK = ["lint-rust", "lint-python", "test", "simulation"]
 STAGES = [
     Stage("install", ".ci/install"),
     Stage("build", f"cargo build {WORKSPACE} --all-targets"),
-    Stage("build-release", "cargo build --locked --release --package larkwire-cli"),
+    Stage("build-release", "cargo build --locked --release --package larkwire-cli --features saved-tickets"),
     Stage("build-released", f"interop/build-released.sh {TARGET}/interop/released {RELEASED}"),
     Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
     Stage("build-bindings", building_in("bindings", "crates/mobile/generate.sh target/ci/generated dev"), ("install",)),

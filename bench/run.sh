@@ -78,7 +78,7 @@ build() {
     cargo build --release --manifest-path "$1/Cargo.toml" --target-dir "$1/target" "${@:2}"
 }
 
-build "$root" --package larkwire-cli
+build "$root" --package larkwire-cli --features saved-tickets
 install_quiche_tools >&2
 build "$root/bench" --workspace
 programs+=(--quiche "$root/bench/target/release/quiche-peer" --tquic "$root/bench/target/release/tquic-peer")

@@ -27,7 +27,7 @@ if [[ -z ${WORKLOAD:-} ]]; then
     fi
 fi
 
-cargo build --release --package larkwire-cli --target-dir target
+cargo build --release --package larkwire-cli --features saved-tickets --target-dir target
 cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target --workspace
 [[ -z ${generate:-} ]] || bench/target/release/compare write-workload >"$WORKLOAD"
 RELEASED=${RELEASED:-$(interop/build-released.sh "$peers/released")}

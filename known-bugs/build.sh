@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 (($#)) || set -- program apps
 
 program() {
-    cargo build --quiet --locked --release --package larkwire-cli
+    cargo build --quiet --locked --release --package larkwire-cli --features saved-tickets
 }
 
 apps() {

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 root=$(realpath "$(dirname "$0")/../..")
-cargo build --release --manifest-path "$root/Cargo.toml" --package larkwire-cli
+cargo build --release --manifest-path "$root/Cargo.toml" --package larkwire-cli --features saved-tickets
 cargo build --release --manifest-path "$root/bench/Cargo.toml" --package compare
 SUITE=forky "$root/bench/debian13.sh" "$root/bench/target/peers/nginx" nginx >&2
 "$root/bench/debian13.sh" "$root/bench/target/peers/haproxy" haproxy >&2

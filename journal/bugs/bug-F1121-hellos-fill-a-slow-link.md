@@ -1,13 +1,16 @@
-# F1121: Where UDP was blocked, hellos filled a slow uplink (fixed in part)
+# F1121: Where UDP was blocked, hellos filled a slow uplink
 
-The outside test of clients found it, as what was left of [F469](bug-F469-own-hellos-fill-a-slow-link.md). At 32 kbit/s a request took 6.6 s.
+The outside test of clients found it, as what was left of [F469](bug-F469-own-hellos-fill-a-slow-link.md). At 32 kbit/s, where a hello takes 0.31 s, a request took 6.6 s and curl 0.4.
 
-**Cause.** A dial sends its hello eight times in half a second, and TCP's dial waited behind them all.
+**First cause.** A dial sends its hello eight times in half a second, and TCP's dial waited behind them all. A socket that has heard nothing now sends no hello while the kernel still holds about two, and from then on only when the last has left. That left 3.0 s.
 
-**Fix.** A socket that has heard nothing sends no hello while the kernel still holds about two. That alone left 4.3 s, so from then on it sends one only when the last has left. The case now takes 2.9 s, and its control 0.4 s. It fails at 1.5 s more than curl takes.
+**Second cause.** We had taken the rest for the same dial's. A capture showed a second one: the try at returning to QUIC began as TCP connected, when the requests still counted as waiting. So it was hurried, and put four hellos ahead of the very request that TCP was dialled for.
 
-**Test.** `evidence::no_hello_joins_those_that_have_yet_to_leave_the_device`.
+| Change | Answer after, s |
+| --- | --- |
+| Before | 3.0 |
+| Only a dial's first four hellos may queue behind each other, and the try at QUIC is leisurely | 1.74 |
 
-**Cost.** One system call for each hello.
+**Tests.** `evidence::no_hello_joins_those_that_have_yet_to_leave_the_device`, and `navigator::tests::no_hello_leaves_ahead_of_the_requests_that_a_new_tcp_link_was_dialled_for`.
 
-**Limits.** It takes Linux or Android, and a queue that the kernel sees. A queue in a modem or a router still fills: in the first half second nothing tells it from a lossy link, which needs the copies.
+**Limits.** The first four hellos still come before TCP's dial. Holding later ones back takes Linux or Android, and a queue that the kernel sees.

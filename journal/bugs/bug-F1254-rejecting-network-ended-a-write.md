@@ -6,6 +6,6 @@ The outside test of the fixes to links found it. The write ended as unknown afte
 
 **Fix.** That fix is undone.
 
-**Cost.** F1079 is open again.
+**Cost.** F1079 was open again, until only reports from the edge's own address counted.
 
-**Test.** The test of F1079, which is expected to fail, fails the suite if that rule returns.
+**Test.** See F1079.

@@ -28,7 +28,8 @@ pub(crate) struct ClientFlags {
     /// Keep what is learned of the edges here, so that the next run starts at the nearest
     #[arg(long, value_name = "FILE", requires = "edge")]
     state: Option<PathBuf>,
-    /// Keep TLS tickets in this private folder, so that the next run's read is answered in one round trip
+    /// Keep TLS tickets in this private folder, so that the next run's read is answered in one round trip. It needs a
+    /// build with the feature saved-tickets
     #[arg(long, value_name = "FOLDER")]
     tickets: Option<PathBuf>,
     /// The name that the certificate must be valid for [default: the host being dialled]

@@ -12,6 +12,7 @@ mod connection;
 mod error;
 mod frame;
 mod message;
+mod overrides;
 mod prepared;
 mod priority;
 mod profile;
@@ -27,6 +28,8 @@ pub use error::{Cause, Code, ConnectionError, Failure, SendError};
 pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
 pub use larkwire_quic as quic;
 pub use message::Malformed;
+#[doc(hidden)]
+pub use overrides::methods_in_query;
 pub use prepared::PreparedHead;
 pub use priority::Priority;
 pub use profile::{Effect, Profile, ShedOrder, Urgency};

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Builds the Android library:  aar.sh OUT.aar [ABI...]
 #
-# It needs the NDK in $ANDROID_NDK_HOME, Rust's target for each ABI, a JDK, Kotlin 2.2 or later in $KOTLIN_HOME, and
-# the jars of JNA, OkHttp and Okio in $CLASSPATH. Those are only compiled against: the app brings its own.
+# It needs the NDK in $ANDROID_NDK_HOME, Rust's target for each ABI, cmake, libclang, a JDK,
+# Kotlin 2.2 or later in $KOTLIN_HOME, and the jars of JNA, OkHttp and Okio in $CLASSPATH.
+# Those are only compiled against: the app brings its own.
 set -euo pipefail
 aar=${1:?usage: aar.sh OUT.aar [ABI...]} && shift
 [[ $aar == /* ]] || aar=$PWD/$aar
@@ -24,9 +25,10 @@ for abi; do
     *) echo "unknown ABI $abi: use arm64-v8a, armeabi-v7a, x86_64 or x86" >&2 && exit 2 ;;
     esac
     clang=$ndk/${triple/armv7/armv7a}$api-clang
-    # Android 15 and later may have pages of 16 KiB.
-    TARGET_CC=$clang TARGET_AR=$ndk/llvm-ar cargo rustc --manifest-path "$here/../Cargo.toml" --locked --lib \
-        --profile phone --target $triple -- -C linker="$clang" -C link-arg=-Wl,-z,max-page-size=16384
+    # Android 15 and later may have pages of 16 KiB. BoringSSL's C++ runtime is linked in, as an app may have none.
+    BORING_BSSL_RUST_CPPLIB=c++_static \
+        TARGET_CC=$clang TARGET_AR=$ndk/llvm-ar cargo rustc --manifest-path "$here/../Cargo.toml" --locked --lib \
+        --profile phone --target $triple -- -C linker="$clang" -C link-arg=-lc++abi -C link-arg=-Wl,-z,max-page-size=16384
     mkdir -p "$work/aar/jni/$abi"
     "$ndk/llvm-strip" -o "$work/aar/jni/$abi/liblarkwire_mobile.so" "$target/$triple/phone/liblarkwire_mobile.so"
 done

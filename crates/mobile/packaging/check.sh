@@ -25,12 +25,14 @@ arm=(env TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_
 # Optimising would double the time that the rest takes.
 unoptimised=(--quiet --locked --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0')
 
-# Static libraries, as linking needs the platforms' own. ring then needs only this one of their headers.
+# Static libraries, as linking needs the platforms' own. ring then needs only this one of their headers. BoringSSL needs
+# their C++ libraries, so `saved-tickets` is left out.
 export SDKROOT=$CARGO_TARGET_DIR/iPhoneOS.sdk
 mkdir -p "$SDKROOT"
 echo "#define TARGET_OS_IPHONE 1" >"$SDKROOT/TargetConditionals.h"
 for triple in aarch64-linux-android aarch64-apple-ios; do
     TARGET_CC=clang TARGET_AR=llvm-ar TARGET_CFLAGS="-nostdlibinc -DRING_CORE_NOSTDLIBINC=1 -I$SDKROOT" \
-        cargo rustc "${unoptimised[@]}" --target $triple --package larkwire-mobile --lib --crate-type staticlib
+        cargo rustc "${unoptimised[@]}" --target $triple --package larkwire-mobile --lib --crate-type staticlib \
+        --no-default-features
     echo "Compiled for $triple"
 done

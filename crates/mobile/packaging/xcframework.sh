@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a Swift package around an XCFramework for iOS and its simulator:  xcframework.sh OUT
 #
-# It needs macOS with Xcode, and Rust's targets aarch64-apple-ios, aarch64-apple-ios-sim and x86_64-apple-ios.
+# It needs macOS with Xcode, cmake, and Rust's targets aarch64-apple-ios, aarch64-apple-ios-sim and x86_64-apple-ios.
 set -euo pipefail
 out=${1:?usage: xcframework.sh OUT}
 command -v xcodebuild >/dev/null || { echo "xcodebuild is missing: this needs macOS with Xcode" >&2 && exit 2; }
@@ -38,7 +38,7 @@ let package = Package(
     products: [.library(name: "Larkwire", targets: ["Larkwire"])],
     targets: [
         .binaryTarget(name: "LarkwireFFI", path: "LarkwireFFI.xcframework"),
-        .target(name: "Larkwire", dependencies: ["LarkwireFFI"], linkerSettings: [.linkedFramework("Security")]),
+        .target(name: "Larkwire", dependencies: ["LarkwireFFI"], linkerSettings: [.linkedFramework("Security"), .linkedLibrary("c++")]),
     ]
 )
 END

@@ -117,10 +117,7 @@ impl Config {
         match self.ticket_folder.as_deref() {
             None => {}
             Some("") => return Err(InvalidInput::new("the ticket folder must be a path, or be left out")),
-            #[cfg(feature = "saved-tickets")]
             Some(folder) => builder = builder.ticket_folder(folder),
-            #[cfg(not(feature = "saved-tickets"))]
-            Some(_) => return Err(InvalidInput::new("this library was built without `saved-tickets`")),
         }
         match &self.root_pem {
             Some(pem) => builder = builder.root_pem(pem),

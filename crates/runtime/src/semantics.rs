@@ -44,15 +44,7 @@ pub fn methods_in_query(uri: &Uri) -> impl Iterator<Item = Cow<'_, str>> {
 }
 
 fn methods_in(query: Option<&str>) -> impl Iterator<Item = Cow<'_, str>> {
-    // Some parsers split at a semicolon too.
-    let pieces = query.unwrap_or_default().split(';');
-    let parameters = pieces.flat_map(|piece| form_urlencoded::parse(piece.as_bytes()));
-    parameters.filter(|(name, _)| may_name_method(name)).map(|(_, method)| method)
-}
-
-/// PHP skips the spaces before a name, ends it at a NUL or an index, and reads a dot as an underscore.
-fn may_name_method(parameter: &str) -> bool {
-    matches!(parameter.trim_start_matches(' ').split(['\0', '[']).next(), Some("_method" | ".method"))
+    larkwire_h3::methods_in_query(query.unwrap_or_default())
 }
 
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).

@@ -56,6 +56,11 @@ async fn launch(stage: &Stage, link: &Process, args: &[&str]) {
 #[tokio::test]
 async fn a_read_runs_early_after_a_take_over_and_at_another_edge_but_only_under_hedge() {
     let (_folder, stage) = stage();
+    if !larkwire::tls::SAVES_TICKETS {
+        let output =
+            stage.command(["request", "https://localhost/", "--tickets", "any"]).output().await.unwrap();
+        return assert!(text(&output.stderr).contains("--features saved-tickets"));
+    }
     let (backend, seen) = backend().await;
     let edge = async |listen: &str, ledger: &str, flags: &[&str]| {
         stage.serve("edge", stage.edge(listen, backend, stage.file(ledger)).args(flags)).await.unwrap()

@@ -159,9 +159,17 @@ impl Connection {
     }
 }
 
-/// Some frameworks run a GET as the method that a header names, and spell that header in many ways.
+/// Some frameworks run a GET as the method that its query or a header names, and spell that header in many ways.
 fn may_run_twice(profile: Profile, fields: &[Field]) -> bool {
-    let names_a_method =
-        |field: &Field| field.name != ":method" && field.name.windows(6).any(|part| part == b"method");
+    let names_a_method = |field: &Field| match &field.name[..] {
+        b":method" => false,
+        b":path" => {
+            let target = String::from_utf8_lossy(&field.value);
+            // A fragment ends the query for some parsers, and not for others.
+            let query = target.split_once('?').map_or("", |(_, query)| query);
+            query.split('#').any(|part| crate::methods_in_query(part).next().is_some())
+        }
+        name => name.windows(6).any(|part| part == b"method"),
+    };
     profile.may_go_early() && !fields.iter().any(names_a_method)
 }

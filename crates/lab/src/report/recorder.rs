@@ -131,13 +131,20 @@ impl Recorder {
             header_bytes: step.header_bytes(),
             interactive_p99_ms: step.interactive.millis_at(0.99),
         });
+        let trips = self.trips.report();
+        let mut notes = Vec::new();
+        if trips.is_some() && !larkwire::tls::SAVES_TICKETS {
+            notes
+                .push("Restarts had no TLS ticket: this build lacks the feature `saved-tickets`.".to_owned());
+        }
         Report {
             requests: whole.requests,
             failed: self.failures.values().sum(),
             wrong: self.wrong,
             unfinished: self.unfinished,
             cancelled: self.cancelled,
-            trips: self.trips.report(),
+            trips,
+            notes,
             failures: self.failures.clone(),
             interactive_ms: whole.interactive.waits(),
             tile_ms: waits(Class::Tile),

@@ -297,6 +297,17 @@ fn address(phone: u32, access: Access) -> SocketAddr {
     SocketAddr::new(Ipv4Addr::from(first.wrapping_add(phone)).into(), 50_000)
 }
 
+impl<S> Pair<Connection, S> {
+    /// Whether the real client would put off a close, to save the next process a ticket.
+    pub(super) fn awaits_a_ticket(&self) -> bool {
+        let (Some(resumption), Some((_, client))) = (&self.resumption, &self.client.node) else {
+            return false;
+        };
+        resumption.follow(client);
+        resumption.awaits_a_ticket(client)
+    }
+}
+
 impl<N: Node> End<N> {
     fn node(&mut self) -> Option<&mut N> {
         self.touched = true;

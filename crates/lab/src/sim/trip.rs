@@ -378,6 +378,7 @@ impl Trip {
         if self.line != Line::Down
             && self.is_idle()
             && self.upcoming.peek().is_some_and(|next| next.start.is_some())
+            && !self.pair.awaits_a_ticket()
             && let Some(client) = self.pair.client()
         {
             client.close(now);

@@ -78,11 +78,10 @@ async fn wait_of_a_write(networks: &[(&str, Metering)]) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug F1079")]
 async fn a_port_that_both_networks_find_closed_ends_a_write_early() {
     let networks = [("wi-fi", Metering::Unmetered), ("cellular", Metering::Metered)];
     let with_one = wait_of_a_write(&networks[..1]).await;
     let with_two = wait_of_a_write(&networks).await;
-    assert!(with_one < Duration::from_secs(30), "known bug F1079: {with_one:?}");
-    assert!(with_two < Duration::from_secs(30), "known bug F1079: {with_two:?}, against {with_one:?}");
+    assert!(with_one < Duration::from_secs(30), "{with_one:?}");
+    assert!(with_two < Duration::from_secs(30), "{with_two:?}, against {with_one:?}");
 }

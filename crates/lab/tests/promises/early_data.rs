@@ -181,6 +181,12 @@ fn read(number: usize) -> Vec<Field> {
     request("GET", &[("authorization", &"token ".repeat(50)), ("x-number", &number.to_string())])
 }
 
+fn get_of(target: &str) -> Vec<Field> {
+    let with_target =
+        |field: Field| if field.name == ":path" { Field::new(":path", target.to_owned()) } else { field };
+    request("GET", &[]).into_iter().map(with_target).collect()
+}
+
 #[test]
 fn a_read_is_delivered_from_the_first_flight_in_whatever_order_that_comes() {
     for is_reversed in [false, true] {
@@ -211,6 +217,10 @@ fn a_client_sends_nothing_early_but_a_get_or_head_with_no_key_and_no_body() {
     for head in others.iter().chain(&gets.map(|field| request("GET", &[field]))) {
         assert_eq!(scene.send(&mut client, head), Err(SendError::Blocked));
     }
+    for target in ["/x?_method=DELETE", "/x?a=1;%5Fm%65thod=PUT", "/x?a&+.method[]=POST"] {
+        assert_eq!(scene.send(&mut client, &get_of(target)), Err(SendError::Blocked));
+    }
+    scene.send(&mut client, &get_of("/_method?payment_method=card")).unwrap();
     let with_body = client.1.send_request(scene.now, &read(0), Timeouts::default(), false);
     assert_eq!(with_body.unwrap_err(), SendError::Blocked);
     scene.send(&mut client, &request("HEAD", &[])).unwrap();
@@ -258,6 +268,22 @@ fn another_clients_early_writes_wait_for_the_handshake_and_never_come_without_it
         scene.talk(&mut client);
         assert_eq!(heads(scene.server()), sent);
     }
+}
+
+#[test]
+fn so_does_a_get_whose_query_names_a_method() {
+    let mut scene = Scene::new();
+    let mut client: Client<Quic> = scene.dial();
+    let head = get_of("/x?_method=DELETE");
+    let id = client.1.start(Dir::Bi, &headers(&head));
+    client.1.finish(id).unwrap();
+    let flight = scene.flight(&mut client);
+    let answer = scene.deliver(&flight);
+    assert_eq!(scene.server().unwrap().quic().early_data(), EarlyData::Accepted);
+    assert_eq!(heads(scene.server()), []);
+    scene.answer(&mut client, answer);
+    scene.talk(&mut client);
+    assert_eq!(heads(scene.server()), [(id, head)]);
 }
 
 #[test]

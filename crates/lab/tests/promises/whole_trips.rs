@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkwire::tls::SAVES_TICKETS;
 use larkwire_lab::link::{LinkSpec, Outage, RateChange, Rates, SecondLinkUse, Tunnels};
 use larkwire_lab::report::Report;
 use larkwire_lab::sim::Simulation;
@@ -57,7 +58,8 @@ fn each_stay_has_a_connection_of_its_own() {
 fn a_return_and_a_restart_resume_their_session_and_a_launch_is_sent_the_chain_again() {
     let bytes_down =
         |second| run(LinkSpec::clean(), &[(0, 100, LAUNCH), (5_000, 100, second)]).link_bytes.down;
-    assert!(bytes_down(RETURN).max(bytes_down(RESTART)) + 2_500 < bytes_down(LAUNCH));
+    assert!(bytes_down(RETURN) + 2_500 < bytes_down(LAUNCH));
+    assert_eq!(bytes_down(RESTART) + 2_500 < bytes_down(LAUNCH), SAVES_TICKETS);
 }
 
 #[test]
@@ -66,7 +68,7 @@ fn the_first_answer_takes_two_round_trips_with_a_long_chain_and_one_on_a_return_
     let trips = report.trips.as_ref().unwrap();
     let round_trips =
         [&trips.launch, &trips.return_, &trips.restart].map(|it| it.first_answer_ms.max as u32 / 120);
-    assert_eq!(round_trips, [2, 1, 1], "{report}");
+    assert_eq!(round_trips, [2, 1, if SAVES_TICKETS { 1 } else { 2 }], "{report}");
 }
 
 #[test]

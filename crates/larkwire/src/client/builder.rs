@@ -1,5 +1,6 @@
 //! A client's settings.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,8 +39,7 @@ pub struct Builder {
     timeouts: Option<Timeouts>,
     silence_limit: Option<Duration>,
     saved: SavedState,
-    #[cfg(feature = "saved-tickets")]
-    ticket_folder: Option<std::path::PathBuf>,
+    ticket_folder: Option<PathBuf>,
 }
 
 #[derive(Clone, Default)]
@@ -169,9 +169,8 @@ impl Builder {
 
     /// Keeps TLS tickets in `folder`, so that after a restart the first read leaves with the hello.
     ///
-    /// See [`ClientTls::with_ticket_folder`].
-    #[cfg(feature = "saved-tickets")]
-    pub fn ticket_folder(mut self, folder: impl Into<std::path::PathBuf>) -> Self {
+    /// It needs the feature `saved-tickets`. See [`ClientTls::with_ticket_folder`].
+    pub fn ticket_folder(mut self, folder: impl Into<PathBuf>) -> Self {
         self.ticket_folder = Some(folder.into());
         self
     }
@@ -191,7 +190,6 @@ impl Builder {
         if !self.pins.is_empty() {
             tls = tls.with_pins(self.pins.iter().map(|pin| pin.parse()).collect::<Result<Vec<_>, _>>()?)?;
         }
-        #[cfg(feature = "saved-tickets")]
         if let Some(folder) = self.ticket_folder {
             tls = tls.with_ticket_folder(folder)?;
         }

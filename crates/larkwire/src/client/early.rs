@@ -33,7 +33,8 @@ impl EarlyDial {
         haste: Haste,
     ) -> Result<Connection, Error> {
         let quic = &options.protocol.quic;
-        let is_awaited = self.is_awaited.load(Relaxed);
+        // Requests that have just been given a link still count as waiting.
+        let is_awaited = haste != Haste::Leisurely && self.is_awaited.load(Relaxed);
         let wants_early =
             is_awaited && quic.early_data && !quic.urgent_handshake && self.current.lock().is_none();
         let connection = Connection::start(target.address, name, options, wants_early)?;

@@ -180,6 +180,10 @@ impl Socket for Sockets {
         }
     }
 
+    fn report_closed_ports(&mut self) {
+        self.0.lock().open.iter_mut().for_each(|port| port.socket.report_closed_ports());
+    }
+
     fn max_segments(&self) -> NonZeroUsize {
         self.0.lock().open.iter().map(|port| port.socket.max_segments()).min().unwrap_or(NonZeroUsize::MIN)
     }

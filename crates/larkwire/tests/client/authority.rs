@@ -97,14 +97,20 @@ async fn nothing_of_a_request_for_another_host_reaches_an_edge() {
 
 #[tokio::test]
 async fn each_edge_is_judged_by_its_own_certificate() {
-    let first = Edge::named(&["api.test"]);
-    let second = Edge::named(&[]);
-    let [builder, _] = first.clients();
-    let client = builder.root_pem(first.root.clone() + &second.root).build().unwrap();
-    client.send(get("api.test")).await.unwrap();
-    client.set_edges([second.server.local_addr()]).unwrap();
-    assert_foreign(client.send(get("api.test")).await, Outcome::NotProcessed);
-    assert!(second.hosts_seen.lock().is_empty());
+    // A read leaves as early data, which only the first edge could read. So a copy of it may have run there.
+    for (method, outcome) in [("POST", Outcome::NotProcessed), ("GET", Outcome::OutcomeUnknown)] {
+        let first = Edge::named(&["api.test"]);
+        let second = Edge::named(&[]);
+        let [builder, _] = first.clients();
+        let client = builder.root_pem(first.root.clone() + &second.root).build().unwrap();
+        client.send(get("api.test")).await.unwrap();
+        // Its tickets have come by the second answer.
+        client.send(get("api.test")).await.unwrap();
+        client.set_edges([second.server.local_addr()]).unwrap();
+        let request = Request::builder().method(method).uri("https://api.test/").body(()).unwrap();
+        assert_foreign(client.send(request).await, outcome);
+        assert!(second.hosts_seen.lock().is_empty());
+    }
 }
 
 #[tokio::test]

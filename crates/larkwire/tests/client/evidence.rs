@@ -50,11 +50,10 @@ async fn close_the_port_under(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F1079")]
 async fn a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open() {
     let (_, write) = close_the_port_under(&mut Site::new(), Method::POST).await;
     let closed = Instant::now();
-    let ended = timeout(Duration::from_secs(30), write).await.expect("known bug F1079");
+    let ended = timeout(Duration::from_secs(30), write).await.expect("it waits for its deadline");
     assert_eq!(ended.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
     assert!(closed.elapsed() >= Duration::from_secs(20));
 }

@@ -232,7 +232,7 @@ impl Quic {
         }
         if urgent && has_control {
             while !self.control.is_empty()
-                && packet.fits(Control::MAX_BYTES)
+                && packet.fits(Control::MAX_BYTES + self.token.as_ref().map_or(0, |token| token.len()))
                 && let Some(control) = self.control.pop()
             {
                 put_control(

@@ -61,7 +61,7 @@ pub(crate) enum Control {
 }
 
 impl Control {
-    /// A PATH_NEW_CONNECTION_ID frame or our NEW_TOKEN, at the longest.
+    /// A PATH_NEW_CONNECTION_ID frame, at the longest. A NEW_TOKEN frame takes its token's length more.
     pub(crate) const MAX_BYTES: usize = 80;
 }
 

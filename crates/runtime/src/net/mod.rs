@@ -1,6 +1,8 @@
 //! Where packets go: real UDP and TCP by default, or whatever a test or an emulator puts in its place.
 
 #[cfg(any(target_os = "android", target_os = "linux"))]
+mod closed_ports;
+#[cfg(any(target_os = "android", target_os = "linux"))]
 #[doc(hidden)]
 pub mod retransmissions;
 mod tcp;
@@ -71,6 +73,10 @@ pub trait Socket: Send + 'static {
 
     /// Sends all of `transmit`, or none of it and arranges a wake-up. An error counts as a lost packet.
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>>;
+
+    /// From now on, has [`poll_send`](Self::poll_send) fail once with [`io::ErrorKind::ConnectionRefused`] after the
+    /// remote host itself has said that its port is closed. A socket that cannot tell does nothing.
+    fn report_closed_ports(&mut self) {}
 
     /// How many datagrams one [`Transmit`] may hold.
     fn max_segments(&self) -> NonZeroUsize {

@@ -15,6 +15,8 @@ use super::{Datagram, Network, Origin, Socket, Transmit};
 const SLOT_BYTES: usize = 1 << 16;
 /// About two hellos, as the kernel counts them.
 const MOST_UNSENT_HELLO_BYTES: usize = 6000;
+/// So many hellos may leave close together. Later ones are for those that were lost.
+const FIRST_HELLOS: u8 = 4;
 
 thread_local! {
     /// One buffer serves all of a thread's sockets. Pages that no datagram reaches stay unmapped.
@@ -32,8 +34,10 @@ pub struct UdpSocket {
     state: UdpSocketState,
     /// How many slots one batch may fill.
     batch: usize,
-    /// How much may be unsent ahead of a hello. `None` once anything has been received.
-    room_for_hellos: Option<usize>,
+    /// How many more hellos may queue behind others. `None` once anything has been received.
+    room_for_hellos: Option<u8>,
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    reports_closed_ports: bool,
 }
 
 impl Network for Udp {
@@ -54,7 +58,9 @@ impl UdpSocket {
             io: tokio::net::UdpSocket::from_std(socket)?,
             state,
             batch: BATCH_SIZE,
-            room_for_hellos: Some(MOST_UNSENT_HELLO_BYTES),
+            room_for_hellos: Some(FIRST_HELLOS),
+            #[cfg(any(target_os = "android", target_os = "linux"))]
+            reports_closed_ports: false,
         })
     }
 
@@ -69,14 +75,16 @@ impl UdpSocket {
         self.io.local_addr()
     }
 
-    /// A hello that has yet to leave the device is not lost, and copies would only hold up TCP's dial behind them. Once
-    /// they have piled up, the link is known to be slow, and each must have left before the next.
+    /// A hello that has yet to leave the device is not lost, and copies would only hold up TCP's dial behind them. So
+    /// after the first few, or once those have piled up, each must have left before the next.
     fn is_surplus_hello(&mut self, packet: &[u8]) -> bool {
         let Some(room) = &mut self.room_for_hellos else { return false };
-        let is_surplus = is_initial(packet) && super::unacknowledged(&self.io) > *room;
-        if is_surplus {
-            *room = 0;
+        if !is_initial(packet) {
+            return false;
         }
+        let most_unsent = if *room > 0 { MOST_UNSENT_HELLO_BYTES } else { 0 };
+        let is_surplus = super::unacknowledged(&self.io) > most_unsent;
+        *room = if is_surplus { 0 } else { room.saturating_sub(1) };
         is_surplus
     }
 
@@ -135,6 +143,10 @@ impl Socket for UdpSocket {
         if self.is_surplus_hello(transmit.contents) {
             return Poll::Ready(Ok(()));
         }
+        #[cfg(any(target_os = "android", target_os = "linux"))]
+        if self.reports_closed_ports && super::closed_ports::take(&self.io) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionRefused.into()));
+        }
         let send = || self.state.try_send((&self.io).into(), transmit);
         // tokio takes a new socket for full until its reactor has turned, so the system is asked first.
         let mut result = send();
@@ -142,7 +154,20 @@ impl Socket for UdpSocket {
             ready!(self.io.poll_send_ready(cx))?;
             result = self.io.try_io(Interest::WRITABLE, send);
         }
-        Poll::Ready(result)
+        // The system passes on a report whoever has sent it.
+        Poll::Ready(result.map_err(|error| match error.kind() {
+            io::ErrorKind::ConnectionRefused => io::Error::other(error),
+            _ => error,
+        }))
+    }
+
+    #[cfg(any(target_os = "android", target_os = "linux"))]
+    fn report_closed_ports(&mut self) {
+        if !self.reports_closed_ports {
+            let asked =
+                self.local_addr().and_then(|local| super::closed_ports::ask_for(&self.io, local.is_ipv4()));
+            self.reports_closed_ports = asked.is_ok();
+        }
     }
 
     fn max_segments(&self) -> NonZeroUsize {

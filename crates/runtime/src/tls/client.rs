@@ -1,7 +1,7 @@
 //! Whom a client trusts, and what it remembers.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larkwire_h3::quic::TokenCache;
@@ -12,7 +12,7 @@ use super::compression::Zlib;
 use super::resumption::{Resumption, Sessions};
 use super::saved::{Keeper, TicketFolder};
 use super::verifier::Verifier;
-use super::{Dial, Error, H3, Pin, certificates, provider, read};
+use super::{Dial, Error, H3, Pin, SAVES_TICKETS, certificates, provider, read};
 
 /// A client's trust roots and resumption tickets. Clones share the tickets.
 #[derive(Clone, Debug)]
@@ -96,8 +96,12 @@ impl ClientTls {
     ///
     /// A ticket is a credential: the folder must be the app's own, and be left out of backups. It is made if it is
     /// missing. One that is damaged or cannot be written costs only that round trip.
-    #[cfg(feature = "saved-tickets")]
-    pub fn with_ticket_folder(self, folder: impl Into<std::path::PathBuf>) -> Result<Self, Error> {
+    ///
+    /// It fails without the feature `saved-tickets`.
+    pub fn with_ticket_folder(self, folder: impl Into<PathBuf>) -> Result<Self, Error> {
+        if !SAVES_TICKETS {
+            return Err(Error::NoSavedTickets);
+        }
         if self.verifier.is_none() {
             return Err(Error::OwnTickets);
         }
@@ -108,7 +112,7 @@ impl ClientTls {
     #[doc(hidden)]
     #[must_use]
     pub fn with_tickets_in(self, folder: TicketFolder) -> Self {
-        if cfg!(feature = "saved-tickets") { self.with_sessions(32, Some(folder)) } else { self }
+        if SAVES_TICKETS { self.with_sessions(32, Some(folder)) } else { self }
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.

@@ -14,6 +14,8 @@ mod signatures;
 mod sni;
 mod tickets;
 mod verifier;
+#[cfg(all(target_os = "linux", any(target_arch = "aarch64", target_arch = "x86_64")))]
+mod x25519;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -42,6 +44,10 @@ pub use self::server::ServerTls;
 /// The ALPN name of HTTP/3 (RFC 9114 section 3.1).
 #[doc(hidden)]
 pub const H3: &[u8] = b"h3";
+
+/// Whether this build has the feature `saved-tickets`.
+#[doc(hidden)]
+pub const SAVES_TICKETS: bool = cfg!(feature = "saved-tickets");
 
 /// Certificates or keys that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +89,9 @@ pub enum Error {
     /// A folder for tickets was given for settings that bring their own verifier.
     #[error("a rustls configuration cannot save its tickets: use the platform's trust or a PEM file")]
     OwnTickets,
+    /// A folder for tickets was given to a build that cannot use one.
+    #[error("this build cannot save tickets: build it with `--features saved-tickets`, or name no folder")]
+    NoSavedTickets,
     /// rustls refused a certificate or a key.
     #[error(transparent)]
     Rustls(#[from] rustls::Error),

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::sign::CertifiedKey;
 use rustls::{InconsistentKeys, KeyLogFile, ServerConfig};
@@ -31,7 +32,7 @@ impl ServerTls {
     pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, Error> {
         let (certified, secret) = certified_key(chain, key)?;
         let certificates = Certificates::new(certified);
-        let mut config = ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_provider(server_provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(certificates.clone()));
@@ -107,6 +108,18 @@ impl ServerTls {
     pub fn secret(&self) -> &Secret {
         &self.secret
     }
+}
+
+#[cfg(all(target_os = "linux", any(target_arch = "aarch64", target_arch = "x86_64")))]
+fn server_provider() -> Arc<CryptoProvider> {
+    let mut provider = provider();
+    super::x25519::prefer(&mut Arc::make_mut(&mut provider).kx_groups);
+    provider
+}
+
+#[cfg(not(all(target_os = "linux", any(target_arch = "aarch64", target_arch = "x86_64"))))]
+fn server_provider() -> Arc<CryptoProvider> {
+    provider()
 }
 
 /// Also returns the secret that the key stands for.

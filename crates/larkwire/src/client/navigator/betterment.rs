@@ -145,7 +145,7 @@ impl Betterment {
                 Transport::Quic if board.settings.has_tcp => self.try_tcp(board, own),
                 Transport::Tcp if is_used && !board.network.shuns_udp(board.now) => {
                     Some(Attempt::SeekingQuic {
-                        search: Box::new(Search::new(board).without_tcp()),
+                        search: Box::new(Search::new(board).beside_tcp()),
                         until: board.now + RETURN_WINDOW,
                     })
                 }

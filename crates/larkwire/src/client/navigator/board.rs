@@ -170,6 +170,16 @@ impl Board {
         self.news.echoes.push(echo);
     }
 
+    /// The open QUIC links to `edge`.
+    pub(super) fn quic_links_to(&self, edge: SocketAddr) -> Vec<LinkId> {
+        let is_it = |known: &Known| {
+            matches!(known.stage, Stage::Open(_))
+                && known.candidate.transport == Transport::Quic
+                && known.candidate.target.address == edge
+        };
+        self.links.iter().filter(|(_, known)| is_it(known)).map(|(link, _)| *link).collect()
+    }
+
     pub(super) fn on_measured(&mut self, link: LinkId, measured: Measurement) {
         if let Some(known) = self.links.get_mut(&link) {
             known.measured = Some(measured);

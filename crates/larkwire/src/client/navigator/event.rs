@@ -16,6 +16,8 @@ pub(in crate::client) enum Event {
     Dialled(LinkId, Result<Vitals, DialFailure>),
     LookedUp(Host, Result<Vec<SocketAddr>, LookupFailure>),
     Echo(Echo),
+    /// An edge's own host has said that nothing listens where a probe went.
+    PortClosed(SocketAddr),
     Measured(LinkId, Measurement),
     /// What came of asking a link for the directory.
     Answered(LinkId, Option<Excerpt>),

@@ -118,6 +118,7 @@ impl Navigator {
             Event::Dialled(link, result) => self.board.on_dialled(link, result),
             Event::LookedUp(host, found) => self.board.on_lookup(host, found),
             Event::Echo(echo) => self.board.on_echo(echo),
+            Event::PortClosed(edge) => parting::on_closed_port(&mut self.board, edge),
             Event::Measured(link, measured) => self.board.on_measured(link, measured),
             Event::Answered(link, answer) => self.board.on_answer(link, answer),
             Event::NewList(list) => self.board.on_new_list(list),

@@ -3,6 +3,7 @@
 //! There is no reason to be patient with it: at its first silence, the requests that can be repeated try elsewhere too.
 //! The rest wait through any tunnel, and fail only once the device has been in reach of an edge for a while.
 
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -131,6 +132,17 @@ impl Parting {
             self.on_edge_alive(board);
         }
         flow
+    }
+}
+
+/// An edge's host has said that its port is closed. That is no tunnel, so it needs no other edge to end a silent link.
+/// It does need more patience, as a relay or a firewall on that host may close the port for a while.
+pub(super) fn on_closed_port(board: &mut Board, edge: SocketAddr) {
+    for link in board.quic_links_to(edge) {
+        let vitals = board.vitals(link);
+        if !vitals.is_closed && vitals.hearing.silent_for(board.now) >= 2 * PATIENCE {
+            board.act(Action::GiveUp(link));
+        }
     }
 }
 

@@ -84,8 +84,8 @@ pub(super) struct Search {
     answered: Option<(SocketAddr, Instant)>,
     /// An echo before this leads to no dial, as the last one that did may still succeed.
     content_until: Instant,
-    /// Requests have been held up already, so handshakes are worth copies.
-    is_late: bool,
+    /// It is urgent once requests have been held up.
+    haste: Haste,
     is_cautious: bool,
     is_beside_pings: bool,
     follows_a_silence: bool,
@@ -164,7 +164,7 @@ impl Search {
             probe_rounds: 0,
             answered: None,
             content_until: now,
-            is_late: false,
+            haste: Haste::Usual,
             is_cautious: false,
             is_beside_pings: false,
             follows_a_silence: false,
@@ -189,7 +189,7 @@ impl Search {
             next_probe: first_probe,
             is_cautious,
             is_beside_pings: true,
-            is_late: true,
+            haste: Haste::Urgent,
             ..self
         }
     }
@@ -201,11 +201,13 @@ impl Search {
 
     /// For a search that follows a silence, in which any edge may have failed.
     pub(super) fn after_silence(self) -> Self {
-        Self { next_probe: self.began, is_late: true, follows_a_silence: true, ..self }
+        Self { next_probe: self.began, haste: Haste::Urgent, follows_a_silence: true, ..self }
     }
 
-    pub(super) fn without_tcp(self) -> Self {
-        Self { tcp: Blind::from(None), ..self }
+    /// Looks for a QUIC link while a TCP one serves. Its requests would wait behind each hello, so they have the head start.
+    pub(super) fn beside_tcp(self) -> Self {
+        let quic = Blind::from(Some(self.began + QUIC_HEAD_START));
+        Self { quic, tcp: Blind::from(None), haste: Haste::Leisurely, ..self }
     }
 
     /// Dials TCP at once, to the edge that is being left too.
@@ -361,7 +363,7 @@ impl Search {
     /// Asks the two best edges at first, and one more. Later rounds ask one of the two, and go on down the list.
     fn probe(&mut self, board: &mut Board) {
         let hasty_rounds = if self.follows_a_silence { HASTY_ROUNDS } else { 1 };
-        let is_hasty = self.probe_rounds < hasty_rounds && self.is_late && !self.is_cautious;
+        let is_hasty = self.probe_rounds < hasty_rounds && self.haste == Haste::Urgent && !self.is_cautious;
         let interval = if self.is_beside_pings || board.now >= self.began + LONG_OUTAGE {
             ((board.now - self.began) / PROBE_THRIFT).clamp(PROBE_INTERVAL, LONGEST_PROBE_INTERVAL)
         } else {
@@ -435,7 +437,7 @@ impl Search {
         let target =
             self.targets(board, Transport::Quic).into_iter().find(|target| target.address == address);
         if let (Some(target), false) = (target, self.has_fresh_dial(board, address)) {
-            self.is_late = true;
+            self.haste = Haste::Urgent;
             self.put_off_quic(board.now + STAGGER);
             // Requests have waited long, so a handshake that meets a loss gets a rival at once.
             if !self.is_cautious && (self.follows_a_silence || board.now >= self.began + STALE_DIAL) {
@@ -486,11 +488,7 @@ impl Search {
             board.transport(*dial) != transport || board.target(*dial).address != target.address
         });
         self.tried.entry((transport, target.address)).or_default().dials += 1;
-        self.dials.push(board.dial(
-            target,
-            transport,
-            if self.is_late { Haste::Urgent } else { Haste::Usual },
-        ));
+        self.dials.push(board.dial(target, transport, self.haste));
     }
 
     fn on_failure(&mut self, board: &mut Board, link: LinkId, failure: DialFailure) {

@@ -79,6 +79,29 @@ fn an_address_has_one_dial_at_a_time_for_each_transport_and_keeps_one_that_has_c
 }
 
 #[test]
+fn no_hello_leaves_ahead_of_the_requests_that_a_new_tcp_link_was_dialled_for() {
+    let mut bench = Bench::new(edges(["192.0.2.1".into()], 1), true, 1);
+    let mut vitals = healthy(bench.now);
+    vitals.hearing.transport = Transport::Tcp;
+    let actions = bench.run(3 * SECOND / 2, |action| match action {
+        Action::Dial { link, candidate, .. } if candidate.transport == Transport::Tcp => {
+            Some(Event::Dialled(*link, Ok(vitals)))
+        }
+        _ => None,
+    });
+    let dials = Vec::from_iter(actions.iter().filter_map(|(at, action)| match action {
+        Action::Dial { candidate, haste, .. } => Some((at.as_millis(), candidate.transport, *haste)),
+        _ => None,
+    }));
+    let expected = [
+        (0, Transport::Quic, Haste::Usual),
+        (400, Transport::Tcp, Haste::Usual),
+        (800, Transport::Quic, Haste::Leisurely),
+    ];
+    assert_eq!(dials, expected);
+}
+
+#[test]
 fn an_address_that_a_name_gains_while_nothing_answers_is_soon_dialled() {
     for seed in 0..20 {
         let mut bench =

@@ -74,7 +74,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 Some(done) = self.work.next() => done.into_iter().for_each(|done| self.finish(done)),
-                echo = self.prober.echo() => self.tell(Event::Echo(echo)),
+                event = self.prober.hear() => self.tell(event),
                 Some(()) = changes.next() => {}
                 () = shared.activity.notified() => {}
                 () = at(timeout) => {}

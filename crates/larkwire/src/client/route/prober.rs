@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -10,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::ConnectOptions;
-use crate::client::navigator::Echo;
+use crate::client::navigator::{Echo, Event};
 use crate::net::{Network, Socket, Transmit};
 use crate::networks::{Networks, Sockets};
 use crate::probe::{self, Ids};
@@ -31,7 +32,7 @@ pub(super) struct Prober {
     ports: VecDeque<Port>,
     unsent: VecDeque<SocketAddr>,
     began: Instant,
-    echoes: VecDeque<Echo>,
+    news: VecDeque<Event>,
 }
 
 struct Port {
@@ -55,11 +56,11 @@ impl Prober {
             ports: VecDeque::new(),
             unsent: VecDeque::new(),
             began: Instant::now(),
-            echoes: VecDeque::new(),
+            news: VecDeque::new(),
         }
     }
 
-    /// The probe leaves while [`echo`](Self::echo) is awaited. One that cannot be sent is lost.
+    /// The probe leaves while [`hear`](Self::hear) is awaited. One that cannot be sent is lost.
     pub(super) fn send(&mut self, edge: SocketAddr) {
         if self.unsent.len() < MAX_PORTS {
             self.unsent.push_back(edge);
@@ -71,11 +72,11 @@ impl Prober {
         self.unanswered_since = None;
         self.ports = VecDeque::new();
         self.unsent = VecDeque::new();
-        self.echoes = VecDeque::new();
+        self.news = VecDeque::new();
     }
 
-    /// Waits for the next answer. It is safe to cancel.
-    pub(super) async fn echo(&mut self) -> Echo {
+    /// Waits for the next answer, or for word of a closed port. It is safe to cancel.
+    pub(super) async fn hear(&mut self) -> Event {
         poll_fn(|cx| {
             while let Some(edge) = self.unsent.front().copied()
                 && self.poll_send(cx, edge).is_ready()
@@ -83,7 +84,7 @@ impl Prober {
                 self.unsent.pop_front();
             }
             self.read(cx);
-            self.echoes.pop_front().map_or(Poll::Pending, Poll::Ready)
+            self.news.pop_front().map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }
@@ -99,11 +100,19 @@ impl Prober {
             port.version = version;
             port.labels = port.sockets.refresh(|_| {}).unwrap_or_default();
         }
+        port.sockets.report_closed_ports();
         // The answer brings back the time of sending, so nothing is kept for each probe.
         let sent = (self.began.elapsed().as_micros() as u64).to_be_bytes();
         let contents = &probe::request(Ids { client: port.id, server: sent });
         let mut send = |src_ip| {
             let transmit = Transmit { destination: edge, ecn: None, contents, segment_size: None, src_ip };
+            let polled = port.sockets.poll_send(cx, &transmit);
+            if !matches!(&polled, Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+            {
+                return polled;
+            }
+            // That was said of an earlier probe.
+            self.news.push_back(Event::PortClosed(edge));
             port.sockets.poll_send(cx, &transmit)
         };
         let mut polled = send(port.labels.first().copied());
@@ -136,7 +145,7 @@ impl Prober {
         let age = self.began.elapsed();
         for port in &mut self.ports {
             while let Poll::Ready(Ok(())) = port.sockets.poll_recv(cx, &mut datagrams) {}
-            self.echoes.extend(datagrams.drain(..).filter_map(|datagram| {
+            self.news.extend(datagrams.drain(..).filter_map(|datagram| {
                 let (ids, load) =
                     probe::read_answer(&datagram.payload).filter(|(ids, _)| ids.client == port.id)?;
                 if datagram.local_ip == port.labels.first().copied() {
@@ -144,7 +153,7 @@ impl Prober {
                 }
                 let sent = Duration::from_micros(u64::from_be_bytes(ids.server));
                 let rtt = age.checked_sub(sent)?;
-                Some(Echo { edge: port.edge, rtt, sent: (self.began + sent).into_std(), load })
+                Some(Event::Echo(Echo { edge: port.edge, rtt, sent: (self.began + sent).into_std(), load }))
             }));
         }
     }

@@ -299,6 +299,18 @@ impl State {
     }
 }
 
+/// Whether this release of BoringSSL can read the ticket, and would offer early data with it while it lasts.
+#[cfg(test)]
+pub(super) fn admits_early_data(Ticket { session, .. }: &Ticket) -> bool {
+    // SAFETY: the context lives for ever, and the session is ours to free.
+    unsafe {
+        let session = ffi::SSL_SESSION_from_bytes(session.as_ptr(), session.len(), CONTEXT.0.as_ptr());
+        let admits = !session.is_null() && ffi::SSL_SESSION_early_data_capable(session) == 1;
+        ffi::SSL_SESSION_free(session);
+        admits
+    }
+}
+
 /// Empties the thread's queue of errors, and describes the first.
 fn take_error() -> String {
     // SAFETY: the text is static, if there is one.

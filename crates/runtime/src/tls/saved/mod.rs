@@ -139,3 +139,30 @@ impl std::fmt::Debug for Ticket {
         f.write_str("Ticket")
     }
 }
+
+#[cfg(all(test, feature = "saved-tickets"))]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::tls::ClientTls;
+
+    /// `larkwire request --tickets` wrote it. It has long expired, so no edge can be shown it.
+    #[test]
+    fn a_ticket_of_format_1_is_found_and_read_whole() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/stored/tickets-1");
+        let tls = ClientTls::from_pem_file(path.join("root.pem")).unwrap().with_ticket_folder(&path).unwrap();
+        let (_, resumption) = tls.dial("elsewhere.test", ([127, 0, 0, 1], 443).into(), false);
+        let sessions = &resumption.unwrap().sessions;
+        let keeper = sessions.keeper.as_ref().unwrap();
+        let name = ServerName::try_from("localhost").unwrap();
+        let [file] = keeper.files(&name)[..] else { panic!("the folder has one ticket") };
+        let bytes = std::fs::read(path.join(file.to_string())).unwrap();
+        let record = Record::decode(&bytes, keeper.binding(&name)).unwrap();
+        assert_eq!(record.encode(keeper.binding(&name)), bytes);
+        assert_eq!(record.address, ([127, 0, 0, 1], 5000).into());
+        assert!(record.server.is_larkwire && record.server.is_portable && record.token.is_some());
+        assert!(keeper.still_trusts(&name, &record));
+        assert!(boring::admits_early_data(&record.ticket));
+    }
+}
