@@ -193,12 +193,18 @@ async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
             yield piece
 
 
+async def _each_record(records: Any) -> AsyncIterator[Any]:
+    while (record := await records.next_record()) is not None:
+        yield record
+
+
 def _extend_call(module: dict[str, Any]) -> None:
     for name, method in inspect.getmembers(_CallExtras, inspect.isfunction):
         setattr(module["Call"], name, method)
 
 
 _extend_call(globals())
+globals()["Records"].__aiter__ = _each_record
 _await_by_wake_ups(globals())
 _pickle_errors(globals())
 _never_copy_pointers(globals())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use http::Extensions;
 use http_body_util::BodyExt;
-use larkwire::client::{Meter, SentHandle};
+use larkwire::client::{Meter, Recorder, SentHandle};
 use larkwire::{Body, UploadProgress, UrgencyHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -14,8 +14,8 @@ use crate::message::{FailureSlot, WHOLE_BODY_LIMIT, check_urgency, headers};
 use crate::per_process::PerProcess;
 use crate::request_body::{Refused, Writer};
 use crate::{
-    Cause, Challenge, Handle, Head, Header, InvalidInput, Metrics, PeerCheck, RequestError, Response,
-    metrics, runtime,
+    Cause, Challenge, Handle, Head, Header, InvalidInput, Metrics, PeerCheck, RequestEnding, RequestError,
+    RequestRecord, Response, metrics, runtime,
 };
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
@@ -32,6 +32,7 @@ pub struct Call {
     /// Only a call from `open` or `upload` has one.
     writer: PerProcess<Option<Writer>>,
     sent: SentHandle,
+    recorder: Recorder,
     urgency: UrgencyHandle,
     upload: UploadProgress,
     /// For a stream, the length of the body that came with the request.
@@ -203,6 +204,19 @@ impl Call {
         self.progress.borrow().meter.as_ref().map(Metrics::read)
     }
 
+    /// All that is known of the request so far, also once it has failed. There is none before the client has accepted it.
+    pub fn record(&self) -> Option<RequestRecord> {
+        self.task.get()?;
+        let mut record = RequestRecord::from(self.recorder.read()?);
+        // Its task hears of a cancellation a moment later.
+        if let (RequestEnding::Ongoing, Some(Err(RequestError::Cancelled))) =
+            (record.ending, &self.progress.borrow().end)
+        {
+            record.ending = RequestEnding::Cancelled;
+        }
+        Some(record)
+    }
+
     /// Stops the request, and frees the link for others. Whatever waits on it fails as cancelled.
     pub fn cancel(&self) {
         let Some(task) = self.task.get() else { return };
@@ -225,6 +239,8 @@ impl Call {
     {
         let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
         extensions.insert(sent.clone());
+        let recorder = Recorder::default();
+        extensions.insert(recorder.clone());
         let failure = FailureSlot::default();
         extensions.insert(failure.clone());
         let urgency = UrgencyHandle::default();
@@ -242,6 +258,7 @@ impl Call {
             task: PerProcess::of(task),
             writer: PerProcess::of(writer),
             sent,
+            recorder,
             urgency,
             upload,
             stream,

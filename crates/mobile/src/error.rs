@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use http::StatusCode;
 use http::header::RETRY_AFTER;
-use larkwire::client::ProxyRefused;
+use larkwire::client::{ProxyRefused, UnsendableFile};
 use larkwire::payment::Verdict;
 use larkwire::{ErrorKind, Outcome};
 
@@ -67,21 +67,30 @@ impl RequestError {
     }
 }
 
+impl From<ErrorKind> for Cause {
+    fn from(kind: ErrorKind) -> Self {
+        match kind {
+            ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Self::Network,
+            ErrorKind::Tls => Self::Tls,
+            ErrorKind::InvalidRequest => Self::InvalidRequest,
+            ErrorKind::Rejected => Self::Rejected,
+            ErrorKind::Timeout => Self::Timeout,
+            ErrorKind::TooLarge => Self::TooLarge,
+            ErrorKind::Replaced => Self::Replaced,
+            _ => Self::Server,
+        }
+    }
+}
+
 impl From<larkwire::Error> for RequestError {
     fn from(error: larkwire::Error) -> Self {
         let kind = match error.kind() {
             _ if error.status() == Some(StatusCode::UNAUTHORIZED) && !is_completed(&error) => {
                 Cause::Unauthorized
             }
+            _ if error.cause().is::<UnsendableFile>() => Cause::InvalidRequest,
             _ if error.cause().is::<ProxyRefused>() => Cause::Proxy,
-            ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Cause::Network,
-            ErrorKind::Tls => Cause::Tls,
-            ErrorKind::InvalidRequest => Cause::InvalidRequest,
-            ErrorKind::Rejected => Cause::Rejected,
-            ErrorKind::Timeout => Cause::Timeout,
-            ErrorKind::TooLarge => Cause::TooLarge,
-            ErrorKind::Replaced => Cause::Replaced,
-            _ => Cause::Server,
+            kind => kind.into(),
         };
         let reason = match rate_limit_seconds(&error) {
             Some(seconds) => format!("{} Try again in {seconds} s.", error.cause()),

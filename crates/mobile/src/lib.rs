@@ -18,6 +18,7 @@ mod per_process;
 mod proxy;
 mod python;
 mod reach;
+mod records;
 mod request_body;
 mod runtime;
 mod subscription;
@@ -44,6 +45,7 @@ pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 use self::reach::Lookout;
+pub use self::records::{AttemptRecord, Records, RequestEnding, RequestRecord};
 pub use self::runtime::wake_directly;
 pub use self::subscription::{Event, EventFeed, SubscriptionNews};
 
@@ -201,6 +203,7 @@ impl Client {
     /// Starts a request whose body, of any size, goes on after `request.body` with each `write`, until `finish`.
     ///
     /// A write waits until nearly all before it has left. The request can be sent again within its first 8 MiB.
+    /// A file is better given as `request.body_file`.
     pub fn upload(&self, request: Request) -> Call {
         self.begin(request, BodyShape::Upload, None, Extensions::new())
     }
@@ -412,13 +415,11 @@ impl Client {
                 open(&mut request, None)
             }
             BodyShape::Upload => {
-                if request.declared_length().is_none_or(|length| length <= KEPT_UPLOAD_BYTES as u64) {
-                    extensions.insert(ReplayLimit(KEPT_UPLOAD_BYTES));
-                }
+                extensions.insert(ReplayLimit(KEPT_UPLOAD_BYTES));
                 open(&mut request, Some(upload.clone()))
             }
         };
-        if opened.is_some() || request.body.is_some() {
+        if opened.is_some() || request.body.is_some() || request.body_file.is_some() {
             extensions.insert(upload.clone());
         }
         let (writer, body) = opened.unzip();

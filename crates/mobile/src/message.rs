@@ -68,6 +68,10 @@ pub struct Request {
     /// request fails.
     #[uniffi(default = None)]
     pub max_silence_ms: Option<i64>,
+    /// In place of `body`, the path of a file that is read as it is sent. It can be sent again at any size, if the request
+    /// may be repeated. If it changes meanwhile, the request fails and no server gets its end.
+    #[uniffi(default = None)]
+    pub body_file: Option<String>,
 }
 
 /// For the bindings' own use: a request's place in the order of its name, for one that is started some time later.
@@ -157,7 +161,11 @@ impl Request {
         let first_use = handle.as_ref().and_then(|handle| handle.begin_use());
         let ready = client.and_then(|client| {
             let name = self.latest.take();
+            let file = self.take_file(body.is_some())?;
             let mut request = self.into_http(proxy)?;
+            if let Some(file) = file {
+                *request.body_mut() = file;
+            }
             if let Some(name) = name {
                 request.extensions_mut().get_or_insert_with(|| client.latest(&name));
             }
@@ -200,9 +208,16 @@ impl Request {
         }
     }
 
-    pub(crate) fn declared_length(&self) -> Option<u64> {
-        let header = self.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"))?;
-        header.value.trim().parse().ok()
+    /// Opens `body_file`, if there is one.
+    fn take_file(&mut self, has_writer: bool) -> Result<Option<Body>, RequestError> {
+        let Some(path) = self.body_file.take() else { return Ok(None) };
+        if has_writer || self.body.is_some() {
+            return Err(RequestError::invalid(
+                "a request with a body file has no other body: use `send` or `start`",
+            ));
+        }
+        let file = Body::from_file(&path);
+        file.map(Some).map_err(|error| RequestError::invalid(format!("cannot send {path}: {error}")))
     }
 
     pub(crate) fn into_http(self, proxy: BypassProxy) -> Result<http::Request<Body>, RequestError> {

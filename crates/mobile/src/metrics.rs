@@ -1,8 +1,8 @@
 //! How a request went, for an app's telemetry.
 
-use std::time::Duration;
-
 use larkwire::client::Meter;
+
+use crate::records::ms;
 
 /// One request's timings and sizes. Each time runs from when the client accepted the request.
 #[derive(uniffi::Record)]
@@ -33,7 +33,7 @@ pub struct Metrics {
 
 impl Metrics {
     pub(crate) fn read(meter: &Meter) -> Self {
-        let (metrics, ms) = (meter.read(), |time: Duration| time.as_secs_f64() * 1000.0);
+        let metrics = meter.read();
         Self {
             edge: metrics.edge.to_string(),
             http_version: major(metrics.protocol),

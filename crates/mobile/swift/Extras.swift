@@ -80,6 +80,22 @@ public struct UploadSteps: AsyncSequence, AsyncIteratorProtocol {
     }
 }
 
+/// Each record, as its request ends. Cancelling the task stops them.
+extension Records: AsyncSequence {
+    public typealias Element = RequestRecord
+
+    public struct AsyncIterator: AsyncIteratorProtocol {
+        let records: Records
+
+        public mutating func next() async -> RequestRecord? {
+            let records = records
+            return await withTaskCancellationHandler { await records.nextRecord() } onCancel: { records.stop() }
+        }
+    }
+
+    public func makeAsyncIterator() -> AsyncIterator { AsyncIterator(records: self) }
+}
+
 /// Tells the library where the system has a proxy.
 final class SystemProxy: ProxyLookup {
     /// It runs before the first client is made.

@@ -78,6 +78,7 @@ private val suites = listOf(
     ::endingsThroughOkHttp,
     ::outcomesThroughOkHttp,
     ::noIndexing,
+    ::transfers,
     ::limitsThroughOkHttp,
     ::streams,
     ::latestValuesThroughOkHttp,

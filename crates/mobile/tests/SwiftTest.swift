@@ -40,6 +40,18 @@ struct SwiftTest {
             try await writing
             return try await call.response().body == Data("20000000".utf8) && steps.count > 2 && steps.last == 20_000_000
         }
+        try await test("a file that is sent by its path leaves a record") { client, name in
+            let file = FileManager.default.temporaryDirectory.appendingPathComponent(name)
+            try Data(count: 20_000_000).write(to: file)
+            defer { try? FileManager.default.removeItem(at: file) }
+            let records = client.records()
+            let response = try await client.send(request: Request(url: "\(url)/open/upload/\(name)", method: "PUT", bodyFile: file.path))
+            let record = await records.first { _ in true }
+            let waiting = Task { await records.first { _ in true } == nil }
+            waiting.cancel()
+            return await waiting.value && response.body == Data("20000000".utf8)
+                && record?.ending == .complete && record?.requestBodyBytes == 20_000_000
+        }
         try await test("an endless upload that is refused gives its response") { client, name in
             let call = client.upload(request: Request(url: "\(url)/upload/\(name)", method: "POST"))
             try await call.writeAll(AsyncStream { Data(count: 65_536) })

@@ -66,6 +66,10 @@ class Backend(BaseHTTPRequestHandler):
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action in ("upload", "guarded-upload"):
             return self.take_upload(200 if action == "upload" or self.headers["authorization"] == "fresh" else 401)
+        if action == "upload-and-strike":
+            size = self.read_upload()
+            self.strike_edge()
+            return self.answer(str(size).encode())
         if action.startswith("echo"):
             return self.echo(action, name)
         if action.startswith("early"):
@@ -259,6 +263,16 @@ class Backend(BaseHTTPRequestHandler):
         head = f"HTTP/1.1 {status} OK\r\ntransfer-encoding: chunked\r\ntrailer: x-sum\r\nconnection: close\r\n\r\n"
         self.wfile.write(f"{head}4\r\ndata\r\n0\r\nx-sum: 7\r\n\r\n".encode())
 
+    def serve_ranges(self) -> None:
+        """Strikes its edge halfway through 20 MB."""
+        content = bytes(range(250)) * 80_000
+        if asked := re.fullmatch(r"bytes=(\d+)-", self.headers["range"] or ""):
+            part = f"bytes {asked[1]}-{len(content) - 1}/{len(content)}"
+            return self.answer(content[int(asked[1]) :], 206, etag='"1"', **{"content-range": part})
+        self.answer(content[: len(content) // 2], etag='"1"', **{"content-length": str(len(content))})
+        time.sleep(1)
+        return self.strike_edge()
+
     def do_GET(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action in ("count", "struck"):
@@ -282,6 +296,8 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "renew":
             self.renew()
             self.answer(b"")
+        elif action == "ranged":
+            self.serve_ranges()
         elif action == "busy":
             self.answer(b"busy", 503)
         elif action == "trailers":

@@ -47,6 +47,8 @@ final class Exchange {
     /** Null unless the request's body leaves as it is written. */
     private BodySink sink;
     private boolean isDuplex;
+    /** Null unless the library reads the request's body itself. */
+    private FileBody file;
 
     Exchange(LarkwireInterceptor owner, EdgeConnection connection, Events events, Writes writes, Cancellation cancellation) {
         this.owner = owner;
@@ -169,6 +171,11 @@ final class Exchange {
                 return;
             }
             boolean isNeededWhole = writes.compares() || writes.isKeyed() || marks.key != null;
+            if (request.body() instanceof FileBody && !isNeededWhole) {
+                file = (FileBody) request.body();
+                leave(chain, appsBody, isFollowUp, null);
+                return;
+            }
             Intake intake = new Intake(isNeededWhole ? Intake.MAX_WHOLE_BYTES : Intake.SMALL_BYTES, cancellation, () -> {
                 leave(chain, appsBody, isFollowUp, null);
                 return sink;
@@ -192,27 +199,28 @@ final class Exchange {
         }
     }
 
-    /** With no {@code content}, the body follows through {@link #sink}. */
+    /** With no {@code content}, the body is {@link #file}, or follows through {@link #sink}. */
     private void leave(Chain chain, RequestBody appsBody, boolean isFollowUp, ByteString content) throws IOException {
         okhttp3.Request request = chain.request();
         write = Write.byLarkwire(request, appsBody, content);
         attempt = writes.admit(request, write, isFollowUp);
         sentAt = System.currentTimeMillis();
         events.requestBegan(request);
-        if (request.body() != null && content != null) {
-            events.requestBodyEnded(content.size());
+        boolean isWhole = content != null || file != null;
+        if (request.body() != null && isWhole) {
+            events.requestBodyEnded(file != null ? file.contentLength() : content.size());
         }
         Urgency urgency = Marks.tag(request, Urgency.class);
         Request converted = convert(chain, content, urgency == null ? null : urgency.get());
         cancellation.check();
         attempt.leaves();
-        BodyShape shape = content != null ? BodyShape.WHOLE : isDuplex ? BodyShape.DUPLEX : BodyShape.UPLOAD;
+        BodyShape shape = isWhole ? BodyShape.WHOLE : isDuplex ? BodyShape.DUPLEX : BodyShape.UPLOAD;
         UploadListener listener = isDuplex ? null : Marks.tag(request, UploadListener.class);
         call = new BlockingCall(connection.start(converted, shape), shape, chain.readTimeoutMillis(), listener, cancellation::isDue);
         if (urgency != null) {
             urgency.govern(call, converted.getUrgency());
         }
-        if (content == null) {
+        if (!isWhole) {
             sink = new BodySink(call, chain.writeTimeoutMillis(), events::requestBodyEnded);
         }
     }
@@ -257,7 +265,7 @@ final class Exchange {
         return new Request(url.toString(), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
                 isDuplex ? 0L : chain.readTimeoutMillis(), attempt.handle, attempt.isPayment(), attempt.isRepeatable(),
                 owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()),
-                false, request.header(NO_INDEXING) != null, MaxSilence.of(request));
+                false, request.header(NO_INDEXING) != null, MaxSilence.of(request), file == null ? null : file.path());
     }
 
     private okhttp3.Response head(Chain chain, Head received, Metrics metrics) throws IOException {

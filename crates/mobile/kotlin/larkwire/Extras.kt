@@ -87,6 +87,11 @@ suspend fun Call.writeAll(pieces: Flow<ByteArray>) {
     }
 }
 
+/** Each record, as its request ends. */
+fun Records.asFlow(): Flow<RequestRecord> = flow {
+    while (true) emit(nextRecord() ?: break)
+}
+
 /** Whether the client is offline: now, and at each change. */
 fun Client.offline(): Flow<Boolean> = flow {
     var state = isOffline()

@@ -1,0 +1,47 @@
+// Long transfers through an edge's death, and the records of requests.
+import java.io.File
+import java.io.IOException
+import java.util.concurrent.TimeUnit
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertTrue
+import kotlinx.coroutines.flow.first
+import larkwire.*
+import okhttp3.OkHttpClient
+
+private const val FILE_BYTES = 20_000_000
+
+/** A client that is at an edge of its own and knows another, and the query that kills the first. */
+private suspend fun doomed(): Pair<OkHttpClient, String> {
+    val first = client.send(Request("$URL/start-edge/api.test")).body.decodeToString()
+    val own = Client(config.copy(edges = listOf(first)))
+    own.connect()
+    own.setEdges(config.edges + first)
+    val builder = OkHttpClient.Builder().trust(trustIn(config.rootPem!!))
+    LarkwireInterceptor.install(builder, own, "api.test")
+    return builder.build() to "kill=$first"
+}
+
+suspend fun transfers() {
+    test("a download through OkHttp goes on at another edge") { name ->
+        val (http, kill) = doomed()
+        val body = http.newCall(request("/open/ranged/$name?$kill").build()).execute().body()!!.bytes()
+        assertTrue(body.contentEquals(ByteArray(FILE_BYTES) { (it % 250).toByte() }))
+    }
+    test("a FileBody is sent again at another edge") { name ->
+        val (http, kill) = doomed()
+        val file = File.createTempFile("upload", null).apply { writeBytes(ByteArray(FILE_BYTES)) }
+        val put = request("/open/upload-and-strike/$name?$kill").put(FileBody(file, null)).marked(LarkwireInterceptor.Kind.REPEATABLE)
+        assertEquals("$FILE_BYTES", http.newCall(put.build()).execute().body()!!.string())
+    }
+    test("a call that times out has a record") { name ->
+        val records = client.records()
+        val impatient = okHttp.newBuilder().readTimeout(300, TimeUnit.MILLISECONDS).build()
+        val held = request("/open/held/$name").post(okhttp3.RequestBody.create(null, "12.50")).build()
+        assertFailsWith<IOException> { impatient.newCall(held).execute() }
+        val record = records.asFlow().first { it.url.endsWith(name) }
+        assertEquals(RequestEnding.OUTCOME_UNKNOWN to Cause.TIMEOUT, record.ending to record.failure)
+        assertEquals(3, record.attempts.single().httpVersion)
+        release(name)
+    }
+}
