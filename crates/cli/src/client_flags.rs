@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use larkwire::client::{ForeignHost, NotAnEdge, SavedState};
+use larkwire::client::{ForeignHost, Mode, NotAnEdge, SavedState};
 use larkwire::tls::ClientTls;
 use larkwire::{Client, ErrorKind, Outcome, Timeouts};
 use tempfile::NamedTempFile;
@@ -44,6 +44,9 @@ pub(crate) struct ClientFlags {
     /// Never fall back to TCP
     #[arg(long)]
     http3_only: bool,
+    /// Use no UDP
+    #[arg(long, conflicts_with = "http3_only")]
+    tcp_only: bool,
     /// Use neither compact blocks nor repair
     #[arg(long)]
     standard: bool,
@@ -72,7 +75,12 @@ impl ClientFlags {
         if let Some(timeout) = self.timeout {
             builder = builder.timeouts(Timeouts { head: timeout, body_stall: timeout });
         }
-        Ok(builder.tls(tls.with_key_log()).standard(self.standard).tcp_fallback(!self.http3_only).build()?)
+        let client =
+            builder.tls(tls.with_key_log()).standard(self.standard).tcp_fallback(!self.http3_only).build()?;
+        if self.tcp_only {
+            client.set_mode(Mode::TcpOnly)?;
+        }
+        Ok(client)
     }
 
     /// Stores its state, and tells its server that it has gone.

@@ -28,6 +28,8 @@ mod http3;
 mod long_streams;
 #[path = "client/metrics.rs"]
 mod metrics;
+#[path = "client/modes.rs"]
+mod modes;
 #[path = "client/network/mod.rs"]
 mod network;
 #[path = "client/one_phone.rs"]

@@ -11,6 +11,7 @@ mod handle;
 mod invalid_input;
 mod message;
 mod metrics;
+mod mode;
 mod networks;
 mod outbox;
 mod peer;
@@ -38,6 +39,7 @@ pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
 pub use self::message::{Challenge, Head, Header, Latest, PaymentStatus, Request, Response};
 pub use self::metrics::Metrics;
+pub use self::mode::Mode;
 use self::networks::NetworkSettings;
 pub use self::networks::{DeviceNetwork, SecondPath, SocketBinder};
 pub use self::outbox::{Fate, Outbox, OutboxEntry, OutboxError, OutboxReport, OutboxSender};
@@ -142,6 +144,7 @@ pub struct Client {
     config: Config,
     edges: Mutex<Vec<String>>,
     networks: Mutex<NetworkSettings>,
+    mode: Mutex<larkwire::client::Mode>,
     lookout: PerProcess<Lookout>,
     /// That of every subscription which states none.
     max_silence: PerProcess<larkwire::MaxSilence>,
@@ -156,6 +159,7 @@ impl Client {
             inner: PerProcess::of(config.build()?),
             edges: Mutex::new(config.edges.clone()),
             networks: Mutex::default(),
+            mode: Mutex::default(),
             lookout: PerProcess::new(),
             max_silence: PerProcess::new(),
             config,
@@ -438,6 +442,9 @@ impl Client {
             let settings = self.networks.lock().unwrap_or_else(PoisonError::into_inner);
             client.set_networks(settings.networks.clone());
             client.set_metered_cap(settings.metered_cap);
+            client
+                .set_mode(*self.mode.lock().unwrap_or_else(PoisonError::into_inner))
+                .map_err(InvalidInput::new)?;
             Ok(client)
         })
     }

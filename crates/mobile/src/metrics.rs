@@ -1,8 +1,8 @@
 //! How a request went, for an app's telemetry.
 
-use larkwire::client::Meter;
+use std::time::Duration;
 
-use crate::records::ms;
+use larkwire::client::Meter;
 
 /// One request's timings and sizes. Each time runs from when the client accepted the request.
 #[derive(uniffi::Record)]
@@ -52,6 +52,10 @@ impl Metrics {
 
 pub(crate) fn meter<B>(response: &http::Response<B>) -> Meter {
     response.extensions().get::<Meter>().expect("the client gives every response a meter").clone()
+}
+
+pub(crate) fn ms(time: Duration) -> f64 {
+    time.as_secs_f64() * 1000.0
 }
 
 pub(crate) fn major(version: http::Version) -> i32 {

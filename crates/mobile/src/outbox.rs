@@ -142,6 +142,11 @@ impl Outbox {
         if request.handle.is_some() || request.latest.is_some() || request.streaming || request.gzip {
             return Err(invalid("an entry can have no `handle`, `latest`, `streaming` or `gzip`"));
         }
+        if request.body_file.is_some() {
+            return Err(invalid(
+                "an entry can have no body file, since it keeps its own copy: give it the bytes",
+            ));
+        }
         let body = request.body.take().unwrap_or_default();
         let mut request = request.into_http(BypassProxy(true)).map_err(invalid)?.map(|_| body);
         if let Some(time) = expires_in_ms {

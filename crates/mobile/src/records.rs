@@ -2,13 +2,13 @@
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use larkwire::Outcome;
 use larkwire::client::{Attempt, AttemptResult, Ending, Record};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::metrics::ms;
 use crate::per_process::PerProcess;
 use crate::{Cause, Client, metrics, runtime};
 
@@ -172,8 +172,4 @@ impl From<Attempt> for AttemptRecord {
             failure,
         }
     }
-}
-
-pub(crate) fn ms(time: Duration) -> f64 {
-    time.as_secs_f64() * 1000.0
 }

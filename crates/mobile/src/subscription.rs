@@ -65,6 +65,9 @@ struct Inbox {
 impl Client {
     /// For the bindings' own use: starts what `subscribe` reads.
     pub fn event_feed(&self, request: Request, has_fresh_headers: bool) -> Result<EventFeed, RequestError> {
+        if request.body_file.is_some() {
+            return Err(RequestError::invalid("a subscription can have no body file: give it the bytes"));
+        }
         let client = self.for_request()?;
         let mut request = request.into_http(self.config.bypass_proxy)?;
         let inbox = watch::Sender::default();

@@ -71,7 +71,8 @@ public class LarkwireProtocol: URLProtocol {
         guard let request = task.currentRequest, canInit(with: request) else { return false }
         // The system would send a payment as a plain write, indexes headers, and knows no pins. What neither can send is
         // taken, and refused.
-        return request.declaresHandle || request.isPayment || request.noIndexing || hasPins || (try? session(toCarry: task)) != nil
+        if request.declaresHandle || request.isPayment || request.noIndexing || hasPins { return true }
+        return installation?.client.mode() != .off && (try? session(toCarry: task)) != nil
     }
 
     override public class func canonicalRequest(for request: URLRequest) -> URLRequest { request }

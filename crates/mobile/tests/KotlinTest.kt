@@ -77,6 +77,7 @@ private val suites = listOf(
     ::exitsToOkHttp,
     ::endingsThroughOkHttp,
     ::outcomesThroughOkHttp,
+    ::modes,
     ::noIndexing,
     ::transfers,
     ::limitsThroughOkHttp,

@@ -1,5 +1,8 @@
 // The Swift binding against a live edge. Run it with test.sh.
 import Foundation
+#if canImport(FoundationNetworking)
+import FoundationNetworking
+#endif
 
 let url = "https://api.test"
 let environment = ProcessInfo.processInfo.environment
@@ -51,6 +54,23 @@ struct SwiftTest {
             waiting.cancel()
             return await waiting.value && response.body == Data("20000000".utf8)
                 && record?.ending == .complete && record?.requestBodyBytes == 20_000_000
+        }
+        try await test("when off, the system sends all but payments") { client, name in
+            let configuration = URLSessionConfiguration.ephemeral
+            LarkwireProtocol.install(configuration, client: client, hosts: ["127.0.0.1", "api.test"])
+            let own = session(configuration)
+            var carriers: [String] = []
+            for mode in [Mode.off, .tcpOnly] {
+                try client.setMode(mode: mode)
+                carriers.append(await carrier(of: own))
+            }
+            try client.setMode(mode: .off)
+            // Only Larkwire can find this host.
+            var payment = URLRequest(url: URL(string: "\(url)/pay/\(name)")!)
+            payment.httpMethod = "POST"
+            payment.payment = try await client.prepare(request: Request(url: "\(url)/pay/\(name)", method: "POST"))
+            for _ in 0..<2 { _ = await own.ending(payment) }
+            return try await count(client, name) == 1 && carriers == ["system", "larkwire"]
         }
         try await test("an endless upload that is refused gives its response") { client, name in
             let call = client.upload(request: Request(url: "\(url)/upload/\(name)", method: "POST"))

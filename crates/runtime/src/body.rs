@@ -101,7 +101,7 @@ impl http_body::Body for Body {
             Source::Memory(bytes) if bytes.is_empty() => Poll::Ready(None),
             Source::Memory(bytes) => Poll::Ready(Some(Ok(Frame::data(std::mem::take(bytes))))),
             Source::File(file) => {
-                *self = file.read(drop);
+                *self = Self::new(file.read(drop));
                 self.poll_frame(cx)
             }
             Source::Boxed(body) => body.as_mut().poll_frame(cx),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHasher;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::{Body, Error, ErrorKind, Outcome};
+use crate::{Error, ErrorKind, Outcome};
 
 const PIECE_BYTES: u64 = 128 * 1024;
 
@@ -23,7 +23,7 @@ const PIECE_BYTES: u64 = 128 * 1024;
 #[derive(Clone)]
 pub struct Snapshot(Arc<Shared>);
 
-/// The [cause](Error::cause) of a request whose [file](Body::from_file) has changed, or cannot be read.
+/// The [cause](Error::cause) of a request whose [file](crate::Body::from_file) has changed, or cannot be read.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot send {}: {cause}", path.display())]
 pub struct UnsendableFile {
@@ -41,7 +41,8 @@ struct Shared {
     hashes: Mutex<Vec<u64>>,
 }
 
-struct Reader<F> {
+/// One reading of a [`Snapshot`].
+pub struct Reader<F> {
     snapshot: Snapshot,
     offset: u64,
     reading: Option<JoinHandle<io::Result<Bytes>>>,
@@ -80,8 +81,8 @@ impl Snapshot {
     }
 
     /// The file from its start. `on_read` is told how far it has been read.
-    pub fn read(&self, on_read: impl Fn(u64) + Send + Unpin + 'static) -> Body {
-        Body::new(Reader { snapshot: self.clone(), offset: 0, reading: None, on_read })
+    pub fn read<F: Fn(u64)>(&self, on_read: F) -> Reader<F> {
+        Reader { snapshot: self.clone(), offset: 0, reading: None, on_read }
     }
 }
 

@@ -34,6 +34,8 @@ safeguards! {
     DroppedRepeats,
     /// An outbox's entry that may have left keeps its handle.
     StoredHandle,
+    /// A download goes on only with a response that has its tag.
+    SameVersion,
     /// The edge does not repeat a write with no key once it may have run.
     ForwardOnce,
     /// Nor a payment, unless its backend deduplicates.

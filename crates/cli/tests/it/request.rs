@@ -178,9 +178,11 @@ async fn a_record_is_printed_whether_or_not_the_request_succeeds() {
 
     std::fs::write(stage.file("video"), vec![7; 1_000_000]).unwrap();
     let data = format!("@{}", stage.file("video").display());
-    let (code, _, error) = request(&stage, edge.address(), "/videos", &["-d", &data, "--record"]).await;
+    let (code, _, error) =
+        request(&stage, edge.address(), "/videos", &["-d", &data, "--record", "--tcp-only"]).await;
     let sent = record(&error);
     assert!(code == 0 && sent["ending"] == "complete" && sent["request_body_bytes"] == 1_000_000, "{error}");
+    assert_eq!(sent["attempts"][0]["protocol"], "HTTP/2");
     assert_eq!(sent["attempts"][0]["edge"], edge.address().to_string());
 
     let silent = UdpSocket::bind(ANY_PORT).unwrap();

@@ -230,6 +230,7 @@ impl Builder {
             connectivity: Default::default(),
             prepared: Default::default(),
             names: Default::default(),
+            mode: Default::default(),
             readers: Default::default(),
             stats: Default::default(),
         };

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use super::connectivity::Connectivity;
 use super::latest::Names;
 use super::metrics::Stats;
+use super::mode::Mode;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
 use super::record::Readers;
@@ -33,6 +34,7 @@ pub(super) struct Context {
     pub(super) connectivity: Connectivity,
     pub(super) prepared: PreparedRequests,
     pub(super) names: Names,
+    pub(super) mode: Mutex<Mode>,
     pub(super) readers: Readers,
     pub(super) stats: Mutex<Stats>,
 }

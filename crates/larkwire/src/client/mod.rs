@@ -32,6 +32,7 @@ mod host;
 mod latest;
 mod link;
 mod metrics;
+mod mode;
 mod moment;
 mod navigator;
 mod order;
@@ -41,7 +42,6 @@ mod otel;
 pub mod outbox;
 mod overload;
 mod oversight;
-mod payments;
 mod peer_kind;
 mod prepared;
 mod proxy;
@@ -70,14 +70,14 @@ use tokio::time::Instant;
 
 pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
-use self::call::Call;
-pub use self::call::SafeToRunLate;
+use self::call::{Call, status_query};
+pub use self::call::{Keyed, SafeToRunLate, Status};
 pub use self::latest::Latest;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
+pub use self::mode::{Mode, NoTcp};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
 pub use self::oversight::{CheckPeer, Peer, SentHandle};
-pub use self::payments::{Keyed, Status};
 pub use self::peer_kind::NotAnEdge;
 #[doc(hidden)]
 pub use self::prepared::HandleUnused;
@@ -123,7 +123,7 @@ impl Client {
         if let Some(recorder) = request.extensions_mut().remove::<Recorder>() {
             recorder.follow(&log);
         }
-        let closer = Closer::new(log.clone(), self.routes.shared_context());
+        let closer = Closer::new(log.clone(), self.routes.context().readers.clone());
         closer.follow(match Call::new(&self.routes, request, log).await {
             Ok(call) => download::fetch(call).await,
             Err(error) => Err(error),
@@ -187,7 +187,7 @@ impl Client {
         if handle.stamp().is_none() {
             return Ok(Status::Unknown);
         }
-        let query = payments::status_query(handle, request);
+        let query = status_query(handle, request);
         Status::from_answer(self.send(query).await?, handle).await
     }
 

@@ -14,7 +14,6 @@ use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::Instant;
 
-use super::metrics::Meter;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many records wait for a reader that is behind.
@@ -108,8 +107,8 @@ pub struct Records {
 }
 
 /// Where one client's records go. It holds nothing until an app asks for them.
-#[derive(Default)]
-pub(super) struct Readers(OnceLock<broadcast::Sender<Arc<Record>>>);
+#[derive(Clone, Default)]
+pub(super) struct Readers(Arc<OnceLock<broadcast::Sender<Arc<Record>>>>);
 
 /// One request's record, while it is written.
 #[derive(Clone, Debug)]
@@ -119,7 +118,7 @@ pub(super) struct Log(Arc<(Instant, Mutex<Record>)>);
 pub(super) struct Closer {
     log: Log,
     /// `None` once the record has ended.
-    context: Option<Arc<super::context::Context>>,
+    readers: Option<Readers>,
 }
 
 /// A response's body, whose end is that of its record.
@@ -227,14 +226,13 @@ impl Log {
 }
 
 impl Closer {
-    pub(super) fn new(log: Log, context: Arc<super::context::Context>) -> Self {
-        Self { log, context: Some(context) }
+    pub(super) fn new(log: Log, readers: Readers) -> Self {
+        Self { log, readers: Some(readers) }
     }
 
     /// Ends the record with `result`, or has its body do so.
     pub(super) fn follow(mut self, result: Result<Response<Body>, Error>) -> Result<Response<Body>, Error> {
-        let mut response = result.inspect_err(|error| self.fail(error))?;
-        response.extensions_mut().insert(Meter::of(self.log.clone()));
+        let response = result.inspect_err(|error| self.fail(error))?;
         let length = match response.body().as_bytes() {
             Some(bytes) => bytes.len(),
             None if response.body().is_end_stream() => 0,
@@ -250,11 +248,11 @@ impl Closer {
     }
 
     fn end(&mut self, ending: Ending) {
-        let Some(context) = self.context.take() else { return };
+        let Some(readers) = self.readers.take() else { return };
         let mut record = self.log.record();
         record.ended.get_or_insert_with(|| self.log.elapsed());
         record.ending = Some(ending);
-        context.readers.tell(&record);
+        readers.tell(&record);
     }
 }
 

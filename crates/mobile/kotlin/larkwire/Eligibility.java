@@ -61,10 +61,14 @@ final class Eligibility {
         return takes != null && url.isHttps() && takes.test(url);
     }
 
+    boolean takes(okhttp3.Request request) {
+        return request.isHttps() && (takes == null || takes.test(request.url()));
+    }
+
     /** Checks all but the app's trust, which depends on the server. */
     void check(Chain chain, OkHttpClient client) throws IOException, Objection {
         okhttp3.Request request = chain.request();
-        if (!request.isHttps() || takes != null && !takes.test(request.url())) {
+        if (!takes(request)) {
             throw Objection.foreign("its URL is not one that the interceptor takes. If the edges serve it, install the"
                     + " interceptor for that host, or have its filter pass it");
         }
@@ -79,16 +83,20 @@ final class Eligibility {
 
     /** Fails unless OkHttp would hold a request that is left to it to {@code Config.pins}. */
     void checkPinner(Chain chain, OkHttpClient client, Objection objection) throws LarkwireException {
-        if (pins.isEmpty()) {
-            return;
-        }
-        String host = chain.request().url().host();
-        Set<String> allowed = pinsFor(chain, client, host);
-        if (allowed == null || allowed.isEmpty() || !pins.containsAll(allowed)) {
+        if (!pinnerSuffices(chain, client)) {
+            String host = chain.request().url().host();
             String reason = "a request to " + host + " would be left to OkHttp, which lacks Config.pins: " + objection.getMessage()
                     + ". Give the certificatePinner the same pins, and install the interceptor only for the edges' hosts";
             throw new LarkwireException(new RequestException.NotProcessed(Cause.TLS, reason));
         }
+    }
+
+    boolean pinnerSuffices(Chain chain, OkHttpClient client) {
+        if (pins.isEmpty()) {
+            return true;
+        }
+        Set<String> allowed = pinsFor(chain, client, chain.request().url().host());
+        return allowed != null && !allowed.isEmpty() && pins.containsAll(allowed);
     }
 
     /** Logs why a request is left to OkHttp, once for each origin and reason. */

@@ -388,7 +388,7 @@ final class Transport implements Interceptor {
         if (writes.paymentIn(request) != null) {
             throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
         }
-        if (request.header(Places.HEADER) != null) {
+        if (request.header(Places.HEADER) != null && objection != Objection.MODE_IS_OFF) {
             throw neverLeft(Places.HEADER, objection);
         }
         if (request.header(Exchange.NO_INDEXING) != null) {
@@ -445,6 +445,9 @@ final class Transport implements Interceptor {
             throw new Final(refusal);
         }
         okhttp3.Request leaving = Exchange.withKey(request, attempt.key);
+        if (leaving.header(Places.HEADER) != null) {
+            leaving = leaving.newBuilder().removeHeader(Places.HEADER).build();
+        }
         if (isCompared) {
             leaving = leaving.newBuilder().method(request.method(), new OkHttpBody(request.body(), content, write)).build();
         }
@@ -458,6 +461,9 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
+        if (owner.client().mode() == Mode.OFF && owner.eligibility().takes(chain.request()) && canBeLeft(chain, owner)) {
+            throw Objection.MODE_IS_OFF;
+        }
         owner.eligibility().check(chain, client);
         if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && !new Marks(chain.request()).hasKey
                 && chain.request().header(Places.HEADER) == null && chain.request().header(Exchange.NO_INDEXING) == null
@@ -474,6 +480,13 @@ final class Transport implements Interceptor {
                 chain, withUpload(chain.request()), client.networkInterceptors(), connection, last -> send(exchange, last));
         followUp = exchange.followUp(response.code());
         return response;
+    }
+
+    /** Whether OkHttp could send it with no risk of a second run, a leak or a wrong server. */
+    private boolean canBeLeft(Chain chain, LarkwireInterceptor owner) {
+        okhttp3.Request request = chain.request();
+        return !writes.isKeyed() && !new Marks(request).hasKey && request.header(Exchange.NO_INDEXING) == null
+                && owner.eligibility().pinnerSuffices(chain, client);
     }
 
     /** An edge that is not trusted is no reason to go elsewhere. */

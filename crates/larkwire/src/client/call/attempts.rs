@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use http::Response;
 use http_body::Body as _;
 use tokio::time::{Instant, timeout_at};
 
 use super::failure::{Failure, edge_error, edge_of};
 use super::machine::{Action, Answer, AttemptId, Event, Facts, Finish, Machine, Pause, Ruling, Wait};
-use super::outgoing::Outgoing;
+use super::outgoing::{Exchange, Outgoing};
 use crate::client::backoff::jitter;
 use crate::client::latest::Departure;
 use crate::client::link::Link;
@@ -27,9 +26,6 @@ use crate::{Body, Error, ErrorKind, Outcome};
 
 /// A response, and the link that its body is on.
 pub(in crate::client) type Reply = (Response<Body>, Link);
-
-/// An attempt that has left. Dropping it cancels it.
-pub(super) type Exchange = BoxFuture<'static, Result<Response<Body>, Error>>;
 
 pub(super) struct Attempts {
     pub(super) machine: Machine,

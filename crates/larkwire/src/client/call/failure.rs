@@ -15,14 +15,14 @@ use crate::{Body, Error, ErrorKind, Outcome};
 const EXPLANATION: (Duration, usize) = (Duration::from_millis(250), 1024);
 
 /// An error, and what to do about it if another attempt is safe.
-pub(in crate::client) struct Failure {
+pub(super) struct Failure {
     pub(super) error: Error,
     pub(super) remedy: Remedy,
 }
 
 impl Failure {
     /// For an error of `link`, or of a stream on it.
-    pub(in crate::client) fn on(link: &Link, error: Error) -> Self {
+    pub(super) fn on(link: &Link, error: Error) -> Self {
         let state = if !link.takes_requests() {
             LinkState::Retired
         } else if link.is_past_silence_limit() {
@@ -34,12 +34,12 @@ impl Failure {
     }
 
     /// For an error that another attempt would meet too.
-    pub(in crate::client) fn lasting(error: Error) -> Self {
+    pub(super) fn lasting(error: Error) -> Self {
         Self { error, remedy: Remedy::None }
     }
 
     /// For an edge's own answer to a question about its ledger, if that is a refusal.
-    pub(in crate::client) async fn of_question(refusal: Response<Body>) -> Self {
+    pub(super) async fn of_question(refusal: Response<Body>) -> Self {
         let remedy = match Ruling::of(&refusal) {
             Some(ruling) if ruling.verdict == crate::payment::Verdict::Unavailable => {
                 Remedy::for_unavailable(refusal.status(), ruling, true)
@@ -82,7 +82,7 @@ pub(in crate::client) fn conclude(error: Error, outcome: Outcome, handle: Option
 }
 
 /// An error in the words of the edge that sent `response`. Its body starts with its reason, and is left out if it is late.
-pub(in crate::client) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
+pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
     let (head, body) = response.into_parts();
     let (wait, limit) = EXPLANATION;
     let body: Bytes =

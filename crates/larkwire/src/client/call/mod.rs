@@ -11,6 +11,7 @@ mod ledger;
 mod machine;
 mod options;
 mod outgoing;
+mod payments;
 mod watch;
 
 use std::pin::pin;
@@ -24,26 +25,29 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempts::Attempts;
 pub(super) use self::attempts::Reply;
-pub(super) use self::failure::{Failure, conclude, edge_error, left_behind};
+use self::failure::Failure;
+pub(super) use self::failure::{conclude, left_behind};
+pub(super) use self::machine::retry_after;
 use self::machine::{
     Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Turn, Wait,
 };
-pub(super) use self::machine::{Replay, retry_after};
 use self::options::Options;
 pub use self::options::SafeToRunLate;
 use self::outgoing::Outgoing;
+use self::payments::Freshness;
+pub(super) use self::payments::status_query;
+pub use self::payments::{Keyed, Status};
 use self::watch::Seen;
 use super::latest::{Departure, Latest};
 use super::link::Link;
 use super::metrics;
 use super::navigator::Target;
 use super::oversight::Peer;
-use super::payments::{self, Freshness};
 use super::prepared::{HandleUnused, Prepared};
 use super::record::{Attempt, Log, raw_size};
 use super::route::{Route, Routes};
 use super::success::Write;
-use super::upload::Upload;
+use super::upload::{Replay, Upload};
 use crate::deadline::after;
 use crate::payment::{self, Handle};
 use crate::whole_writes::declares_stream;
@@ -456,6 +460,7 @@ impl Call {
             record.response_header_bytes = raw_size(response.headers());
         }
         response.extensions_mut().insert(metrics::Attempts(record.attempts.len() as u32));
+        response.extensions_mut().insert(metrics::Meter::of(log.clone()));
         if let Some(handle) = handle {
             let handle = payments::handle_after(&response, handle.clone());
             response.extensions_mut().insert(handle);

@@ -2,11 +2,11 @@
 
 use http::request::Parts;
 
+use super::payments::Keyed;
 use crate::Timeouts;
 use crate::client::authority::EdgeHost;
 use crate::client::latest::Latest;
 use crate::client::oversight::{CheckPeer, SentHandle};
-use crate::client::payments::Keyed;
 use crate::client::prepared::Prepared;
 use crate::client::success::Streaming;
 use crate::client::upload::ReplayLimit;

@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::Method;
+use futures_util::future::BoxFuture;
 use http::request::Parts;
+use http::{Method, Response};
 use http_body::Body as _;
 use larkwire_h3::Profile;
 use tokio::time::Instant;
 
-use super::attempts::Exchange;
 use super::failure::{Failure, left_behind};
 use super::head;
 use super::machine::{Plan, Way};
@@ -32,6 +32,9 @@ use crate::{Body, Error, Outcome, Timeouts, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// An attempt that has left. Dropping it cancels it.
+pub(super) type Exchange = BoxFuture<'static, Result<Response<Body>, Error>>;
 
 pub(super) struct Outgoing {
     pub(super) route: Arc<Route>,

@@ -7,12 +7,12 @@ use std::time::Duration;
 use http::Response;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::attempts::Exchange;
-use super::machine::{Plan, Replay, Watch};
-use super::outgoing::Outgoing;
+use super::machine::{Plan, Watch};
+use super::outgoing::{Exchange, Outgoing};
 use crate::client::link::Link;
 use crate::client::navigator::Hearing;
 use crate::client::route::Detour;
+use crate::client::upload::Replay;
 use crate::deadline::{SUSPENSION, after};
 use crate::{Body, Error};
 

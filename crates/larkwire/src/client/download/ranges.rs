@@ -3,6 +3,7 @@
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, IF_RANGE, RANGE, TRAILER};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
+use crate::safeguard::Safeguard;
 use crate::semantics;
 
 /// What the head of a response to a GET says of the bytes in its body, if it has a strong validator.
@@ -64,7 +65,7 @@ impl Version {
     /// `None` unless `other` is of the same version, and its body ends where this one's does.
     pub(super) fn fit(&self, other: &Self) -> Option<Fit> {
         let lengths_differ = self.length.zip(other.length).is_some_and(|(own, others)| own != others);
-        let tags_differ = self.tag != other.tag;
+        let tags_differ = self.tag != other.tag && Safeguard::SameVersion.holds();
         if tags_differ || self.codings != other.codings || lengths_differ {
             return None;
         }

@@ -143,7 +143,9 @@ impl Betterment {
         if self.attempt.is_none() && board.now >= self.next_attempt {
             self.attempt = match transport {
                 Transport::Quic if board.settings.has_tcp => self.try_tcp(board, own),
-                Transport::Tcp if is_used && !board.network.shuns_udp(board.now) => {
+                Transport::Tcp
+                    if is_used && board.settings.has_udp && !board.network.shuns_udp(board.now) =>
+                {
                     Some(Attempt::SeekingQuic {
                         search: Box::new(Search::new(board).beside_tcp()),
                         until: board.now + RETURN_WINDOW,

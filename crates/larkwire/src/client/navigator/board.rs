@@ -26,6 +26,7 @@ const REQUEST_DELAY: Duration = Duration::from_millis(25);
 #[derive(Clone, Copy, Debug)]
 pub(in crate::client) struct Settings {
     pub(in crate::client) has_tcp: bool,
+    pub(in crate::client) has_udp: bool,
     /// The app has named its servers as edges.
     pub(in crate::client) has_edges: bool,
 }
@@ -165,6 +166,10 @@ impl Board {
     }
 
     pub(super) fn on_echo(&mut self, echo: Echo) {
+        // Its probe has left before UDP was turned off.
+        if !self.settings.has_udp {
+            return;
+        }
         self.edges.on_echo(&echo);
         self.heard_at = Some(self.now);
         self.news.echoes.push(echo);
@@ -206,6 +211,11 @@ impl Board {
                 self.actions.push_back(Action::Retire(*link));
             }
         }
+    }
+
+    /// Whether TCP is all that can be counted on, and no probe will be answered.
+    pub(super) fn lacks_udp(&self) -> bool {
+        self.network.blocks_udp || !self.settings.has_udp
     }
 
     pub(super) fn on_new_network(&mut self) {
@@ -286,12 +296,18 @@ impl Board {
     }
 
     pub(super) fn act(&mut self, action: Action) {
-        self.actions.push_back(action);
+        if self.settings.has_udp || !matches!(action, Action::Probe(_)) {
+            self.actions.push_back(action);
+        }
     }
 
     /// The caller must hold the link, for as long as it is wanted.
     pub(super) fn dial(&mut self, target: Target, transport: Transport, haste: Haste) -> LinkId {
-        debug_assert!(transport == Transport::Quic || self.settings.has_tcp);
+        debug_assert!(if transport == Transport::Quic {
+            self.settings.has_udp
+        } else {
+            self.settings.has_tcp
+        });
         self.links_begun += 1;
         let link = LinkId(self.links_begun);
         let candidate = Candidate { target, network: self.network.id, transport };

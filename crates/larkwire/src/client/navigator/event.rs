@@ -25,6 +25,8 @@ pub(in crate::client) enum Event {
     NewList(Vec<Edge>),
     /// The app says that the device is on another network.
     NetworkChanged,
+    /// The app has turned UDP on or off.
+    UdpAllowed(bool),
     /// This link has served a request that the main one turned away. It becomes the main one, if the detour still has it.
     DetourServed(LinkId),
     /// This edge has turned a request away. The detour tries another, if it leads there.

@@ -131,6 +131,20 @@ impl Lane {
         };
     }
 
+    /// Drops every dial and spare link, and gives up its own unless that is over TCP.
+    pub(super) fn leave_udp(&mut self, board: &mut Board) -> Option<Parting> {
+        let link = self.link();
+        self.phase = Phase::Resting;
+        self.farewell = None;
+        self.reconnect_at = board.now;
+        let link = link?;
+        if board.transport(link) == Transport::Quic {
+            return Some(Parting::new(board, link, Cause::Choice));
+        }
+        self.phase = Phase::Serving(Serving::new(board, link));
+        None
+    }
+
     pub(super) fn end(self, board: &mut Board) -> Option<Parting> {
         Some(Parting::new(board, self.link()?, Cause::Choice))
     }
@@ -229,7 +243,9 @@ impl Lane {
         let target = board.target(link).clone();
         board.edges.prefer(&target);
         board.edges.on_new_link(board.now);
-        board.network.blocks_udp = board.transport(link) == Transport::Tcp;
+        if board.settings.has_udp {
+            board.network.blocks_udp = board.transport(link) == Transport::Tcp;
+        }
         board.act(Action::Moved { link, is_rescue });
         board.wake(board.now);
         self.phase = Phase::Serving(Serving::new(board, link));

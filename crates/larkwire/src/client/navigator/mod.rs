@@ -130,6 +130,12 @@ impl Navigator {
                 }
                 self.parting.iter().for_each(|parting| self.board.take_along(parting.link));
             }
+            Event::UdpAllowed(has_udp) => {
+                let had_udp = std::mem::replace(&mut self.board.settings.has_udp, has_udp);
+                if had_udp && !has_udp {
+                    self.leave_udp();
+                }
+            }
             Event::DetourServed(link) => {
                 // A lane with no link may still be avoiding an edge, which the main one must never do.
                 if let Some(detour) = self.detour.take_if(|detour| detour.lane.link() == Some(link)) {
@@ -280,6 +286,19 @@ impl Navigator {
             detour.redirections.push(now);
             let left = std::mem::replace(&mut detour.lane, Lane::new(now, own));
             self.parting.extend(left.end(&mut self.board));
+        }
+    }
+
+    /// The edges have done nothing wrong, so none is demoted.
+    fn leave_udp(&mut self) {
+        self.parting.extend(self.main.leave_udp(&mut self.board));
+        if let Some(detour) = &mut self.detour {
+            self.parting.extend(detour.lane.leave_udp(&mut self.board));
+        }
+        for parting in &self.parting {
+            if self.board.transport(parting.link) == Transport::Quic {
+                self.board.abandon(parting.link);
+            }
         }
     }
 

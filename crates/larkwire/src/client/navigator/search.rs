@@ -149,7 +149,7 @@ impl Search {
         let now = board.now;
         let awaits_lookups = board.edges.is_unresolved() && board.edges.stale_names(now).nth(1).is_some();
         let first = if awaits_lookups { now + RESOLUTION_DELAY } else { now };
-        let head_start = if board.network.blocks_udp { Duration::ZERO } else { QUIC_HEAD_START };
+        let head_start = if board.lacks_udp() { Duration::ZERO } else { QUIC_HEAD_START };
         Self {
             began: now,
             leaving: None,
@@ -257,12 +257,13 @@ impl Search {
             self.dial_the_edge_that_answered(board, address);
         }
         for transport in [Transport::Quic, Transport::Tcp] {
+            let is_allowed = transport == Transport::Tcp || board.settings.has_udp;
             let blind = self.blind(transport);
-            if blind.made < blind.most && blind.next.is_some_and(|next| board.is_due(next)) {
+            if is_allowed && blind.made < blind.most && blind.next.is_some_and(|next| board.is_due(next)) {
                 self.dial_blind(board, transport);
             }
         }
-        if board.is_due(self.next_probe) {
+        if board.settings.has_udp && board.is_due(self.next_probe) {
             self.probe(board);
         }
         None
@@ -455,8 +456,7 @@ impl Search {
 
     /// Dials the best of the addresses that have been tried least.
     fn dial_blind(&mut self, board: &mut Board, transport: Transport) {
-        let is_probed =
-            board.edges.answers_probes && (transport == Transport::Quic || !board.network.blocks_udp);
+        let is_probed = board.edges.answers_probes && (transport == Transport::Quic || !board.lacks_udp());
         let is_free = |target: &Target| match self.dial_of(board, transport, target.address) {
             Some(Stage::Dialling { since }) => !is_probed && board.now >= since + UNPROBED_DIAL_LIFETIME,
             Some(_) => false,

@@ -16,7 +16,7 @@ impl Bench {
     /// A request waits from the start.
     fn new(edges: Edges, has_edges: bool, seed: u64) -> Self {
         let now = Instant::now();
-        let settings = Settings { has_tcp: true, has_edges };
+        let settings = Settings { has_tcp: true, has_udp: true, has_edges };
         let mut navigator = Navigator::new(now, settings, edges, &SavedState::default(), seed);
         navigator.set_wanted(Way::Main, true);
         Self { navigator, now }

@@ -32,6 +32,7 @@ use super::context::Context;
 use super::early::EarlyDial;
 use super::host::Host;
 use super::link::Link;
+use super::mode::Mode;
 use super::navigator::{Edge, Edges, Event, Navigator, Settings, Target, Way};
 use super::order::Numbers;
 use super::oversight::Peer;
@@ -62,10 +63,6 @@ impl Routes {
 
     pub(super) fn context(&self) -> &Context {
         &self.context
-    }
-
-    pub(super) fn shared_context(&self) -> Arc<Context> {
-        self.context.clone()
     }
 
     pub(super) fn to_edges(&self) -> Option<&Arc<Route>> {
@@ -102,6 +99,14 @@ impl Routes {
         }
         direct.push((host, route.clone()));
         Ok(route)
+    }
+
+    pub(super) fn set_mode(&self, mode: Mode) {
+        // No route is made meanwhile, and no other change overtakes this one.
+        let direct = self.direct.lock();
+        *self.context.mode.lock() = mode;
+        let routes = self.to_edges.iter().chain(direct.iter().map(|(_, route)| route));
+        routes.for_each(|route| route.tell(Event::UdpAllowed(mode.has_udp())));
     }
 
     pub(super) fn network_changed(&self) {
@@ -146,7 +151,11 @@ pub(super) struct Detour {
 
 impl Route {
     fn new(context: &Arc<Context>, edges: Edges, saved: &SavedState) -> Arc<Self> {
-        let settings = Settings { has_tcp: context.tcp.is_some(), has_edges: context.has_edges };
+        let settings = Settings {
+            has_tcp: context.tcp.is_some(),
+            has_udp: context.mode.lock().has_udp(),
+            has_edges: context.has_edges,
+        };
         let navigator = Navigator::new(Instant::now().into_std(), settings, edges, saved, rand::random());
         Arc::new(Self {
             context: context.clone(),

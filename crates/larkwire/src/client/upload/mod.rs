@@ -18,7 +18,6 @@ use tokio::time::Instant;
 
 use self::declared::held_to_its_length;
 use self::read_ahead::read_ahead;
-use super::call::Replay;
 use super::record::Log;
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -39,6 +38,16 @@ impl Default for ReplayLimit {
     fn default() -> Self {
         Self(REPLAY_LIMIT)
     }
+}
+
+/// Whether a request's body can be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Replay {
+    /// Any number of attempts can have it at once.
+    Shared,
+    /// Its source is still open, so a new attempt takes the rest from those before it.
+    Exclusive,
+    Gone,
 }
 
 #[derive(Clone)]
@@ -159,7 +168,7 @@ impl Upload {
             Self::File(file) => {
                 file.check().map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
                 let log = log.clone();
-                Ok(file.read(move |bytes| log.note_upload(bytes)))
+                Ok(Body::new(file.read(move |bytes| log.note_upload(bytes))))
             }
             Self::Stream(shared) => {
                 let mut recording = shared.lock();

@@ -1,7 +1,9 @@
 //! What apps do. Each kind has a file, with the app's half, the backend's half and the checks between the two.
 
+mod downloads;
 mod events;
 mod latest;
+mod modes;
 pub(crate) mod payment;
 mod plain;
 mod strangers;
@@ -37,6 +39,8 @@ pub(crate) const ALL: &[Kind] = &[
     |app| payment::meddle(app).boxed_local(),
     |app| payment::outbox::enqueue(app).boxed_local(),
     |app| plain::read(app).boxed_local(),
+    |app| downloads::download(app).boxed_local(),
+    |app| modes::switch(app).boxed_local(),
     |app| plain::write(app).boxed_local(),
     |app| plain::upload(app).boxed_local(),
     |app| strangers::intrude(app).boxed_local(),
@@ -52,6 +56,7 @@ pub(crate) const ALL: &[Kind] = &[
 pub(crate) struct Records {
     payments: payment::Records,
     tiles: tiles::Records,
+    downloads: downloads::Records,
     positions: latest::Records,
 }
 

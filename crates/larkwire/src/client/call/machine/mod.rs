@@ -7,6 +7,8 @@ mod action;
 mod doubt;
 mod event;
 mod pace;
+mod remedy;
+mod ruling;
 #[cfg(test)]
 mod tests;
 mod verdicts;
@@ -20,15 +22,15 @@ pub(in crate::client) use self::action::{
     Action, Delivery, Finish, MayChange, Pause, Plan, Turn, Wait, Watch, Way,
 };
 use self::doubt::{Departure, Doubt};
-pub(in crate::client) use self::event::{
-    Answer, AttemptId, Edge, Event, Facts, Replay, Ruling, Setback, Slots, retry_after,
-};
+pub(in crate::client) use self::event::{Answer, AttemptId, Edge, Event, Facts, Setback};
 use self::pace::Pace;
-pub(in crate::client) use self::pace::{LinkState, Remedy};
+pub(in crate::client) use self::remedy::{LinkState, Remedy};
+pub(in crate::client) use self::ruling::{Ruling, Slots, retry_after};
 use self::verdicts::{Judgement, Worth};
 use crate::client::overload::Ask;
 use crate::client::route::Caution;
 use crate::client::shed::{LONGEST_PAUSE, Refusal};
+use crate::client::upload::Replay;
 use crate::deadline::{SUSPENSION, after};
 use crate::payment::Verdict;
 use crate::safeguard::Safeguard;

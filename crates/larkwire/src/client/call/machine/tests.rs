@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use super::event::Reason;
+use super::ruling::Reason;
 use super::*;
 use crate::client::shed::RetryBudget;
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use http::StatusCode;
 
 use super::action::MayChange;
-use super::event::{Answer, Reason, Ruling, Slots};
-use super::pace::Remedy;
+use super::event::Answer;
+use super::remedy::Remedy;
+use super::ruling::{Reason, Ruling, Slots};
 use super::{Key, Kind, Machine, Protection};
 use crate::Outcome;
 use crate::payment::Verdict;

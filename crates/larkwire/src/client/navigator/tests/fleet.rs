@@ -97,7 +97,7 @@ impl Fleet {
         };
         for city in PEOPLED.cycle().take(PEOPLED.count() * EDGES / CITIES * CAPACITY * percent / 100) {
             let seeds = edges([0, 39].map(|edge| address(edge).to_string()), fleet.random.random());
-            let settings = Settings { has_tcp: false, has_edges: true };
+            let settings = Settings { has_tcp: false, has_udp: true, has_edges: true };
             let navigator =
                 Navigator::new(fleet.now, settings, seeds, &SavedState::default(), fleet.random.random());
             let launch = MS * fleet.random.random_range(0..60_000);

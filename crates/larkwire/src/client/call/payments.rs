@@ -4,12 +4,12 @@ use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
 use http::{Request, Response, StatusCode, Uri};
 
-use super::announcement::{Announcement, LastReading};
-use super::call::{Failure, edge_error};
-use super::link::Link;
-use super::overload::Ask;
-use super::peer_kind::PeerKind;
-use super::prepared::Prepared;
+use super::failure::{Failure, edge_error};
+use crate::client::announcement::{Announcement, LastReading};
+use crate::client::link::Link;
+use crate::client::overload::Ask;
+use crate::client::peer_kind::PeerKind;
+use crate::client::prepared::Prepared;
 use crate::controls::Controls;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
@@ -44,7 +44,10 @@ pub enum Status {
 }
 
 impl Status {
-    pub(super) async fn from_answer(response: Response<Body>, handle: &Handle) -> Result<Self, Error> {
+    pub(in crate::client) async fn from_answer(
+        response: Response<Body>,
+        handle: &Handle,
+    ) -> Result<Self, Error> {
         Ok(match Verdict::from_headers(response.headers()) {
             Some(Verdict::Replayed) => Self::Answered(response),
             Some(Verdict::Completed) => Self::Completed,
@@ -59,7 +62,7 @@ impl Status {
     }
 }
 
-pub(super) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<Body> {
+pub(in crate::client) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<Body> {
     let mut query = request.map(|_| Body::empty());
     *query.method_mut() = Query::METHOD;
     query.headers_mut().remove(CONTENT_LENGTH);

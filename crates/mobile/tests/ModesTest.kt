@@ -1,0 +1,56 @@
+// An app turns Larkwire off and on while it runs.
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertNotNull
+import kotlin.test.assertNull
+import larkwire.*
+import okhttp3.OkHttpClient
+import okhttp3.RequestBody
+
+private class Switched(own: Config = config) {
+    val larkwire = Client(own)
+    private val builder = OkHttpClient.Builder().trust(trustIn(config.rootPem!!))
+    private val interceptor = LarkwireInterceptor.install(builder, larkwire, config.edges[0])
+    private val http = builder.build()
+
+    /** The response's body, and Larkwire's figures unless OkHttp has sent it. */
+    fun send(path: String, change: okhttp3.Request.Builder.() -> Unit = {}): Pair<String, Metrics?> {
+        val call = http.newCall(okhttp3.Request.Builder().url("https://${config.edges[0]}$path").apply(change).build())
+        return call.execute().body()!!.string() to interceptor.metrics(call)
+    }
+}
+
+suspend fun modes() {
+    val fare = RequestBody.create(null, "12.50")
+    test("when off, OkHttp sends reads, writes and positions") { name ->
+        val app = Switched()
+        app.larkwire.setMode(Mode.OFF)
+        assertEquals("0" to null, app.send("/count/$name"))
+        assertEquals("paid 12.50" to null, app.send("/open/pay/$name") { post(fare) })
+        assertEquals("paid 12.50" to null, app.send("/open/pay/$name") { put(fare).header("larkwire-latest", "position") })
+        assertEquals("" to null, app.send("/header/larkwire-latest") { header("larkwire-latest", "position") })
+        app.larkwire.setMode(Mode.LARKWIRE)
+        assertNotNull(app.send("/count/$name").second)
+    }
+    test("a payment runs once across every switch") { name ->
+        val app = Switched()
+        val handle = app.larkwire.prepare(Request("https://${config.edges[0]}/pay/$name", "POST"))
+        for (mode in listOf(Mode.LARKWIRE, Mode.OFF, Mode.TCP_ONLY)) {
+            app.larkwire.setMode(mode)
+            val (receipt, metrics) = app.send("/pay/$name") { post(fare).tag(Handle::class.java, handle) }
+            assertEquals("paid 12.50", receipt)
+            if (mode != Mode.LARKWIRE) assertEquals(2, metrics!!.httpVersion)
+        }
+        assertEquals(1, count(name))
+    }
+    test("when off, what OkHttp cannot keep safe goes over TCP") { name ->
+        val pinned = Switched(config.copy(pins = listOf(PIN))).apply { larkwire.setMode(Mode.OFF) }
+        assertEquals(2, pinned.send("/count/$name").second!!.httpVersion)
+        val app = Switched().apply { larkwire.setMode(Mode.OFF) }
+        assertEquals(2, app.send("/count/$name") { header("larkwire-no-indexing", "?1") }.second!!.httpVersion)
+        assertNull(app.send("/count/$name").second)
+    }
+    test("a client with no TCP cannot be turned off") {
+        assertFailsWith<InvalidInput> { client.setMode(Mode.OFF) }
+    }
+}
