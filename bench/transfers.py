@@ -68,8 +68,12 @@ def file_server(content: bytes, callers: list[str]) -> ThreadingHTTPServer:
             if asked:
                 self.send_header("content-range", f"bytes {first}-{len(content) - 1}/{len(content)}")
             self.end_headers()
-            with suppress(OSError):
-                self.wfile.write(memoryview(content)[first:])
+            self.wfile.write(memoryview(content)[first:])
+
+        def handle(self) -> None:
+            # Its edge may be killed at any moment.
+            with suppress(ConnectionError):
+                super().handle()
 
         def log_message(self, format: str, *args: object) -> None:  # noqa: A002
             pass

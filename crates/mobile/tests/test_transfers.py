@@ -61,7 +61,7 @@ class Transfers(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(int((await call.response()).body), SIZE)
 
     async def test_a_file_that_cannot_be_sent_is_refused_at_once(self):
-        paths = [{"body_file": path} for path in ("/no/such/file", "/", "/dev/zero", "/proc/self/status")]
+        paths = [{"body_file": path} for path in ("/no/such/file", "/", "/dev/zero")]
         for fields in [*paths, {"body_file": self.file(), "body": b"both"}]:
             with self.assertRaises(RequestError.NotProcessed) as caught:
                 await self.client.send(Request(url=f"{URL}/open/upload/{self.name}", method="PUT", **fields))

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use http_body::{Frame, SizeHint};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 
-use crate::file::Snapshot;
+use crate::file::{self, Content, Snapshot};
 use crate::{BoxError, Error, ErrorKind, Outcome};
 
 /// A stream of bytes, perhaps followed by trailers.
@@ -51,13 +51,15 @@ impl Body {
         Self(Source::Boxed(Box::pin(Adapted { body })))
     }
 
-    /// The content of a regular file, which is read as it is sent.
+    /// The content of a regular file, which is read as it is sent, or at once if it has at most 256 KiB.
     ///
     /// A client can send it again at any size, if its request may be repeated. The file may be renamed or removed meanwhile.
     /// If it changes, the request fails with [`ErrorKind::Body`], and no server gets its end.
     pub fn from_file(path: impl AsRef<Path>) -> io::Result<Self> {
-        let file = Snapshot::open(path.as_ref())?;
-        Ok(if file.length() == 0 { Self::empty() } else { Self(Source::File(file)) })
+        Ok(match file::open(path.as_ref())? {
+            Content::Short(bytes) => bytes.into(),
+            Content::Long(snapshot) => Self(Source::File(snapshot)),
+        })
     }
 
     #[doc(hidden)]

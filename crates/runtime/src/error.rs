@@ -108,7 +108,7 @@ impl Error {
         self.status
     }
 
-    /// The headers and body of that refusal, if it had an edge's verdict. A body that is late or over 1 KiB is left empty.
+    /// The headers and body of that refusal, if it had an edge's verdict or a wait for a download. A body that is late or over 1 KiB is left empty.
     pub fn refusal(&self) -> Option<&(HeaderMap, Bytes)> {
         self.refusal.as_ref().map(|refusal| &*refusal.0)
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
@@ -17,7 +17,11 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::{Error, ErrorKind, Outcome};
 
-const PIECE_BYTES: u64 = 128 * 1024;
+const PIECE_BYTES: u64 = 256 * 1024;
+/// A file that was written this lately can be written again with no change to any of its times.
+const COARSEST_TIME: Duration = Duration::from_secs(2);
+/// A file that is touched during so many readings in a row counts as changing.
+const MOST_CONFIRMATIONS: usize = 4;
 
 /// A file as it was when it was opened. It may be renamed or removed, but each reading fails once it has changed.
 #[derive(Clone)]
@@ -36,9 +40,16 @@ struct Shared {
     file: File,
     length: u64,
     modified: Option<SystemTime>,
-    /// A hash of each piece that has been read, since a file's time may be coarse, or be set back. The lock also guards
-    /// the file's position.
-    hashes: Mutex<Vec<u64>>,
+    /// The lock also guards the file's position.
+    seen: Mutex<Seen>,
+}
+
+/// A file's time of modification may be coarse, or be set back.
+struct Seen {
+    /// Of each piece that has been read.
+    hashes: Vec<u64>,
+    /// Its [`touched`] when all of those were last known to hold, if that shows anything.
+    touched: Option<(i64, i64)>,
 }
 
 /// One reading of a [`Snapshot`].
@@ -49,28 +60,44 @@ pub struct Reader<F> {
     on_read: F,
 }
 
-impl Snapshot {
-    pub(crate) fn open(path: &Path) -> io::Result<Self> {
-        let irregular = || io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file");
-        // Opening a pipe would wait for its writer.
-        if !path.metadata()?.is_file() {
-            return Err(irregular());
-        }
-        let mut file = File::open(path)?;
-        let metadata = file.metadata()?;
-        // Those of /proc claim to be empty.
-        if metadata.len() == 0 && file.read(&mut [0])? > 0 {
-            return Err(irregular());
-        }
-        Ok(Self(Arc::new(Shared {
-            path: path.to_owned(),
-            file,
-            length: metadata.len(),
-            modified: metadata.modified().ok(),
-            hashes: Mutex::default(),
-        })))
-    }
+/// What a file holds.
+pub(crate) enum Content {
+    /// It is read at once. The files of /proc and /sys, whose lengths are untrue, are all of this kind.
+    Short(Bytes),
+    Long(Snapshot),
+}
 
+pub(crate) fn open(path: &Path) -> io::Result<Content> {
+    let irregular = || io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file");
+    // Opening a pipe would wait for its writer.
+    if !path.metadata()?.is_file() {
+        return Err(irregular());
+    }
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    let is_fresh = metadata.modified().is_ok_and(|time| time.elapsed().unwrap_or_default() < COARSEST_TIME);
+    let shared = Shared {
+        path: path.to_owned(),
+        file,
+        length: metadata.len(),
+        modified: metadata.modified().ok(),
+        seen: Mutex::new(Seen {
+            hashes: Vec::new(),
+            touched: if is_fresh { None } else { touched(&metadata) },
+        }),
+    };
+    if shared.length > PIECE_BYTES {
+        return Ok(Content::Long(Snapshot(Arc::new(shared))));
+    }
+    let mut bytes = Vec::new();
+    if (&shared.file).take(PIECE_BYTES + 1).read_to_end(&mut bytes)? as u64 > PIECE_BYTES {
+        return Err(irregular());
+    }
+    shared.compare(&shared.file.metadata()?)?;
+    Ok(Content::Short(bytes.into()))
+}
+
+impl Snapshot {
     pub fn length(&self) -> u64 {
         self.0.length
     }
@@ -92,8 +119,16 @@ impl Shared {
     }
 
     fn read_piece(&self, offset: u64) -> io::Result<Bytes> {
+        let mut seen = self.seen.lock();
+        let piece = self.read_same_piece(offset, &mut seen)?;
+        if offset + piece.len() as u64 == self.length {
+            self.confirm(&mut seen)?;
+        }
+        Ok(piece.into())
+    }
+
+    fn read_same_piece(&self, offset: u64, seen: &mut Seen) -> io::Result<Vec<u8>> {
         let mut piece = vec![0; PIECE_BYTES.min(self.length - offset) as usize];
-        let mut hashes = self.hashes.lock();
         let mut file = &self.file;
         let read = file.seek(SeekFrom::Start(offset)).and_then(|_| file.read_exact(&mut piece));
         // A write sets the time before it changes any byte, so this comes after the read.
@@ -101,12 +136,27 @@ impl Shared {
         read?;
         let mut hasher = FxHasher::default();
         hasher.write(&piece);
-        match hashes.get((offset / PIECE_BYTES) as usize) {
+        match seen.hashes.get((offset / PIECE_BYTES) as usize) {
             Some(&first) if first != hasher.finish() => return Err(changed()),
             Some(_) => {}
-            None => hashes.push(hasher.finish()),
+            None => seen.hashes.push(hasher.finish()),
         }
-        Ok(piece.into())
+        Ok(piece)
+    }
+
+    /// Comes before a body's end. If anything has touched the file, if only to rename it, all of it is read once more.
+    fn confirm(&self, seen: &mut Seen) -> io::Result<()> {
+        for _ in 0..MOST_CONFIRMATIONS {
+            let now = touched(&self.file.metadata()?);
+            if now == seen.touched {
+                return Ok(());
+            }
+            for offset in (0..self.length).step_by(PIECE_BYTES as usize) {
+                self.read_same_piece(offset, seen)?;
+            }
+            seen.touched = now;
+        }
+        Err(changed())
     }
 
     fn error(&self, cause: io::Error) -> Error {
@@ -116,6 +166,18 @@ impl Shared {
             UnsendableFile { path: self.path.clone(), cause },
         )
     }
+}
+
+/// When the file or its metadata last changed. No program can set that back.
+#[cfg(unix)]
+fn touched(metadata: &Metadata) -> Option<(i64, i64)> {
+    use std::os::unix::fs::MetadataExt;
+    Some((metadata.ctime(), metadata.ctime_nsec()))
+}
+
+#[cfg(not(unix))]
+fn touched(_: &Metadata) -> Option<(i64, i64)> {
+    None
 }
 
 fn changed() -> io::Error {

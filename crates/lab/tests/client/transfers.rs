@@ -128,6 +128,51 @@ async fn a_server_that_ignores_ranges_is_read_again_from_its_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_server_that_gives_less_than_it_is_asked_for_is_asked_again() {
+    for most in [20_000, 1_000_000] {
+        let mut world = World::new(2, move |visit, mut request: Request<Body>| {
+            if let Some(range) = request.headers_mut().get_mut("range") {
+                let first: usize = range.to_str().unwrap()[6..].trim_end_matches('-').parse().unwrap();
+                *range = format!("bytes={first}-{}", LENGTH.min(first + most) - 1).parse().unwrap();
+            }
+            one_version(visit, request)
+        });
+        let phone = world.connected_phone().await;
+        let ((bytes, end), ()) = tokio::join!(read(&phone, get()), kill_after(&mut world, &phone, 5000));
+        end.unwrap();
+        assert!(bytes == content(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_waits_for_a_backend_that_is_down_but_not_for_a_file_that_is_gone() {
+    let with_status = |status| Response::builder().status(status).body(Body::empty()).unwrap();
+    for (status, down_seconds, goes_on) in
+        [(0, 30, true), (500, 30, true), (503, 1000, false), (404, 30, false)]
+    {
+        let began = Instant::now();
+        let mut world = World::new(2, move |visit: Visit, request| async move {
+            match status {
+                _ if visit.earlier == 0 || began.elapsed().as_secs() >= down_seconds => {
+                    one_version(visit, request).await
+                }
+                0 => verdict(Verdict::Unavailable),
+                _ => with_status(status),
+            }
+        });
+        let phone = world.connected_phone().await;
+        let ((bytes, end), ()) = tokio::join!(read(&phone, get()), kill_after(&mut world, &phone, 5000));
+        match end {
+            Ok(()) => assert!(goes_on && bytes == content(1), "{status}"),
+            Err(error) => {
+                assert!(!goes_on && error.status().map(u16::from) == Some(status), "{status}: {error}")
+            }
+        }
+        assert!(began.elapsed() < Duration::from_secs(85) && world.seen().len() < 50, "{status}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paused_edge_finishes_a_download_that_no_other_can() {
     let seconds: [fn() -> Response<Body>; 3] = [
         || serve(&get(), "\"1\"", content(1)),
@@ -270,7 +315,7 @@ async fn a_file_is_sent_again_at_any_size_if_its_request_may_be_repeated() {
 
 #[tokio::test(start_paused = true)]
 async fn a_file_that_changes_never_arrives_whole() {
-    for (keeps_its_time, edge_dies) in [(false, false), (false, true), (true, true)] {
+    for (keeps_its_time, edge_dies) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, stored) = storing_world();
         let phone = world.connected_phone().await;
         let file = file_with(&content(1));

@@ -489,7 +489,7 @@ impl Call {
 pub(super) struct Again {
     /// For the new head.
     pub(super) deadline: Instant,
-    /// The app has read more since the last fetch.
+    /// Earlier failures no longer count, as when the app has read more since.
     pub(super) has_advanced: bool,
     /// They replace the request's own of the same names.
     pub(super) headers: HeaderMap,

@@ -23,7 +23,8 @@ use tokio_util::sync::ReusableBoxFuture;
 
 use self::ranges::Version;
 use self::sources::{Identity, Read, Sources, changed};
-use super::call::{Again, Call, Reply, conclude, left_behind};
+use super::backoff::{doubled, jittered};
+use super::call::{Again, Call, Reply, conclude, left_behind, retry_after};
 use super::link::Link;
 use super::route::{Need, Route};
 use super::success;
@@ -34,6 +35,9 @@ use crate::{Body, Error, ErrorKind, Outcome};
 
 /// A download that has got so much further since its last failure starts to count its failures anew.
 const ADVANCE_BYTES: u64 = 64 * 1024;
+
+/// The mean pause before a long download asks again for a rest that was refused doubles from the first of these to the second.
+const REFUSAL_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(8)];
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
 
@@ -99,6 +103,8 @@ fn outliving(call: Call, (response, link): Reply) -> Response<Body> {
             refetched_at: None,
             has_failed_once: false,
             failure: None,
+            cut_on: None,
+            refusals: 0,
         });
         Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining })
     })
@@ -118,6 +124,9 @@ struct Download {
     has_failed_once: bool,
     /// Why it was, unless the body has advanced since.
     failure: Option<Error>,
+    /// The link whose failure has led to the last further fetch, and how often it has been refused, until the body advances.
+    cut_on: Option<Link>,
+    refusals: u32,
 }
 
 enum Event {
@@ -145,6 +154,10 @@ impl Download {
             match self.event(stalled_at).await? {
                 Event::Read(Read::Next(frame)) => {
                     self.failure = None;
+                    self.refusals = 0;
+                    if self.refetch.is_none() {
+                        self.cut_on = None;
+                    }
                     self.has_failed_once |= self.sources.drop_the_outrun();
                     if !self.sources.takes_more() {
                         (self.call, self.refetch) = (None, None);
@@ -154,21 +167,40 @@ impl Download {
                 Event::Read(Read::Failed(..)) if self.refetch.is_some() || self.failure.is_some() => {}
                 Event::Read(Read::Failed(_, error)) if !self.sources.takes_more() => return Err(error),
                 Event::Read(Read::Failed(link, error)) => self.fetch_again(link, error, stalled_at),
+                Event::Read(Read::Spent(link)) => self.ask_for_more(link, Duration::ZERO, stalled_at),
                 Event::Read(Read::Differed) => self.note_failure(changed()),
                 Event::Suspected(link) => self.fetch_again(link, left_behind(), stalled_at),
                 Event::Refetched(refetched) => {
                     let (call, answer) = *refetched;
                     (self.call, self.refetch) = (Some(call), None);
                     match answer.and_then(|(response, link)| self.sources.add(response, link)) {
-                        Ok(()) => self.has_failed_once = false,
+                        Ok(()) => (self.has_failed_once, self.failure) = (false, None),
                         Err(error) => self.note_failure(error),
                     }
                 }
             }
             if self.sources.link().is_none() && self.refetch.is_none() {
-                return Err(self.failure.take().unwrap_or_else(changed));
+                let failure = self.failure.take().unwrap_or_else(changed);
+                match (self.pause_after(&failure), self.cut_on.take()) {
+                    (Some(pause), Some(link)) if after(Instant::now(), pause) < stalled_at => {
+                        self.ask_for_more(link, pause, stalled_at);
+                    }
+                    _ => return Err(failure),
+                }
             }
         }
+    }
+
+    /// What has cut a download may be a backend's restart. The app has much to lose, so a long one waits that out.
+    fn pause_after(&mut self, failure: &Error) -> Option<Duration> {
+        let may_pass =
+            failure.status().is_none_or(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..=504));
+        if !(self.sources.is_long() && failure.kind() == ErrorKind::Rejected && may_pass) {
+            return None;
+        }
+        let asked_for = failure.refusal().map_or(Duration::ZERO, |(headers, _)| retry_after(headers));
+        self.refusals += 1;
+        Some(asked_for + jittered(doubled(REFUSAL_PAUSES, self.refusals - 1)))
     }
 
     async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
@@ -202,10 +234,33 @@ impl Download {
 
     fn fetch_again(&mut self, link: Link, error: Error, deadline: Instant) {
         let read = self.sources.delivered_bytes();
-        let has_advanced = self.refetched_at.replace(read).is_some_and(|last| read > last + ADVANCE_BYTES);
-        let again = Again { deadline, has_advanced, headers: self.sources.ask_for_the_rest() };
+        let counts_anew = self.refetched_at.is_some_and(|last| read > last + ADVANCE_BYTES);
+        self.begin_fetch(link, error, Duration::ZERO, counts_anew, deadline);
+    }
+
+    /// No link has failed.
+    fn ask_for_more(&mut self, link: Link, pause: Duration, deadline: Instant) {
+        let error =
+            Error::new(Outcome::OutcomeUnknown, ErrorKind::ConnectionLost, "the response was cut short");
+        self.begin_fetch(link, error, pause, true, deadline);
+    }
+
+    fn begin_fetch(
+        &mut self,
+        link: Link,
+        error: Error,
+        pause: Duration,
+        counts_anew: bool,
+        deadline: Instant,
+    ) {
+        self.refetched_at = Some(self.sources.delivered_bytes());
+        self.cut_on = Some(link.clone());
+        let again = Again { deadline, has_advanced: counts_anew, headers: self.sources.ask_for_the_rest() };
         self.refetch = self.call.take().map(|mut call| -> BoxFuture<'static, _> {
             Box::pin(async move {
+                if !pause.is_zero() {
+                    tokio::time::sleep(pause).await;
+                }
                 let answer = call.run_again(&link, error, again).await;
                 (call, answer)
             })

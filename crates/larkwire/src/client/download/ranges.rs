@@ -30,6 +30,8 @@ pub(super) struct Fit {
     pub(super) start: u64,
     /// How many bytes it must have, if either head says.
     pub(super) length: Option<u64>,
+    /// It ends before the first's does, as a server may have it.
+    pub(super) is_short: bool,
 }
 
 impl Version {
@@ -62,7 +64,7 @@ impl Version {
         HeaderMap::from_iter([(RANGE, range.try_into().expect("it is ASCII")), (IF_RANGE, self.tag.clone())])
     }
 
-    /// `None` unless `other` is of the same version, and its body ends where this one's does.
+    /// `None` unless `other` is of the same version, and its body lies within this one's.
     pub(super) fn fit(&self, other: &Self) -> Option<Fit> {
         let lengths_differ = self.length.zip(other.length).is_some_and(|(own, others)| own != others);
         let tags_differ = self.tag != other.tag && Safeguard::SameVersion.holds();
@@ -71,13 +73,17 @@ impl Version {
         }
         let length = self.length.or(other.length);
         let (own, part) = match (self.part, other.part) {
-            (None, None) => return Some(Fit { start: 0, length }),
+            (None, None) => return Some(Fit { start: 0, length, is_short: false }),
             (Some(_), None) => return None,
             (None, Some(part)) => (Part { start: 0, end: length? }, part),
             (Some(own), Some(part)) => (own, part),
         };
         let start = part.start.checked_sub(own.start)?;
-        (part.end == own.end).then_some(Fit { start, length: Some(part.end - part.start) })
+        (part.end <= own.end).then_some(Fit {
+            start,
+            length: Some(part.end - part.start),
+            is_short: part.end < own.end,
+        })
     }
 }
 
@@ -136,13 +142,14 @@ mod tests {
     }
 
     #[test]
-    fn a_part_fits_only_the_same_version_and_only_to_its_end() {
+    fn a_part_fits_only_the_same_version_and_only_within_its_length() {
         let whole = version(200, &[("etag", "\"a\""), ("content-length", "100")]).unwrap();
         let fit = |range| whole.fit(&part(range)?);
-        assert_eq!(fit("bytes 40-99/100"), Some(Fit { start: 40, length: Some(60) }));
-        assert_eq!(fit("Bytes 40-99/*"), Some(Fit { start: 40, length: Some(60) }));
+        assert_eq!(fit("bytes 40-99/100"), Some(Fit { start: 40, length: Some(60), is_short: false }));
+        assert_eq!(fit("Bytes 40-99/*"), Some(Fit { start: 40, length: Some(60), is_short: false }));
+        assert_eq!(fit("bytes 40-98/100"), Some(Fit { start: 40, length: Some(59), is_short: true }));
         for range in
-            ["bytes 40-98/100", "bytes 40-99/101", "bytes 40-100/100", "items 40-99/100", "bytes +4-99/100"]
+            ["bytes 40-100/*", "bytes 40-99/101", "bytes 40-100/100", "items 40-99/100", "bytes +4-99/100"]
         {
             assert_eq!(fit(range), None, "{range}");
         }
@@ -156,7 +163,10 @@ mod tests {
 
         let own = part("bytes 10-49/100").unwrap();
         assert_eq!(own.ask_from(5)[RANGE], "bytes=15-49");
-        assert_eq!(own.fit(&part("bytes 15-49/100").unwrap()), Some(Fit { start: 5, length: Some(35) }));
+        assert_eq!(
+            own.fit(&part("bytes 15-49/100").unwrap()),
+            Some(Fit { start: 5, length: Some(35), is_short: false })
+        );
         assert_eq!(own.fit(&part("bytes 5-49/100").unwrap()), None);
         assert_eq!(own.fit(&whole), None);
     }

@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{AGE, ALT_SVC, CACHE_STATUS, CONTENT_LENGTH, DATE};
+use http::header::{AGE, ALT_SVC, CACHE_STATUS, CONTENT_LENGTH, DATE, RETRY_AFTER};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
@@ -41,6 +41,8 @@ pub(super) enum Read {
     Next(Option<Frame<Bytes>>),
     /// The newest source has failed, and is gone.
     Failed(Link, Error),
+    /// The newest source has given all of a part that ends before the body does, and is gone.
+    Spent(Link),
     /// The newest source is not the same response, and is gone.
     Differed,
 }
@@ -56,6 +58,8 @@ struct Source {
     to_skip: VecDeque<Bytes>,
     /// What is left of the length that it must have, where no `content-length` holds it to that.
     owed: Option<u64>,
+    /// Its end is not the body's.
+    is_short: bool,
     /// Whether it is read to its end first. Passing any of it on would drop an older source, which may be the only
     /// one of the right length.
     is_on_trial: bool,
@@ -115,20 +119,31 @@ impl Sources {
         self.delivered_bytes - self.kept_bytes as u64
     }
 
+    /// Whether the app has read so much that only a range can continue it.
+    pub(super) fn is_long(&self) -> bool {
+        self.takes_more() && self.kept_from() > 0
+    }
+
     /// The headers for another fetch. A short response is asked for whole, which any cache can answer.
     pub(super) fn ask_for_the_rest(&self) -> HeaderMap {
         match &self.identity.version {
-            Some(version) if self.kept_from() > 0 => version.ask_from(self.kept_from()),
+            Some(version) if self.is_long() => version.ask_from(self.kept_from()),
             _ => HeaderMap::new(),
         }
     }
 
     pub(super) fn add(&mut self, response: Response<Body>, link: Link) -> Result<(), Error> {
         let other = Identity::of(&response, Version::of(&response));
-        let fit = self.fit(&other).ok_or_else(changed)?;
+        let Some(fit) = self.fit(&other) else {
+            let is_refusal = !response.status().is_success() && response.status() != self.identity.status;
+            return Err(if is_refusal { refused(&response) } else { changed() });
+        };
         let to_skip = self.kept.clone().ok_or_else(changed)?;
         let unchecked = self.kept_from().checked_sub(fit.start).ok_or_else(changed)?;
         let owed = if other.length.is_some() && other.length == fit.length { None } else { fit.length };
+        if fit.is_short && fit.length <= Some(self.delivered_bytes - fit.start) {
+            return Err(changed());
+        }
         let is_a_part = fit.start > 0;
         if is_a_part {
             // It need not catch up, and two would share the link.
@@ -139,6 +154,7 @@ impl Sources {
             unchecked,
             to_skip,
             owed,
+            is_short: fit.is_short,
             is_on_trial: !is_a_part && owed.is_some_and(|length| length <= REPLAY_LIMIT as u64),
             ..Source::new(link, response.into_body())
         });
@@ -148,7 +164,7 @@ impl Sources {
     /// A short response is often made for one request, so its whole head must match, whatever its validator says.
     fn fit(&self, other: &Identity) -> Option<Fit> {
         if self.kept_from() == 0 && self.identity.admits(other) {
-            return Some(Fit { start: 0, length: self.identity.length.or(other.length) });
+            return Some(Fit { start: 0, length: self.identity.length.or(other.length), is_short: false });
         }
         if self.identity.length.unwrap_or(self.delivered_bytes) <= REPLAY_LIMIT as u64 {
             return None;
@@ -221,6 +237,7 @@ impl Source {
             unchecked: 0,
             to_skip: VecDeque::new(),
             owed: None,
+            is_short: false,
             is_on_trial: false,
             read_ahead: VecDeque::new(),
         }
@@ -237,6 +254,7 @@ impl Source {
                         Some(rest) => break Read::Next(Some(Frame::data(rest))),
                     },
                     _ if !self.to_skip.is_empty() => break Read::Differed,
+                    _ if self.is_short => break Read::Spent(self.link.clone()),
                     Some(Err(trailers)) => break Read::Next(Some(trailers)),
                     None => break Read::Next(None),
                 },
@@ -282,6 +300,17 @@ impl Source {
             self.to_skip.pop_front_if(|old| old.is_empty());
         }
         Some(data)
+    }
+}
+
+fn refused(response: &Response<Body>) -> Error {
+    let cause =
+        format!("the response was cut short, and was answered {} when fetched again", response.status());
+    let error =
+        Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(response.status());
+    match response.headers().get(RETRY_AFTER) {
+        Some(wait) => error.with_refusal(HeaderMap::from_iter([(RETRY_AFTER, wait.clone())]), Bytes::new()),
+        None => error,
     }
 }
 

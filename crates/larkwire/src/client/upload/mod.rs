@@ -88,7 +88,7 @@ impl Default for Upload {
 impl Upload {
     /// Holds `body` to its length, and takes it into memory where that is cheap.
     pub(super) async fn settle(body: Body, headers: &HeaderMap, deadline: Instant) -> Result<Body, Error> {
-        if body.as_file().is_some_and(|file| file.length() > REPLAY_LIMIT as u64) {
+        if body.as_file().is_some() {
             return Ok(body);
         }
         let body = held_to_its_length(body, headers);
