@@ -49,6 +49,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [outbox](outbox.md) | How is a payment stored with no network, and still run once? |
 | [failover](failover.md) | What becomes of the requests that a failing edge catches? |
 | [call-machine](call-machine.md) | What owns "may it have run?", and how is every order of events searched? |
+| [long-transfers](long-transfers.md) | How does a download go on at another edge, and a file get sent again, with no two versions joined? |
+| [modes](modes.md) | What stays with Larkwire when an app turns it off? |
 | [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |
 | [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
 | [edge-choice](edge-choice.md) | Which of 400 edges should a phone use, and would 0-RTT get it there sooner? |

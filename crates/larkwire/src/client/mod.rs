@@ -70,7 +70,8 @@ use tokio::time::Instant;
 
 pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
-use self::call::{Call, status_query};
+use self::call::Call;
+use self::call::payments::status_query;
 pub use self::call::{Keyed, SafeToRunLate, Status};
 pub use self::latest::Latest;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};

@@ -11,7 +11,7 @@ mod ledger;
 mod machine;
 mod options;
 mod outgoing;
-mod payments;
+pub(super) mod payments;
 mod watch;
 
 use std::pin::pin;
@@ -35,7 +35,6 @@ use self::options::Options;
 pub use self::options::SafeToRunLate;
 use self::outgoing::Outgoing;
 use self::payments::Freshness;
-pub(super) use self::payments::status_query;
 pub use self::payments::{Keyed, Status};
 use self::watch::Seen;
 use super::latest::{Departure, Latest};

@@ -13,7 +13,8 @@ use super::format::{Entry, Latin1, Stage, Unreadable};
 use super::rules::{Call, Heard, Next, Plan, plan};
 use super::store::{Store, Turn};
 use super::{Expires, Fate, MAX_BODY_BYTES, Outbox, OutboxError, Report};
-use crate::client::{HandleUnused, payments, timeouts};
+use crate::client::call::payments;
+use crate::client::{HandleUnused, timeouts};
 use crate::payment::{Handle, Verdict};
 use crate::{Body, Client, Error, ErrorKind, Outcome, Timeouts};
 
