@@ -116,6 +116,9 @@ class Case:
 def cases() -> Iterator[Case]:
     requests = [*(("GET", size) for size in SIZES), ("POST", "small"), *(("PUT", size) for size in SIZES if size != "tile")]
     for backend, client, (method, size) in itertools.product(BACKENDS, ("h1", "h2", "h3"), requests):
+        # As a proxy, nginx fails some requests that an HTTP/2 backend answers before it has read them.
+        if method == "POST" and backend.startswith("h2"):
+            continue
         if client == "h2" or (client, backend) == ("h1", "http") or (client, size) == ("h3", "large"):
             yield Case(client, backend, method, size)
 
