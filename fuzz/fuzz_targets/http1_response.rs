@@ -9,9 +9,6 @@ use std::task::{Context, Poll, Waker};
 use http::{HeaderMap, Request};
 use http_body_util::{BodyExt, Empty};
 use hyper::rt::{Read, ReadBufCursor, Write};
-use larkwire::Field;
-
-use self::backend::response_head::{Audience, ResponseHead};
 
 #[allow(dead_code, reason = "only responses are fuzzed")]
 #[path = "../../crates/edge/src/headers.rs"]
@@ -59,9 +56,28 @@ mod backend {
     mod response;
     #[allow(dead_code, reason = "only cleaning is fuzzed")]
     #[path = "../response_head.rs"]
-    pub(crate) mod response_head;
+    mod response_head;
 
+    use larkwire::Field;
+
+    use self::response_head::{Audience, ResponseHead};
     use crate::Message;
+
+    /// With its hop-by-hop fields, which decide what cleaning removes.
+    pub(crate) fn from_hyper(head: &http::response::Parts) -> Message {
+        let fields =
+            head.headers.iter().map(|(name, value)| Field::new(name.to_string(), value.as_bytes().to_vec()));
+        cleaned(ResponseHead { status: head.status, fields: fields.collect() })
+    }
+
+    fn cleaned(mut head: ResponseHead) -> Message {
+        head.clean(Audience::Client);
+        Message {
+            status: head.status.as_u16(),
+            headers: head.to_response().into_parts().0.headers,
+            ..Message::default()
+        }
+    }
 
     /// Reads `text` in pieces of `step` bytes, after which the backend closes. Also says whether the connection
     /// would carry another request.
@@ -75,7 +91,7 @@ mod backend {
                 None => reader.receive(pieces.next().unwrap_or_default()).ok()?,
             }
         };
-        let (mut message, promised) = (Message::new(head), reader.remaining());
+        let (mut message, promised) = (cleaned(head), reader.remaining());
         loop {
             match reader.frame().ok()?.map(|frame| frame.into_data()) {
                 Some(Ok(data)) => message.body.extend(data),
@@ -115,25 +131,6 @@ libfuzzer_sys::fuzz_target!(|input: (bool, bool, u8, &[u8])| {
     }
 });
 
-impl Message {
-    fn new(mut head: ResponseHead) -> Self {
-        head.clean(Audience::Client);
-        Self {
-            status: head.status.as_u16(),
-            headers: head.to_response().into_parts().0.headers,
-            ..Self::default()
-        }
-    }
-}
-
-/// With its hop-by-hop fields, which decide what cleaning removes.
-fn listed(head: &http::response::Parts) -> ResponseHead {
-    let field = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
-        Field::new(name.to_string(), value.as_bytes().to_vec())
-    };
-    ResponseHead { status: head.status, fields: head.headers.iter().map(field).collect() }
-}
-
 fn read_with_hyper(text: &[u8], bodiless: bool) -> Option<Message> {
     let cx = &mut Context::from_waker(Waker::noop());
     let handshake = pin!(hyper::client::conn::http1::handshake(Socket { text, is_asked: false }));
@@ -146,7 +143,7 @@ fn read_with_hyper(text: &[u8], bodiless: bool) -> Option<Message> {
         let (head, body) = response.await.ok()?.into_parts();
         let body = body.collect().await.ok()?;
         let trailers = body.trailers().cloned().unwrap_or_default();
-        Some(Message { body: body.to_bytes().into(), trailers, ..Message::new(listed(&head)) })
+        Some(Message { body: body.to_bytes().into(), trailers, ..backend::from_hyper(&head) })
     });
     let mut connection = Some(Box::pin(connection));
     loop {
