@@ -114,7 +114,11 @@ class Case:
 
 
 def cases() -> Iterator[Case]:
-    requests = [*(("GET", size) for size in SIZES), ("POST", "small"), *(("PUT", size) for size in SIZES if size != "tile")]
+    requests = [
+        *(("GET", size) for size in SIZES),
+        ("POST", "small"),
+        *(("PUT", size) for size in SIZES if size != "tile"),
+    ]
     for backend, client, (method, size) in itertools.product(BACKENDS, ("h1", "h2", "h3"), requests):
         # As a proxy, nginx fails some requests that an HTTP/2 backend answers before it has read them.
         if method == "POST" and backend.startswith("h2"):
@@ -137,14 +141,18 @@ class Bench:
         (folder / "files").mkdir()
         for name, size in SIZES.items():
             (folder / "files" / name).write_bytes(random.Random(size).randbytes(size))
-        identity = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem -subj /CN=bench"
+        identity = (
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem -subj /CN=bench"
+        )
         extensions = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
         subprocess.run(["openssl", *identity.split(), *extensions.split()], cwd=folder, check=True, capture_output=True)
 
     @contextlib.contextmanager
     def serve(self, cores: list[int], port: int, *command: object) -> Iterator[int]:
         pinned = map_str(["taskset", "-c", ",".join(map(str, cores)), *command])
-        with subprocess.Popen(pinned, cwd=self.folder, stdout=subprocess.DEVNULL, env={**os.environ, "RUST_LOG": "error"}) as process:
+        with subprocess.Popen(
+            pinned, cwd=self.folder, stdout=subprocess.DEVNULL, env={**os.environ, "RUST_LOG": "error"}
+        ) as process:
             try:
                 while process.poll() is None:
                     with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
@@ -167,7 +175,9 @@ class Bench:
         scheme, version = BACKENDS[backend]
         origin = self.origin_ports[scheme]
         if name == "nginx":
-            return self.nginx([self.proxy_core], port, PROXY.format(port=port, origin=origin, scheme=scheme, version=version))
+            return self.nginx(
+                [self.proxy_core], port, PROXY.format(port=port, origin=origin, scheme=scheme, version=version)
+            )
         trust = 'ca = "cert.pem"' if scheme == "https" else ""
         (self.folder / f"{port}.toml").write_text(EDGE.format(port=port, origin=origin, backend=backend, trust=trust))
         return self.serve([self.proxy_core], port, self.edges[name].absolute(), "edge", "--config", f"{port}.toml")
@@ -183,7 +193,9 @@ class Bench:
         if upload:
             stored.unlink(missing_ok=True)
         if case.client == "h3":
-            body = self.client(self.args.larkwire.absolute(), "request", "--http3-only", "--ca", "cert.pem", *upload, url)
+            body = self.client(
+                self.args.larkwire.absolute(), "request", "--http3-only", "--ca", "cert.pem", *upload, url
+            )
         else:
             version = "--http1.1" if case.client == "h1" else "--http2"
             upload = [word.replace("--data", "--data-binary") for word in upload]
@@ -200,7 +212,9 @@ class Bench:
         connections, streams = (2, 1) if case.size == "large" else CONCURRENCY[case.client]
         flags = ["-n", count, "-c", connections, "-m", streams, *(["--h1"] if case.client == "h1" else [])]
         flags += ["-H", f":method: {case.method}", "-d", f"files/{case.size}"] if case.method != "GET" else []
-        report = self.client(self.args.peers / "h2load/bin/h2load", *flags, f"https://127.0.0.1:{port}/{case.path}").decode()
+        report = self.client(
+            self.args.peers / "h2load/bin/h2load", *flags, f"https://127.0.0.1:{port}/{case.path}"
+        ).decode()
         length = count * {"GET": SIZES[case.size], "POST": len("ok"), "PUT": 0}[case.method]
         if f" {count} 2xx" not in report or f"({length}) data" not in report:
             raise RuntimeError(f"{case}: {report}")
@@ -241,7 +255,9 @@ def named_path(text: str) -> tuple[str, Path]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--larkwire", type=Path, default=ROOT / "target/release/larkwire")
-    parser.add_argument("--build", type=named_path, action="append", default=[], metavar="NAME=PROGRAM", help="another edge")
+    parser.add_argument(
+        "--build", type=named_path, action="append", default=[], metavar="NAME=PROGRAM", help="another edge"
+    )
     parser.add_argument("--peers", type=lambda it: Path(it).absolute(), default=ROOT / "bench/target/peers")
     parser.add_argument("--only", default="", metavar="PATTERN", help="the cases whose name has a match")
     parser.add_argument("--repeats", type=int, default=3)

@@ -77,10 +77,10 @@ impl Ticket {
     ) -> Poll<Result<T, Refusal>> {
         let Patience { longest, standstill } = self.patience;
         let mut waiters = self.waiters.lock();
-        if !waiters.is_first(self.number) {
+        if !waiters.is_first(self.number) && now < self.joined + longest {
             waiters.wakers.insert(self.number, cx.waker().clone());
-            // Those ahead joined sooner, so they leave in time, and the last of them wakes this one.
-            *due = now + longest;
+            // The last of those ahead wakes this one.
+            *due = self.joined + longest;
             return Poll::Pending;
         }
         let stuck_at = waiters.moved.map_or(self.joined, |moved| moved.max(self.joined)) + standstill;
@@ -145,6 +145,17 @@ mod tests {
     async fn a_burst_is_served_in_order_while_the_pool_moves() {
         let waits = burst(Duration::from_millis(50)).await;
         assert!(waits.into_iter().map(|(place, _)| place).eq((0..30).map(Some)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_keeps_its_own_limit_behind_a_more_patient_one() {
+        let queue = Queue::default();
+        let began = alarm::now();
+        let _ahead = queue.join(began, Patience::FOR_MEASURING);
+        let ticket = queue.join(began, Patience::USUAL);
+        let waiting = drive(|cx, now, due| ticket.poll(cx, now, due, || Err::<(), _>(Refusal::BACKEND_BUSY)));
+        let ended = tokio::time::timeout(Patience::USUAL.longest + 2 * LOOK_INTERVAL, waiting).await;
+        assert_eq!(ended, Ok(Err(Refusal::BACKEND_BUSY)));
     }
 
     #[tokio::test(start_paused = true)]
