@@ -7,6 +7,7 @@ import pickle
 import socket
 import subprocess
 import sys
+import tempfile
 import unittest
 import uuid
 from pathlib import Path
@@ -209,6 +210,19 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await restarted.send(self.payment("pay", handle))).body, b"paid 12.50")
         self.assertEqual((await restarted.status(handle, self.payment("pay"))).response.body, b"paid 12.50")
         self.assertEqual(await self.count(), 1)
+
+    async def test_a_ticket_passes_from_one_client_to_the_next_and_is_used_once(self):
+        with tempfile.TemporaryDirectory() as folder:
+            used = set()
+            for _ in range(3):
+                client = new_client(ticket_folder=folder)
+                self.assertEqual((await client.send(Request(url=f"{URL}/bytes/4"))).head.status, 200)
+                async with asyncio.timeout(20):
+                    while not set(os.listdir(folder)) - used:
+                        await asyncio.sleep(0.01)
+                self.assertFalse(set(os.listdir(folder)) & used)
+                used.update(os.listdir(folder))
+        self.assertRaises(InvalidInput.Malformed, new_client, ticket_folder="")
 
     async def test_a_payment_in_doubt_gives_its_handle_and_is_not_run_again(self):
         with self.assertRaises(RequestError.OutcomeUnknown) as caught:
