@@ -10,7 +10,8 @@ The outside test of clients found it, as what was left of [F469](bug-F469-own-he
 | --- | --- |
 | Before | 3.0 |
 | Only a dial's first four hellos may queue behind each other, and the try at QUIC is leisurely | 1.74 |
+| That try's blind dial also waits 400 ms, which is QUIC's own head start. An edge that answers a probe is dialled sooner | 1.42 |
 
 **Tests.** `evidence::no_hello_joins_those_that_have_yet_to_leave_the_device`, and `navigator::tests::no_hello_leaves_ahead_of_the_requests_that_a_new_tcp_link_was_dialled_for`.
 
-**Limits.** The first four hellos still come before TCP's dial. Holding later ones back takes Linux or Android, and a queue that the kernel sees.
+**Limits.** The first four hellos still come before TCP's dial, and a fifth during it. So the case, which allowed 1.5 s more than curl takes, passed narrowly. Holding later ones back takes Linux or Android, and a queue that the kernel sees.
