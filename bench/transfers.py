@@ -27,7 +27,7 @@ from faults import NAME, Stage, free_address
 
 FAULT_AT = 10
 TUNNEL = 12
-# A take-over's old edge may carry the download for as long as it drains, and only then cut it.
+# Longer than an old edge's drain, at whose end it might cut the download.
 WINDOW = 45
 SCENES = {
     "quiet": [],
@@ -46,6 +46,7 @@ class Download:
     totals: list[int] = field(default_factory=list)
     is_whole: bool = False
     error: str = ""
+    requests: int = 0
 
     def time_of(self, total: int) -> float:
         return self.times[min(bisect.bisect_left(self.totals, total), len(self.times) - 1)]
@@ -75,7 +76,7 @@ def file_server(content: bytes, callers: list[str]) -> ThreadingHTTPServer:
             with suppress(ConnectionError):
                 super().handle()
 
-        def log_message(self, format: str, *args: object) -> None:  # noqa: A002
+        def log_message(self, format: str, *args: object) -> None:
             pass
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
@@ -133,6 +134,7 @@ def run(args: argparse.Namespace, content: bytes, faults: list[str]) -> Download
             download.totals.append(total)
         download.is_whole = phone.wait() == 0 and digest.digest() == hashlib.sha256(content).digest()
         download.error = phone.stderr.read().decode().strip()
+        download.requests = sum(map(len, callers))
         return download
 
 
@@ -157,7 +159,9 @@ def main() -> None:
         own, usual = (it.time_of(last) - it.time_of(first) for it in (download, quiet))
         gaps = sorted(later - sooner for sooner, later in zip(download.times, download.times[1:], strict=False))
         longest = ", ".join(f"{gap:.1f}" for gap in gaps[:-4:-1])
-        print(f"{name}: whole in {download.times[-1]:.1f} s; lost {own - usual - tunnel:.1f} s; longest gaps {longest} s")
+        print(
+            f"{name}: whole in {download.times[-1]:.1f} s, by {download.requests} requests; lost {own - usual - tunnel:.1f} s; longest gaps {longest} s"
+        )
 
 
 if __name__ == "__main__":

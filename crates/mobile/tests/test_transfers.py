@@ -26,7 +26,7 @@ class Transfers(unittest.IsolatedAsyncioTestCase):
         return client, f"kill={edge}"
 
     def file(self):
-        file = self.enterContext(tempfile.NamedTemporaryFile())  # noqa: SIM115
+        file = self.enterContext(tempfile.NamedTemporaryFile())
         file.truncate(SIZE)
         return file.name
 
@@ -78,7 +78,9 @@ class Transfers(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(RequestError.OutcomeUnknown):
             await self.client.send(Request(url=held, method="POST", timeout_ms=300))
         record = await anext(records)
-        self.assertEqual((record.url, record.ending, record.failure), (held, RequestEnding.OUTCOME_UNKNOWN, Cause.TIMEOUT))
+        self.assertEqual(
+            (record.url, record.ending, record.failure), (held, RequestEnding.OUTCOME_UNKNOWN, Cause.TIMEOUT)
+        )
 
         with self.assertRaises(TimeoutError):
             await asyncio.wait_for(self.client.send(Request(url=held, method="POST")), 0.3)
