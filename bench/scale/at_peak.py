@@ -248,7 +248,7 @@ def stall(edges: list[Server]) -> None:
 
 def phones_at(bench: Bench, cpus: Cpus, build: Build, share: float) -> float:
     """How many phones take this share of three edges' CPU."""
-    count = 3 * FIRST_GUESS * share / bench.args.slowdown
+    count: float = 3 * FIRST_GUESS * share / bench.args.slowdown
     for _ in range(5):
         with bench.site(build, cpus, edges=3) as site:
             phones = site.phones(round(count), 6, "--timeout", 5)
