@@ -99,8 +99,9 @@ impl Headroom {
         crowd.has_room()
     }
 
-    pub(super) fn begin(&mut self, now: Instant, class: Class) -> Read {
-        let is_held = self.has_room(now, class);
+    /// It is held at once if there is room, and if the edge `can_hold` one more.
+    pub(super) fn begin(&mut self, now: Instant, class: Class, can_hold: impl FnOnce() -> bool) -> Read {
+        let is_held = self.has_room(now, class) && can_hold();
         let crowd = &mut self.crowds[class as usize];
         crowd.waiting += 1;
         crowd.held += usize::from(is_held);

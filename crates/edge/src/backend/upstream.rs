@@ -176,7 +176,11 @@ impl Upstream {
 
     /// Whether a read would need no place.
     pub(super) fn has_room(&self, now: Instant, class: Class) -> bool {
-        self.books.lock().headroom.has_room(now, class)
+        self.books.lock().headroom.has_room(now, class) && self.can_hold()
+    }
+
+    fn can_hold(&self) -> bool {
+        self.backend.is_http2() || self.backend.lent.has_more()
     }
 
     /// Whether so many places are taken that reads should soon give up theirs, if they may.
@@ -227,7 +231,7 @@ impl Upstream {
             usage: usage.clone(),
             is_unanswered: true,
             standing: Standing::Aside,
-            read: class.map(|class| self.books.lock().headroom.begin(now, class)),
+            read: class.map(|class| self.books.lock().headroom.begin(now, class, || self.can_hold())),
             streamer,
             started: now,
             is_trial: false,
@@ -449,6 +453,7 @@ impl Slot {
     pub(super) fn make_way(&mut self) {
         if self.standing == Standing::InPlace
             && let Some(read) = &mut self.read
+            && self.upstream.can_hold()
         {
             self.upstream.books.lock().headroom.review(read, self.started);
             self.set_waiting(true);
@@ -465,6 +470,11 @@ impl Slot {
         count(&self.upstream.waiting, before != Standing::Aside, standing != Standing::Aside);
         for counter in [&self.upstream.taken, &self.usage.taken] {
             count(counter, before == Standing::InPlace, standing == Standing::InPlace);
+        }
+        if !self.backend().is_http2() {
+            for counter in self.backend().lent.counters() {
+                count(counter, before == Standing::Held, standing == Standing::Held);
+            }
         }
     }
 

@@ -58,7 +58,7 @@ fn run(origin: Origin, writes: usize, seconds: u32) -> Vec<(usize, Duration)> {
         {
             free_at = free_at.max(now) + Duration::from_secs(1) / origin.capacity;
             let due = free_at + (origin.latency)(now - began, &mut random);
-            let read = headroom.begin(now, Class::Bulk);
+            let read = headroom.begin(now, Class::Bulk, || true);
             taken += usize::from(!read.is_held());
             reads.push(Sent { asked, at: now, due, read });
         }
@@ -124,7 +124,7 @@ fn the_queue_of_an_overloaded_one_stays_near_the_limit() {
 fn a_read_that_is_not_bulk_is_held_once_a_later_request_has_been_served() {
     let sent = Instant::now();
     let mut headroom = Headroom::new(PLACES);
-    let mut read = headroom.begin(sent, Class::Prompt);
+    let mut read = headroom.begin(sent, Class::Prompt, || true);
     for (served, is_held) in [(sent, false), (sent + STEP, true)] {
         headroom.on_served(served);
         headroom.review(&mut read, sent);
