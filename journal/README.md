@@ -28,6 +28,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [quic-audit](quic-audit.md) | How was the engine tested against a hostile peer, and what did that find? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
+| [jitter](jitter.md) | How is jitter told from a queue? |
+| [careful-resume](careful-resume.md) | How fast may a new connection start? |
 | [crawling-links](crawling-links.md) | What do the slowest small requests wait behind? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
@@ -40,6 +42,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [path-state](path-state.md) | What belongs to a path, and what to its connection? |
 | [second-network](second-network.md) | What must a client with two paths beat? |
 | [two-paths](two-paths.md) | When is a second path used, and what does it cost? |
+| [tiles-on-both-networks](tiles-on-both-networks.md) | How do two networks share a screen of tiles? |
 
 ## The client
 

@@ -138,6 +138,7 @@ impl Args {
         Ok(Options {
             link: link_spec.map(Arc::new),
             second_link,
+            bulk_on_both: self.scenario.bulk_on_both,
             standard,
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },

@@ -65,6 +65,9 @@ pub(crate) struct Scenario {
     /// What phones do with their second network [default: when-late, given --second-link]
     #[arg(long, value_name = "USE")]
     second_path: Option<SecondLinkUse>,
+    /// Take tiles and other bulk responses over both networks at once
+    #[arg(long)]
+    pub(crate) bulk_on_both: bool,
     #[command(flatten)]
     pub(crate) link: LinkArgs,
 }
@@ -82,13 +85,18 @@ pub(crate) struct Output {
 impl Scenario {
     /// What phones on `link` do with a second network. With no link at all, a relay may play both networks.
     pub(crate) fn second_link(&self, link: Option<&LinkSpec>) -> anyhow::Result<Option<SecondLinkUse>> {
-        match (link.map(|link| link.second.is_some()), self.second_path) {
-            (Some(true), choice) => Ok(Some(choice.unwrap_or_default())),
+        let usage = match (link.map(|link| link.second.is_some()), self.second_path) {
+            (Some(true), choice) => Some(choice.unwrap_or_default()),
             (Some(false), Some(_)) | (None, Some(SecondLinkUse::Handover)) => {
                 anyhow::bail!("--second-path needs a second network, such as --second-link='--link city'")
             }
-            (_, choice) => Ok(choice),
-        }
+            (_, choice) => choice,
+        };
+        anyhow::ensure!(
+            !self.bulk_on_both || usage.and_then(SecondLinkUse::second_path).is_some(),
+            "--bulk-on-both needs a path on each of two networks, as with --second-link='--link city'"
+        );
+        Ok(usage)
     }
 
     pub(crate) fn workload(&self) -> anyhow::Result<Workload> {

@@ -30,6 +30,7 @@ pub(crate) fn run(Args { scenario, table_bytes, blocked_streams, output }: Args)
     }
     simulation.cold = scenario.cold;
     simulation.second_link = scenario.second_link(Some(&simulation.link))?.unwrap_or_default();
+    simulation.bulk_on_both = scenario.bulk_on_both;
     if scenario.standard {
         simulation = simulation.standard();
     }

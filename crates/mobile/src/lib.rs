@@ -367,6 +367,16 @@ impl Client {
         Ok(())
     }
 
+    /// Lets tiles and other bulk responses come over both networks at once, until three quarters of the metered cap
+    /// are spent. It is off at first, since the second network then carries up to half of the bytes.
+    pub fn set_bulk_on_both_networks(&self, allowed: bool) -> Result<(), InvalidInput> {
+        let inner = self.try_inner()?;
+        let mut settings = self.networks.lock().unwrap_or_else(PoisonError::into_inner);
+        settings.bulk_on_both = allowed;
+        inner.set_bulk_on_both_networks(allowed);
+        Ok(())
+    }
+
     /// What the client has learned about its edges, for `saved_state` in the app's next run. It holds no secret.
     pub fn save_state(&self) -> String {
         serde_json::to_string(&self.inner().save()).expect("saved state is plain data")
@@ -445,6 +455,7 @@ impl Client {
             client
                 .set_mode(*self.mode.lock().unwrap_or_else(PoisonError::into_inner))
                 .map_err(InvalidInput::new)?;
+            client.set_bulk_on_both_networks(settings.bulk_on_both);
             Ok(client)
         })
     }

@@ -37,6 +37,7 @@ pub enum SecondPath {
 pub(crate) struct NetworkSettings {
     pub(crate) networks: Vec<client::DeviceNetwork>,
     pub(crate) metered_cap: Option<u64>,
+    pub(crate) bulk_on_both: bool,
 }
 
 impl From<SecondPath> for client::SecondPath {

@@ -111,6 +111,7 @@ suspend fun binding() {
         }
         val own = Client(config.copy(secondPath = SecondPath.ALWAYS, tcpFallback = false))
         own.setMeteredCap(20_000_000)
+        own.setBulkOnBothNetworks(true)
         own.setNetworks(listOf(DeviceNetwork("wi-fi", metered = false), DeviceNetwork("cellular", metered = true)), binder)
         assertEquals(50_000, own.send(Request("$URL/bytes/50000")).body.size)
         assertTrue(own.meteredBytes() > 50_000 && bound.size == 2)

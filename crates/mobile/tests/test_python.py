@@ -78,6 +78,7 @@ class Binding(unittest.IsolatedAsyncioTestCase):
                 return network == "works"
 
         self.client = new_client(second_path=SecondPath.ALWAYS, tcp_fallback=False)
+        self.client.set_bulk_on_both_networks(True)
         names = ["refuses", "raises", "works"]
         self.client.set_networks([DeviceNetwork(name=name, metered=True) for name in names], Binder())
         self.assertEqual(len(await self.get("/bytes/50000")), 50000)

@@ -94,6 +94,8 @@ parameters! {
     /// Larkwire's own. With 1 a server's ticket for early data, with the address token of the same connection, is good
     /// at every server that shares its secret.
     portable_tickets = 0x4c57_0150, 0;
+    /// Larkwire's own. With 1 a server takes STRIPING frames.
+    stripes = 0x4c57_0050, 0;
 }
 
 impl TransportParameters {

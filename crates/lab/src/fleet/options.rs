@@ -63,6 +63,8 @@ pub struct Options {
     pub link: Option<Arc<LinkSpec>>,
     /// What phones do with a second network, if they have one. Without a link it is only another source address.
     pub second_link: Option<SecondLinkUse>,
+    /// Whether they take bulk responses over both networks.
+    pub bulk_on_both: bool,
     /// Puts the phones in cities, whose distance from each edge adds to their links' delay.
     pub map: Option<Arc<Map>>,
     /// Keep to standard HTTP/3.
@@ -97,6 +99,7 @@ impl Options {
             workload,
             link: None,
             second_link: None,
+            bulk_on_both: false,
             map: None,
             standard: false,
             mint_ids: false,

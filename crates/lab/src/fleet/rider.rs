@@ -77,6 +77,7 @@ impl Rider {
         let phone = target.phone(self.number, client.second_path(second_path), history.clone());
         let phone = phone.expect("the fleet has built a client from this target before it started");
         phone.client.set_networks(self.networks.clone());
+        phone.client.set_bulk_on_both_networks(self.options.bulk_on_both);
         *process = Process::Running(phone.clone());
         phone
     }

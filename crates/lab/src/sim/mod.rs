@@ -43,6 +43,8 @@ pub struct Simulation {
     pub cold: bool,
     /// What phones do with a second network, if the link has one.
     pub second_link: SecondLinkUse,
+    /// Whether they take bulk responses over both networks.
+    pub bulk_on_both: bool,
     id_swapper: Option<IdSwapper>,
 }
 
@@ -56,6 +58,7 @@ impl Simulation {
             server: Config::server(),
             cold: false,
             second_link: SecondLinkUse::default(),
+            bulk_on_both: false,
             id_swapper: None,
         }
     }

@@ -62,6 +62,8 @@ pub struct Pair<C = Connection, S = Connection> {
     pub down: Link<Option<BytesMut>>,
     /// Loses chosen datagrams, on top of the link's own losses.
     pub saboteur: Option<Saboteur>,
+    /// Whether the client's later connections ask for bulk data on both networks.
+    pub bulk_on_both: bool,
     client: End<C>,
     server: End<S>,
     phone: u32,
@@ -100,6 +102,7 @@ impl<C: Node, S: Node> Pair<C, S> {
             up: Link::new(link.clone(), Direction::Up, phone.into(), epoch),
             down: Link::new(link.clone(), Direction::Down, phone.into(), epoch),
             saboteur: None,
+            bulk_on_both: false,
             client: End { site: phone_site, config: client.into(), node: None, rival: None, touched: false },
             server: End {
                 site: site.clone(),
@@ -217,6 +220,7 @@ impl<C: Node, S: Node> Pair<C, S> {
             quic.dial_from(self.client_ip(access));
             quic.set_local_addresses(self.now, &[Access::First, Access::Second].map(|it| self.client_ip(it)));
         }
+        quic.set_bulk_on_both_paths(self.bulk_on_both);
         self.client.touched = true;
         let mut client = C::start(quic, &self.client.config, self.now);
         if let Some(server) = resumption.as_ref().and_then(|resumption| resumption.early.as_ref()) {

@@ -103,7 +103,7 @@ struct Open {
 impl Trip {
     /// Prepares phone number `phone` of a simulation's workload.
     pub fn new(simulation: &Simulation, phone: u32) -> Self {
-        let Simulation { workload, link, mut client, server, cold, second_link, id_swapper } =
+        let Simulation { workload, link, mut client, server, cold, second_link, bulk_on_both, id_swapper } =
             simulation.clone();
         let second_path = link.second.as_ref().and(second_link.second_path());
         client.quic.second_path = second_path.unwrap_or_default();
@@ -118,6 +118,7 @@ impl Trip {
         }
         if second_path.is_some() {
             pair.use_both_networks();
+            pair.bulk_on_both = bulk_on_both;
         }
         let epoch = start + WARM_UP;
         let second_network = link.second.is_some().then(|| SecondNetwork {

@@ -83,6 +83,44 @@ async fn the_cap_ends_the_use_of_a_metered_network_until_it_is_raised() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bulk_takes_both_networks_only_while_the_app_allows_it_and_leaves_a_quarter_of_the_cap() {
+    let world = World::new(1, async |_, _| Response::new(vec![7; 2_000_000].into()));
+    let rider = Rider::connected(&world).await;
+    let client = &rider.phone.client;
+    let download = async || {
+        let before = client.metered_bytes();
+        let took = rider.time(get()).await;
+        pass(1000).await;
+        (took, client.metered_bytes() - before)
+    };
+    let (alone, metered) = download().await;
+    assert!(metered < 10_000, "{metered}");
+    client.set_bulk_on_both_networks(true);
+    let (shared, metered) = download().await;
+    assert!(shared < alone.mul_f64(0.7) && metered > 700_000, "{shared:?} against {alone:?}, {metered}");
+    client.set_bulk_on_both_networks(false);
+    assert!(download().await.1 < 10_000);
+
+    client.set_bulk_on_both_networks(true);
+    client.set_metered_cap(Some(2_000_000));
+    for _ in 0..3 {
+        download().await;
+    }
+    assert!((1_500_000..1_750_000).contains(&client.metered_bytes()), "{}", client.metered_bytes());
+    assert_eq!(rider.open_paths(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_response_leaves_the_second_radio_asleep_although_bulk_may_take_it() {
+    let world = World::new(1, tile);
+    let rider = Rider::connected(&world).await;
+    rider.phone.client.set_bulk_on_both_networks(true);
+    let before = rider.cellular.packets();
+    rider.browse(10).await;
+    assert_eq!(rider.cellular.packets(), before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_cap_never_takes_the_only_network() {
     let world = World::new(1, tile);
     let rider = Rider::new(&world);

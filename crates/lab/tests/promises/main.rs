@@ -14,6 +14,7 @@ mod last_words;
 mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;
+mod resuming;
 mod shutdown;
 mod two_networks;
 mod urgency;

@@ -107,3 +107,45 @@ fn every_answer_is_right_while_both_networks_come_and_go() {
         run(kind, flapping(seed, 4), flapping(!seed, 5), BOTH[seed as usize % 2]);
     }
 }
+
+fn trips(first: LinkSpec, second: LinkSpec, bulk_on_both: bool) -> Report {
+    let workload = Workload::generated(Generator::new(Kind::Trips, 12, secs(60), first.seed));
+    let mut simulation = Simulation::new(workload, LinkSpec { second: Some(second.into()), ..first });
+    simulation.bulk_on_both = bulk_on_both;
+    let report = simulation.run();
+    assert_eq!((report.failed, report.wrong, report.unfinished), (0, 0, 0), "{report}");
+    report
+}
+
+#[test]
+fn screens_load_sooner_over_both_networks_and_small_requests_stay_quick() {
+    let [one, both] = [false, true].map(|bulk_on_both| trips(city(1), city(2), bulk_on_both));
+    assert!(second_share(&one) < 0.06 && (0.25..0.5).contains(&second_share(&both)), "{one}{both}");
+    assert!(both.screen_ms.p50 < 0.8 * one.screen_ms.p50, "{one}{both}");
+    let first_screen = |report: &Report| report.trips.as_ref().unwrap().launch.first_screen_ms.p50;
+    assert!(first_screen(&both) < 0.85 * first_screen(&one), "{one}{both}");
+    assert!(both.interactive_ms.p50 < 1.05 * one.interactive_ms.p50, "{one}{both}");
+}
+
+#[test]
+fn a_second_network_that_is_slow_distant_or_failing_makes_screens_no_slower() {
+    let crawling = LinkSpec { rates: Rates { up_kbit: 100, down_kbit: 200 }, queue: secs(5), ..city(2) };
+    let tunnels = Some(Tunnels { period: secs(4), mean_length: secs(1) });
+    let distant = LinkSpec { rtt: secs(1), ..city(2) };
+    for second in [LinkSpec::rural(), crawling, distant, LinkSpec { tunnels, ..city(2) }] {
+        let [one, both] = [false, true].map(|bulk_on_both| trips(city(1), second.clone(), bulk_on_both));
+        assert!(both.screen_ms.p50 < 1.1 * one.screen_ms.p50, "{second:?}\n{one}{both}");
+        assert!(both.screen_ms.p99 < 1.1 * one.screen_ms.p99, "{second:?}\n{one}{both}");
+    }
+}
+
+#[test]
+fn every_tile_is_right_while_two_networks_that_share_them_come_and_go() {
+    for seed in 0..4 {
+        let flapping = |seed, period| {
+            let tunnels = Tunnels { period: secs(period), mean_length: secs(1) };
+            LinkSpec { tunnels: Some(tunnels), duplicate: 0.02, reorder: 0.05, ..city(seed) }
+        };
+        assert!(second_share(&trips(flapping(seed, 4), flapping(!seed, 5), true)) > 0.25);
+    }
+}

@@ -97,6 +97,27 @@ fn heavy_jitter_is_not_taken_for_a_queue() {
     }
 }
 
+/// Lone packets show the least delay, and the dense ones of a fast link hold each other up by nearly the most.
+#[test]
+fn nor_is_the_jitter_that_dense_packets_pass_on_to_each_other() {
+    const LOAD: u64 = 1_500_000;
+    for (jitter, down_kbit) in [(25, 8_000), (40, 8_000), (40, 16_000)] {
+        let rates = Rates { up_kbit: 1_500, down_kbit };
+        for spec in seeded(&LinkSpec { jitter: ms(jitter), rates, ..LinkSpec::clean() }) {
+            let mut net = Net::with_phone(spec.clone());
+            let loads = (0..9).map(|_| {
+                (0..5).for_each(|_| _ = net.time(Ask::RIDE));
+                net.time(Ask::download(LOAD)) - spec.rtt - spec.jitter
+            });
+            let took = percentile(loads, 0.5).as_secs_f64();
+            let share = LOAD as f64 / took / rates.bytes_per_second(Direction::Down);
+            let queue = percentile(net.delays, 0.5) - spec.rtt / 2;
+            println!("{jitter} ms at {down_kbit} kbit/s: {share:.2}, p50 of queue and jitter {queue:.0?}");
+            assert!(share > 0.8 && queue < spec.jitter + ms(20), "{share:.2}, {queue:?}");
+        }
+    }
+}
+
 #[test]
 fn neither_it_nor_cubic_gets_less_than_a_quarter() {
     let mut shares = Vec::new();

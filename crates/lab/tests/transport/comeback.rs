@@ -90,11 +90,10 @@ fn a_light_load_is_not_slowed_when_a_clean_link_begins_to_lose_packets() {
 }
 
 #[test]
-#[should_panic(expected = "known bug F1390")]
 fn no_rarer_run_of_losses_slows_a_light_load() {
     for seed in 61..=1000 {
         let wait = wait_once_losses_begin(seed, 5_000, 100);
-        assert!(wait <= ms(600), "known bug F1390: {wait:?} with seed {seed}");
+        assert!(wait <= ms(600), "{wait:?} with seed {seed}");
     }
 }
 

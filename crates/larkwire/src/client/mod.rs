@@ -281,6 +281,16 @@ impl Client {
         self.on_networks(self.routes.context().quic.networks.set_metered_cap(bytes));
     }
 
+    /// Lets tiles and other bulk responses come over both networks at once, until three quarters of
+    /// [the cap](Self::set_metered_cap) are spent.
+    ///
+    /// A screen of tiles then loads in about two thirds of the time. It is off at first, since the second network carries
+    /// up to half of the bytes, which may cost the user money, and its radio stays awake. Turn it on when the user has
+    /// agreed to that (journal/tiles-on-both-networks.md).
+    pub fn set_bulk_on_both_networks(&self, is_allowed: bool) {
+        self.routes.context().quic.networks.set_bulk_on_both(is_allowed);
+    }
+
     /// Connections follow the list by themselves. Dials that wait, or that are under way on a lost network, do not.
     fn on_networks(&self, change: Change) {
         let is_searching = self.is_offline() || !self.routes.links().iter().any(|link| link.takes_requests());

@@ -28,6 +28,8 @@ pub(super) struct Binding {
     sockets: Option<Sockets>,
     /// Those of `sockets` that QUIC has been told of.
     labels: Vec<IpAddr>,
+    /// What QUIC has been told of bulk responses.
+    bulk_on_both: bool,
     /// While the driver has a [`Scout`], whether that has been answered.
     scouting: Option<Arc<AtomicBool>>,
 }
@@ -66,6 +68,7 @@ impl Binding {
             networks,
             sockets: None,
             labels: Vec::new(),
+            bulk_on_both: false,
             scouting: None,
         };
         if options.dial_on == DialOn::Preferred && binding.networks.usable().is_empty() {
@@ -82,6 +85,10 @@ impl Binding {
     pub(super) fn follow(&mut self, cx: &Context<'_>, driver: &mut Driver, session: &Session) {
         self.waker.register(cx.waker());
         let version = self.networks.version();
+        if self.networks.wants_bulk_on_both() != self.bulk_on_both {
+            self.bulk_on_both = !self.bulk_on_both;
+            session.update(|state, _| state.h3.quic_mut().set_bulk_on_both_paths(self.bulk_on_both));
+        }
         if version != self.version && follows_moves(session) {
             self.version = version;
             let stays = match &self.sockets {

@@ -13,11 +13,14 @@ use parking_lot::Mutex;
 pub use self::device::{DeviceNetwork, Metering};
 pub(crate) use self::sockets::Sockets;
 
+/// Bulk data leaves this part of the cap, one in so many, for the times when the other network fails.
+const RESERVE_PART: u64 = 4;
+
 /// What all of a client's connections share.
 #[derive(Default)]
 pub(crate) struct Networks {
     offer: Mutex<Offer>,
-    /// Counts the times that what is [`usable`](Self::usable) may have changed.
+    /// Counts the times that what is [`usable`](Self::usable), or for what, may have changed.
     version: AtomicU64,
 }
 
@@ -27,6 +30,8 @@ struct Offer {
     networks: Vec<DeviceNetwork>,
     metered_bytes: u64,
     metered_cap: Option<u64>,
+    /// The app allows bulk responses on both networks.
+    bulk_on_both: bool,
     /// The connections' tasks. The meter runs under a connection's lock, so waking them must take none.
     followers: Vec<Weak<AtomicWaker>>,
 }
@@ -56,6 +61,17 @@ impl Networks {
         self.change(|offer| offer.metered_cap = bytes)
     }
 
+    pub(crate) fn set_bulk_on_both(&self, is_allowed: bool) {
+        self.change(|offer| offer.bulk_on_both = is_allowed);
+    }
+
+    /// Whether connections are to ask for bulk responses on both networks now.
+    pub(crate) fn wants_bulk_on_both(&self) -> bool {
+        let offer = self.offer.lock();
+        let is_free = offer.networks.iter().take(2).all(|network| network.metering == Metering::Unmetered);
+        offer.bulk_on_both && (is_free || !offer.is_into_reserve())
+    }
+
     pub(crate) fn metered_bytes(&self) -> u64 {
         self.offer.lock().metered_bytes
     }
@@ -80,9 +96,9 @@ impl Networks {
 
     fn on_metered(&self, bytes: usize) {
         let mut offer = self.offer.lock();
-        let was_spent = offer.is_spent();
+        let before = (offer.is_into_reserve(), offer.is_spent());
         offer.metered_bytes += bytes as u64;
-        if offer.is_spent() && !was_spent {
+        if (offer.is_into_reserve(), offer.is_spent()) != before {
             self.announce(&offer);
         }
     }
@@ -114,6 +130,10 @@ impl Networks {
 impl Offer {
     fn is_spent(&self) -> bool {
         self.metered_cap.is_some_and(|cap| self.metered_bytes >= cap)
+    }
+
+    fn is_into_reserve(&self) -> bool {
+        self.metered_cap.is_some_and(|cap| self.metered_bytes >= cap - cap / RESERVE_PART)
     }
 
     /// The cap never cuts the client off: with no unmetered network, the preferred one stays.

@@ -3,6 +3,7 @@
 //! With the peer's timestamps the way out is measured alone, so a slow way back does not pass for a queue.
 //! Without them the round trip stands in for it. Times are in seconds.
 
+use super::hold_up::HoldUp;
 use crate::time::{Span, Time, seconds};
 
 /// In seconds. It keeps rates finite on a link with no delay.
@@ -37,6 +38,7 @@ pub(super) struct Delay {
     recent: (Time, Least),
     /// What this end adds by being late.
     lag: f64,
+    hold_up: HoldUp,
 }
 
 /// What one packet met on the way out.
@@ -79,6 +81,7 @@ impl Delay {
             min_rtt: rtt,
             recent: (Time::START, Least::default()),
             lag: 0.0,
+            hold_up: HoldUp::new(),
         }
     }
 
@@ -115,7 +118,22 @@ impl Delay {
         Trip { delay, waited, queue, leap }
     }
 
+    /// Follows [`Self::update`]. The rest is as in [`HoldUp::update`].
+    pub(super) fn update_hold_up(&mut self, trip: Trip, pause: Option<f64>, spacing: f64) {
+        self.hold_up.update(trip.delay, pause, spacing);
+    }
+
+    pub(super) fn forget_hold_up(&mut self) {
+        self.hold_up = HoldUp::new();
+    }
+
+    pub(super) fn on_idle(&mut self, now: Time) {
+        self.lag = 0.0;
+        self.hold_up.on_idle(now);
+    }
+
     pub(super) fn set_min(&mut self, now: Time, min: f64) {
+        self.hold_up.lengthen((min - self.min_out).max(0.0));
         (self.min_out, self.min_out_seen_at, self.lone) = (min, Some(now), Least::default());
     }
 
@@ -135,14 +153,20 @@ impl Delay {
         self.min_out
     }
 
-    /// How much jitter adds to the minimum when the link is busy but has no queue.
+    /// How much the delay scatters when the link is busy but has no queue.
     pub(super) fn jitter(&self) -> f64 {
         self.out.jitter() + self.lag
     }
 
+    /// What jitter adds to the delay of every packet of a load, beyond that. So much of it as the target queue makes up
+    /// for is left out, since a short buffer has no room for more.
+    pub(super) fn hold_up(&self) -> f64 {
+        self.hold_up.over(self.min_out, self.out.jitter() + MIN_TARGET_QUEUE, self.out.step)
+    }
+
     /// The delay with no queue.
     pub(super) fn base(&self) -> f64 {
-        self.min_out + self.jitter()
+        self.min_out + self.jitter() + self.hold_up()
     }
 
     pub(super) fn queue(&self) -> f64 {
@@ -168,7 +192,7 @@ impl Delay {
 
     /// The round trip with no queue.
     pub(super) fn base_rtt(&self) -> f64 {
-        self.min_rtt + self.rtt_jitter()
+        self.min_rtt + self.rtt_jitter() + self.hold_up()
     }
 
     /// The queue to aim for on a steady link: enough to keep it busy, little beside the round trip.

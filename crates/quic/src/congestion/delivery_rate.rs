@@ -96,7 +96,10 @@ impl Sampler {
             last
         } else if new.queued {
             // The link stood idle while the sender paused, and has been busy since.
-            Point { left_at: first.left_at + Span::from_secs_f64(delay.jitter() / 2.0), ..first }
+            Point {
+                left_at: first.left_at + Span::from_secs_f64(delay.jitter() / 2.0 + delay.hold_up()),
+                ..first
+            }
         } else {
             return None;
         };
@@ -124,6 +127,12 @@ impl Sampler {
             saturated: new.queued,
             span,
         })
+    }
+
+    /// For how long a link of this `rate` had nothing to carry, between the last ACK frame's newest packet and `sent`.
+    pub(super) fn pause_before(&self, sent: &Sent, rate: f64) -> Option<f64> {
+        let last = self.last?;
+        Some(seconds(last.sent_at, sent.at) - sent.total_bytes.saturating_sub(last.total_bytes) as f64 / rate)
     }
 
     /// Starts the averages afresh.

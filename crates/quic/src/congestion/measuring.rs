@@ -32,6 +32,8 @@ const FAULT_ONSET_ROUNDS: f64 = 4.0;
 const EXCUSED_RELAPSES: u8 = 1;
 /// A sender that offers less than this share of the link's rate has little to send.
 const LIGHT_SHARE: f64 = 0.25;
+/// So has one that runs dry, and sends less than this share of an initial window until it hears of a loss.
+const TRICKLE_SHARE: f64 = 0.5;
 
 /// What has been seen since a moment, until a packet sent after it is acknowledged.
 #[derive(Debug)]
@@ -56,9 +58,10 @@ impl Controller {
         if sent.at >= self.started_at {
             self.sampler.on_acked(sent);
             self.tail_drops.on_acked(sent);
+            self.resume.on_acked(sent.size, sent.total_bytes);
             self.ceiling.iter_mut().for_each(|ceiling| ceiling.on_acked(sent.size));
             self.loss.on_acked(&self.review(sent));
-            if self.round.best_rate.is_some() || !sent.alone {
+            if (self.round.best_rate.is_some() || !sent.alone) && !self.resume.is_retreating() {
                 self.proven_window += 2 * u64::from(sent.size);
             }
         }
@@ -87,6 +90,14 @@ impl Controller {
                 one_way,
                 newest.alone && !self.is_busy,
             );
+            // What waits in a buffer that overflows is a queue, however it scatters.
+            if self.has_overflowed(now) {
+                self.delay.forget_hold_up();
+            }
+            let is_of_load = newest.busy && !newest.alone;
+            let pause = if is_of_load { self.sampler.pause_before(newest, self.rate()) } else { None };
+            self.delay.update_hold_up(trip, pause, self.mtu as f64 / self.rate());
+            self.confirm_path(now, self.delay.min_rtt());
             self.competitors.on_delay(now, newest.at, trip.delay, &mut self.delay, self.mtu as f64);
             self.round.least_delay = self.round.least_delay.min(trip.delay);
             let packet_time = self.mtu as f64 / self.rate();
@@ -174,8 +185,10 @@ impl Controller {
     /// Whether the sender's own load can explain the loss of `sent`. If not, backing off would take what little arrived
     /// for all that the link can carry.
     fn may_have_caused(&self, now: Time, sent: &Sent) -> bool {
-        let offered = (self.sent_bytes - sent.total_bytes) as f64 / seconds(sent.at, now);
-        let is_light = offered < LIGHT_SHARE * self.rate();
+        let offered = (self.sent_bytes - sent.total_bytes) as f64;
+        // A trickle shows the link's rate too seldom and too roughly to be judged by it.
+        let is_trickle = self.dry_at >= sent.at && offered < TRICKLE_SHARE * self.initial_window as f64;
+        let is_light = is_trickle || offered / seconds(sent.at, now) < LIGHT_SHARE * self.rate();
         self.loss.is_swamped() || !is_light && self.faulty_until.is_none_or(|until| sent.at > until)
     }
 
@@ -216,6 +229,11 @@ impl Controller {
         // A link that took all it was given may be as fast as it was before a cautious start.
         self.measured = Some((self.measured.map_or(rate, |(old, _)| old.max(rate)), now));
         self.rate = Some(rate);
+        if sample.saturated {
+            self.observed.add(rate.min(sample.proven), sample.span);
+        } else {
+            self.observed.raise(rate.min(sample.proven), sample.span);
+        }
         if sample.passed * self.round_time() > FLOWING_PACKETS * self.mtu as f64 {
             self.flowed_at = now;
         }
@@ -272,6 +290,7 @@ impl Controller {
             return;
         }
         (self.backed_off_at, self.has_met_limit, self.clear_for) = (Some(now), true, 0.0);
+        self.retreat();
         // No later rate may be measured across packets that were dropped.
         self.train = self.train.wrapping_add(1);
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.

@@ -15,9 +15,11 @@ mod ceiling;
 mod competing_flows;
 mod delay;
 mod delivery_rate;
+mod hold_up;
 mod loss;
 mod measuring;
 mod pacer;
+mod resume;
 mod sent;
 mod steering;
 mod tail_drops;
@@ -31,6 +33,8 @@ pub(crate) use self::loss::LossCount;
 use self::loss::LossTest;
 use self::measuring::Round;
 use self::pacer::Pacer;
+pub(crate) use self::resume::Capacity;
+use self::resume::{Observed, Resume};
 use self::sent::Load;
 pub(crate) use self::sent::Sent;
 use self::tail_drops::TailDrops;
@@ -100,6 +104,8 @@ pub(crate) struct Controller {
     tail_drops: TailDrops,
     ceiling: Option<Ceiling>,
     competitors: CompetingFlows,
+    resume: Resume,
+    observed: Observed,
     pacer: Pacer,
     round: Round,
     /// When the sender last backed off. Packets sent before then say nothing about the new rate.
@@ -118,7 +124,8 @@ pub(crate) struct Controller {
     loaded_at: Time,
     /// When the link last carried a load at a fair rate.
     flowed_at: Time,
-    /// Bytes sent since it last ran dry.
+    /// When it last ran dry, and the bytes sent since.
+    dry_at: Time,
     run_bytes: u64,
     train: u32,
     sent_bytes: u64,
@@ -148,6 +155,8 @@ impl Controller {
             tail_drops: TailDrops::default(),
             ceiling: None,
             competitors: CompetingFlows::default(),
+            resume: Resume::Off,
+            observed: Observed::default(),
             pacer: Pacer::new(now),
             round: Round::new(now),
             backed_off_at: None,
@@ -159,6 +168,7 @@ impl Controller {
             is_busy: false,
             loaded_at: now,
             flowed_at: now,
+            dry_at: now,
             run_bytes: 0,
             train: 0,
             sent_bytes: 0,
@@ -273,7 +283,8 @@ impl Controller {
     }
 
     /// The sender has run out of data, or of credit.
-    pub(crate) fn on_dry(&mut self) {
+    pub(crate) fn on_dry(&mut self, now: Time) {
+        self.dry_at = now;
         (self.train, self.run_bytes) = (self.train.wrapping_add(1), 0);
         self.pacer.end_burst();
     }
@@ -281,7 +292,7 @@ impl Controller {
     /// Everything is acknowledged, and nothing waits.
     pub(crate) fn on_idle(&mut self) {
         self.pacer.forget_lag();
-        self.delay.set_lag(0.0);
+        self.delay.on_idle(self.acked_at);
         self.sampler.clear();
         (self.competitors, self.is_busy) = (CompetingFlows::default(), false);
         self.queued_for = 0.0;
@@ -374,6 +385,8 @@ impl Controller {
     fn forget_rate(&mut self, now: Time) {
         (self.rate, self.proven_window) = (None, self.initial_window);
         (self.measured, self.has_met_limit, self.clear_for) = (None, false, 0.0);
+        self.resume = Resume::Off;
+        self.observed = Observed::default();
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);

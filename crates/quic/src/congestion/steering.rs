@@ -6,6 +6,8 @@ use crate::time::Time;
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
 const FIRST_PACE: f64 = 1.72;
+/// On a longer round trip than this a server's first window leaves no more slowly, or it would not show the link's rate.
+const LONGEST_FIRST_ROUND: f64 = 0.2;
 /// The round trips in which to close the gap between the queue and its target, and the limits of the gain for that.
 const STEERING_ROUNDS: f64 = 0.5;
 const LEAST_GAIN: f64 = 0.5;
@@ -55,7 +57,7 @@ impl Controller {
     pub(super) fn steer(&mut self, now: Time) {
         let (base, mtu) = (self.delay.base_rtt(), self.mtu as f64);
         let (mut pace, mut window) = match self.rate {
-            None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
+            None => (self.first_pace(), self.proven_window as f64),
             Some(rate) => {
                 let stand =
                     if self.competitors.is_yielding() { STAND * self.delay.target_queue() } else { 0.0 };
@@ -86,6 +88,16 @@ impl Controller {
         }
         self.pace = pace.max(MIN_RATE);
         self.window = (window as u64).max(MIN_WINDOW_PACKETS * self.mtu);
+    }
+
+    /// The pace until the link has been measured.
+    fn first_pace(&self) -> f64 {
+        let mut round = self.delay.base_rtt();
+        if self.is_thrifty {
+            round = round.min(LONGEST_FIRST_ROUND);
+        }
+        let usual = FIRST_PACE * self.initial_window as f64 / round;
+        self.resume.rate().map_or(usual, |saved| saved.max(usual))
     }
 
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a

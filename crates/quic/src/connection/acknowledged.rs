@@ -42,6 +42,9 @@ impl Quic {
                     Content::Control(Control::RetireConnectionId(id, sequence)) if id == self.path.id => {
                         self.path.peer_ids.on_retirement_acked(sequence)
                     }
+                    // A newer token may be waiting, which this packet did not carry.
+                    Content::Control(Control::NewToken)
+                        if packet.sent.at < self.saved_capacity.decided_at() => {}
                     Content::Control(Control::NewToken) => self.token = None,
                     Content::Control(control) if let Some(multipath) = &mut self.multipath => {
                         multipath.on_acked(control)
@@ -117,6 +120,7 @@ impl Quic {
                 self.path.mtu.on_probe_lost(self.now);
                 return Status::Settled;
             }
+            self.path.controller.on_missed(self.now, packet.sent.size);
             self.stats.lost_packets += 1;
             self.stats.lost_bytes += u64::from(packet.sent.size);
             long_lost += u32::from(self.path.mtu.may_be_too_long(packet.number, packet.sent.size));

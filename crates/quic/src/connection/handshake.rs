@@ -11,6 +11,7 @@ use super::early_data::ZeroRtt;
 use crate::ack::MIN_ACK_DELAY;
 use crate::cid::{ACTIVE_IDS, ConnectionId, LocalId, ResetToken};
 use crate::config::{Config, SecondPath};
+use crate::congestion::Capacity;
 use crate::ecn::EcnCodepoint;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::Control;
@@ -36,6 +37,8 @@ pub(super) struct Peer {
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
     pub(super) allows_migration: bool,
+    /// It is a server that can send bulk data on two paths.
+    pub(super) stripes: bool,
     /// The highest path ID that it allows, if both ends have offered multipath.
     pub(super) max_path_id: Option<PathId>,
     /// What the two ends have settled on.
@@ -76,6 +79,8 @@ pub(crate) struct Setup {
     pub(crate) token: Bytes,
     /// Present on a server that takes early data.
     pub(crate) ticketer: Option<Arc<Ticketer>>,
+    /// What a server's token says that it measured of the path.
+    pub(crate) capacity: Option<Capacity>,
 }
 
 /// What a connection keeps until its handshake is confirmed.
@@ -140,6 +145,7 @@ impl Setup {
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
             initial_max_path_id: config.multipath.then_some(PathId::INITIAL_MAX.into()),
             always_copies: (!is_server && config.second_path == SecondPath::Always).into(),
+            stripes: (is_server && config.multipath && !config.anonymous).into(),
             initial_source_id: Some(self.local_id.into()),
             original_destination_id: is_server.then_some(self.original_destination),
             retry_source_id: self.retry_source,
@@ -283,10 +289,14 @@ impl Quic {
             self.tls = None;
             self.token = handshake.setup.ticketer.and_then(|ticketer| ticketer.take_cargo());
             self.control.push(Control::HandshakeDone);
+            if let Some(rtt) = self.path.rtt.measured_min() {
+                self.path.controller.confirm_path(self.now, rtt.as_secs_f64());
+            }
         }
         if self.peer.takes_ack_frequency {
             self.control.push(Control::AckFrequency);
         }
+        self.announce_striping();
     }
 
     fn read_tls(&mut self, id: SpaceId, messages: &[u8]) -> Result<(), TransportError> {
@@ -368,6 +378,7 @@ impl Quic {
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
             allows_migration: !peer.disable_active_migration,
+            stripes: peer.stripes == 1 && max_path_id.is_some(),
             max_path_id: max_path_id.map(|id| PathId(id as u32)),
             second_path: match (self.side, peer.always_copies) {
                 (Side::Server, 1) => SecondPath::Always,

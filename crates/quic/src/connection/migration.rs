@@ -11,10 +11,12 @@ use crate::frame::{self, AbandonReason, Control};
 use crate::mtu::BASE_MTU;
 use crate::path::{AMPLIFICATION_FACTOR, BackOff, PathFrame, Route, Stage, Transmit, Validation};
 use crate::recovery::RttEstimator;
-use crate::time::Time;
+use crate::time::{Span, Time};
 
 /// How many probe timeouts a validation lasts (RFC 9000 section 8.2.4).
 const CHALLENGES: u64 = 6;
+/// When a new path that is waited for is challenged again, without waiting for the first answer.
+const SECOND_CHALLENGE_AFTER: Span = Span::from_millis(15);
 
 impl Quic {
     /// Tells a client that its own address has changed (RFC 9000 section 9.2). If it may not move, the connection
@@ -240,7 +242,13 @@ impl Quic {
             BackOff::Doubling => validation.challenges.len() - 1,
             BackOff::Bounded => 0,
         };
-        validation.next_at = self.now + probe_timeout * (1 << doublings);
+        // A first screen of tiles may be waiting for the path, and a lost challenge would cost it most of the gain.
+        let is_awaited = self.striping.is_wanted() && self.path.standing.stage == Stage::Validating;
+        let wait = match validation.challenges.len() {
+            1 if is_awaited => SECOND_CHALLENGE_AFTER,
+            _ => probe_timeout * (1 << doublings),
+        };
+        validation.next_at = self.now + wait;
         Some(transmit)
     }
 

@@ -3,6 +3,7 @@
 //! The sibling files add one duty each to [`Quic`].
 
 mod acknowledged;
+mod capacity;
 mod close;
 mod early_data;
 mod handshake;
@@ -20,11 +21,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use self::capacity::SavedCapacity;
 use self::close::State;
 pub use self::early_data::EarlyData;
 pub(crate) use self::handshake::Setup;
 use self::handshake::{Handshake, Peer};
-use self::multipath::Multipath;
+use self::multipath::{Multipath, StripingWish};
 pub use self::stats::{FrameCounts, Memory, Stats};
 use self::timers::IdleTimer;
 use crate::ack_request::AckRequest;
@@ -78,6 +80,7 @@ pub struct Quic {
     /// The path at hand, which between calls is the main one.
     path: Path,
     multipath: Option<Box<Multipath>>,
+    striping: StripingWish,
     /// Where the peer has last answered a challenge, or else made its handshake.
     last_proven: SocketAddr,
     /// What a client may send from, the preferred address first. Empty if it leaves that to the system.
@@ -93,6 +96,7 @@ pub struct Quic {
     pub(crate) token: Option<Bytes>,
     /// The endpoint has yet to see a client's token.
     pub(crate) has_new_token: bool,
+    saved_capacity: SavedCapacity,
     /// Why the connection ended, until an event has said so.
     error: Option<Box<ConnectionError>>,
     random: Random,
@@ -141,6 +145,7 @@ impl Quic {
                 ack_delay_exponent: 3,
                 takes_ack_frequency: false,
                 allows_migration: true,
+                stripes: false,
                 max_path_id: None,
                 second_path: config.second_path,
             },
@@ -148,6 +153,7 @@ impl Quic {
             wake_at: None,
             path: Path::new(route, setup.local_id, config.initial_window.into(), &mut random),
             multipath: None,
+            striping: StripingWish::default(),
             last_proven: setup.path.remote,
             local_addresses: Box::default(),
             repair: Repair::new(config.repair),
@@ -157,6 +163,7 @@ impl Quic {
             local_ids: LocalIds::default(),
             has_endpoint_news: false,
             token: None,
+            saved_capacity: SavedCapacity::default(),
             has_new_token: false,
             error: None,
             random,
@@ -167,6 +174,9 @@ impl Quic {
         quic.path.decoder = (config.repair && side.is_client()).then(Box::default);
         if side.is_server() {
             quic.path.controller.be_thrifty();
+        }
+        if let Some(capacity) = setup.capacity {
+            quic.path.controller.resume(Time::START, capacity);
         }
         quic.start_handshake(config, setup);
         quic

@@ -5,6 +5,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::Quic;
+use super::multipath::StripingWish;
 use crate::ack::Arrival;
 use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
@@ -261,6 +262,7 @@ impl Quic {
             Frame::Timestamp(_) | Frame::Parity(_) => {
                 return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
             }
+            Frame::Striping(changes) => self.on_striping(StripingWish(changes))?,
             Frame::Padding => {}
             Frame::ResetStream { id, code, final_size } => {
                 self.streams.on_reset(now, id, code, final_size)?

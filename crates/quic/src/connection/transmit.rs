@@ -3,7 +3,10 @@
 use std::num::NonZeroUsize;
 use std::time::Instant;
 
+use bytes::Bytes;
+
 use super::Quic;
+use super::multipath::StripingWish;
 use crate::ack_request::AckRequest;
 use crate::cid::LocalIds;
 use crate::coding::put_varints;
@@ -20,7 +23,7 @@ use crate::scheduler::Care;
 use crate::time::{Span, earliest};
 
 /// A packet with less room left than this is padded if more follow, so that they can share a system call.
-const NEARLY_FULL_BYTES: usize = 64;
+pub(super) const NEARLY_FULL_BYTES: usize = 64;
 /// A client sends little, so it looks for room for longer packets only once it has sent this much.
 const CLIENT_MTU_SEARCH_AFTER: u64 = 128 * 1024;
 /// The most copies on its own path for a frame that takes a second one at once.
@@ -160,6 +163,7 @@ impl Quic {
         }
         if room.bulk > 0 {
             self.review_ack_request();
+            self.review_saved_capacity();
         }
         self.streams.release_lingering(now, |it| {
             can_coalesce || it.has_urgent() || it.has_waiting() && room.bulk > 0
@@ -231,15 +235,16 @@ impl Quic {
             packet.put_unreliable(&ping);
         }
         if urgent && has_control {
-            while !self.control.is_empty()
-                && packet.fits(Control::MAX_BYTES + self.token.as_ref().map_or(0, |token| token.len()))
-                && let Some(control) = self.control.pop()
+            let token_bytes = self.token.as_ref().map_or(0, Bytes::len);
+            while let Some(control) =
+                self.control.pop_if(|control| packet.fits(control.most_bytes(token_bytes)))
             {
                 put_control(
                     control,
                     &self.local_ids,
                     self.token.as_deref(),
                     self.ack_request,
+                    self.striping,
                     self.path.peer_ack_delay,
                     &mut packet,
                 );
@@ -425,7 +430,7 @@ impl Quic {
     }
 
     fn on_dry(&mut self) {
-        self.path.controller.on_dry();
+        self.path.controller.on_dry(self.now);
         if self.path.sent.is_idle() {
             self.path.controller.on_idle();
             self.repair.on_idle();
@@ -445,12 +450,13 @@ impl Quic {
     }
 }
 
-/// Writes a frame of at most [`Control::MAX_BYTES`], unless it has nothing to say any more.
+/// Writes a frame of at most [`Control::most_bytes`], unless it has nothing to say any more.
 fn put_control(
     control: Control,
     ids: &LocalIds,
     token: Option<&[u8]>,
     ack_request: AckRequest,
+    striping: StripingWish,
     ack_delay: Span,
     packet: &mut PacketBuilder<'_>,
 ) {
@@ -464,6 +470,7 @@ fn put_control(
             put_varints(&[frame::PATH_RETIRE_CONNECTION_ID, path.into(), sequence], out)
         }
         Control::AckFrequency => ack_request.put(ack_delay, out),
+        Control::Striping => put_varints(&[frame::STRIPING, striping.0], out),
         Control::NewToken => {
             let Some(token) = token else { return };
             put_varints(&[frame::NEW_TOKEN, token.len() as u64], out);

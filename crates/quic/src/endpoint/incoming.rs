@@ -102,6 +102,9 @@ impl Endpoint {
         {
             setup.ticketer = Ticketer::attach(&mut tls, store, config, incoming.cargo.clone());
         }
+        if setup.is_validated {
+            setup.capacity = incoming.token.and_then(|token| token.recent_capacity(self.date(now)));
+        }
         let local_id = setup.local_id;
         let tls =
             ServerConnection::new(tls, Version::V1, setup.transport_parameters(config)).map_err(|error| {

@@ -248,6 +248,7 @@ impl Endpoint {
             retry_source: None,
             token: Bytes::new(),
             ticketer: None,
+            capacity: None,
         }
     }
 
@@ -325,9 +326,13 @@ impl Endpoint {
             {
                 cache.insert(name, token.clone());
             }
-        } else if quic.is_confirmed() && !std::mem::replace(&mut entry.has_token, true) {
-            let token = self.new_token(now, quic.remote_address());
-            let cargo = quic.token.take().unwrap_or_default();
+        } else if quic.is_confirmed() {
+            let capacity = quic.take_capacity_to_save();
+            if entry.cargo.is_some() && capacity.is_none() {
+                return;
+            }
+            let cargo = entry.cargo.get_or_insert_with(|| quic.token.take().unwrap_or_default()).clone();
+            let token = Token { capacity, ..self.new_token(now, quic.remote_address()) };
             quic.issue_token(self.token_key.seal(&token, &cargo).into());
         }
     }
@@ -347,7 +352,13 @@ impl Endpoint {
     }
 
     fn new_token(&mut self, now: Instant, client: SocketAddr) -> Token {
-        Token { nonce: self.rng.random(), issued: self.date(now), ip: client.ip(), retry: None }
+        Token {
+            nonce: self.rng.random(),
+            issued: self.date(now),
+            ip: client.ip(),
+            retry: None,
+            capacity: None,
+        }
     }
 
     /// The time since 1970. Without an epoch, since the endpoint first needed to know.

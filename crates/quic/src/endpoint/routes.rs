@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -50,7 +51,8 @@ pub(super) struct Entry {
     reset_digest: Option<u64>,
     /// A client's, under which its tokens are kept.
     pub(super) server_name: Option<String>,
-    pub(super) has_token: bool,
+    /// What each of a server's tokens carries, once the first has been made.
+    pub(super) cargo: Option<Bytes>,
 }
 
 impl Routes {

@@ -13,10 +13,14 @@ use ring::{aead, hkdf};
 
 use crate::cid::ConnectionId;
 use crate::coding::Reader;
+use crate::congestion::Capacity;
 use crate::packet::MAX_TOKEN_BYTES;
+use crate::time::Span;
 
 const RETRY_LIFETIME: Duration = Duration::from_secs(15);
 const NEW_TOKEN_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// A phone's link changes within minutes (draft-ietf-tsvwg-careful-resume-24 section 4.3.1).
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(600);
 /// Clocks of servers that share a key may differ by this much.
 const CLOCK_SKEW: Duration = Duration::from_secs(60);
 /// How many used tokens each of the log's two generations holds.
@@ -33,6 +37,8 @@ pub(super) struct Token {
     pub(super) issued: Duration,
     pub(super) ip: IpAddr,
     pub(super) retry: Option<RetryState>,
+    /// What the server had measured of the path to `ip`. A Retry's token has none.
+    pub(super) capacity: Option<Capacity>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -50,6 +56,10 @@ impl Token {
             && self.retry.is_none_or(|retry| (retry.port, retry.source) == (address.port(), destination))
             && self.issued <= now + CLOCK_SKEW
             && now <= self.issued + lifetime
+    }
+
+    pub(super) fn recent_capacity(&self, now: Duration) -> Option<Capacity> {
+        if now <= self.issued + CAPACITY_LIFETIME { self.capacity } else { None }
     }
 }
 
@@ -72,6 +82,9 @@ impl TokenKey {
             [&retry.port.to_be_bytes()[..], &retry.original_destination, &retry.source]
                 .into_iter()
                 .for_each(put);
+        } else if let Some(Capacity { rate, min_rtt }) = token.capacity {
+            let micros = u32::try_from(min_rtt.as_micros()).unwrap_or(u32::MAX);
+            put([rate.to_be_bytes(), micros.to_be_bytes()].as_flattened());
         }
         if !cargo.is_empty() {
             // An empty field ends the fields.
@@ -95,18 +108,23 @@ impl TokenKey {
         let (issued, ip) = (Duration::from_millis(u64::from_be_bytes(rest.array()?)), rest.short_counted()?);
         let ip =
             <[u8; 4]>::try_from(ip).map(IpAddr::from).or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok()?;
-        let retry = match rest.short_counted() {
-            None | Some([]) => None,
-            Some(port) => Some(RetryState {
-                port: u16::from_be_bytes(port.try_into().ok()?),
-                original_destination: ConnectionId::new(rest.short_counted()?)?,
-                source: ConnectionId::new(rest.short_counted()?)?,
-            }),
-        };
-        if retry.is_some() {
-            rest.short_counted();
+        let mut token = Token { nonce, issued, ip, retry: None, capacity: None };
+        // The next field's length says what it is.
+        while let Some(field @ [_, ..]) = rest.short_counted() {
+            if let Ok(port) = field.try_into() {
+                token.retry = Some(RetryState {
+                    port: u16::from_be_bytes(port),
+                    original_destination: ConnectionId::new(rest.short_counted()?)?,
+                    source: ConnectionId::new(rest.short_counted()?)?,
+                });
+            } else {
+                let mut field = Reader(field);
+                let rate = u32::from_be_bytes(field.array()?);
+                let min_rtt = Span::from_micros(u32::from_be_bytes(field.array()?).into());
+                token.capacity = Some(Capacity { rate, min_rtt });
+            }
         }
-        Some((Token { nonce, issued, ip, retry }, Bytes::copy_from_slice(rest.rest())))
+        Some((token, Bytes::copy_from_slice(rest.rest())))
     }
 
     /// Each token has a key of its own, so the AEAD's nonce can be constant.
@@ -190,12 +208,15 @@ pub(crate) fn fuzz(bytes: &[u8]) -> Option<()> {
         source,
     });
     let cargo = &rest.0[..rest.0.len().min(crate::tickets::MAX_CARGO_BYTES)];
-    let mut sealed = key.seal(&Token { nonce: flip as u128, issued, ip, retry }, cargo);
+    let capacity = Capacity { rate: flip as u32, min_rtt: Span::from_micros(u64::from(!flip as u32)) };
+    let capacity = (retry.is_none() && !flip.is_multiple_of(3)).then_some(capacity);
+    let mut sealed = key.seal(&Token { nonce: flip as u128, issued, ip, retry, capacity }, cargo);
     let (opened, opened_cargo) = key.open(&sealed).expect("it is ours");
     let source = retry.map(|retry| retry.source);
     assert_eq!(opened_cargo, cargo);
     assert!(opened.proves(issued, (ip, 1).into(), source.unwrap_or_default()));
     assert_eq!(opened.retry.map(|it| it.original_destination), retry.map(|it| it.original_destination));
+    assert_eq!(opened.capacity, capacity);
     let at = flip / 8 % sealed.len();
     sealed[at] ^= 1 << (flip % 8);
     assert!(key.open(&sealed).is_none());
@@ -213,6 +234,7 @@ mod tests {
             issued: Duration::from_millis(n),
             ip: [0; 4].into(),
             retry: None,
+            capacity: None,
         };
         let (mut log, count) = (TokenLog::default(), 5 * LOG_TOKENS as u64);
         for token in (0..count).map(token) {

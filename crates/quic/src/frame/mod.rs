@@ -43,9 +43,10 @@ pub(crate) const HANDSHAKE_DONE: u64 = 0x1e;
 /// These two are from draft-ietf-quic-ack-frequency.
 pub(crate) const IMMEDIATE_ACK: u64 = 0x1f;
 pub(crate) const ACK_FREQUENCY: u64 = 0xaf;
-/// These two are Larkwire's own, and go only to a peer that has asked for them (docs/protocol.md).
+/// These three are Larkwire's own, and go only to a peer that has asked for them (docs/protocol.md).
 pub(crate) const PARITY: u64 = 0x2c57;
 pub(crate) const TIMESTAMP: u64 = 0x2c58;
+pub(crate) const STRIPING: u64 = 0x2c59;
 /// The unit of a TIMESTAMP frame.
 pub(crate) const TIMESTAMP_MICROS: u64 = 128;
 
@@ -100,6 +101,8 @@ pub(crate) enum Frame<'a> {
     Parity(&'a [u8]),
     /// When the largest packet of the next ACK frame arrived, by the peer's clock.
     Timestamp(Span),
+    /// How often a client has changed its mind about bulk data on both paths.
+    Striping(u64),
     /// With the path ID that it names.
     Multipath(u64, MultipathFrame<'a>),
 }
@@ -183,6 +186,7 @@ impl<'a> Frames<'a> {
             }),
             PARITY => Frame::Parity(rest.counted()?),
             TIMESTAMP => Frame::Timestamp(Span::from_micros(TIMESTAMP_MICROS) * rest.varint()?),
+            STRIPING => Frame::Striping(rest.varint()?),
             _ => Frame::Multipath(rest.varint()?, MultipathFrame::read(kind, rest)?),
         })
     }

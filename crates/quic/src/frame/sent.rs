@@ -55,14 +55,19 @@ pub(crate) enum Control {
     HandshakeDone,
     NewToken,
     AckFrequency,
+    Striping,
     NewConnectionId(PathId, u64),
     RetireConnectionId(PathId, u64),
     Path(PathControl),
 }
 
 impl Control {
-    /// A PATH_NEW_CONNECTION_ID frame, at the longest. A NEW_TOKEN frame takes its token's length more.
+    /// A PATH_NEW_CONNECTION_ID frame at its longest. Only NEW_TOKEN can be longer.
     pub(crate) const MAX_BYTES: usize = 80;
+
+    pub(crate) fn most_bytes(self, token_bytes: usize) -> usize {
+        if self == Self::NewToken { 1 + 2 + token_bytes } else { Self::MAX_BYTES }
+    }
 }
 
 /// Frames that wait to be sent. Each waits once at the most, so the state that they speak of bounds their number.
@@ -100,6 +105,10 @@ impl<T: PartialEq> Pending<T> {
             self.0.shrink_to(4);
         }
         frame
+    }
+
+    pub(crate) fn pop_if(&mut self, is_wanted: impl FnOnce(&T) -> bool) -> Option<T> {
+        if is_wanted(self.0.front()?) { self.pop() } else { None }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -98,6 +98,10 @@ impl RttEstimator {
         self.latest
     }
 
+    pub(crate) fn measured_min(&self) -> Option<Span> {
+        self.min
+    }
+
     pub(crate) fn smoothed(&self) -> Span {
         self.smoothed
     }

@@ -277,13 +277,27 @@ impl Repair {
         if losses.among(MAX_BLOCK_PACKETS) < 2 || self.uncovered < sent.bytes_in_flight() / 2 {
             return;
         }
+        self.parity = self.parity_for(sent, link);
+        self.uncovered = 0;
+    }
+
+    /// The PARITY frames for a path's newest packets in flight, the first at the end.
+    pub(crate) fn parity_for(&self, sent: &SentPackets, link: Conditions<'_>) -> Vec<Vec<u8>> {
+        let losses = link.losses();
+        if !self.sends_parity
+            || self.paused
+            || link.controller.is_congested()
+            || losses.among(MAX_BLOCK_PACKETS) < 2
+        {
+            return Vec::new();
+        }
         let recent =
             sent.in_flight().filter(|packet| sent.next_number() - packet.number <= MAX_BLOCK_PACKETS as u64);
         let sources: Vec<_> = recent.filter_map(|packet| source(sent, packet, link)).collect();
         let room = usize::from(link.mtu) - PACKET_OVERHEAD;
-        self.parity = protect(&sources, losses.among(sources.len()).min(sources.len() / 3), room);
-        self.parity.reverse();
-        self.uncovered = 0;
+        let mut frames = protect(&sources, losses.among(sources.len()).min(sources.len() / 3), room);
+        frames.reverse();
+        frames
     }
 
     fn on_bulk(&mut self, now: Time) {

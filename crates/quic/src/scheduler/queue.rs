@@ -83,6 +83,11 @@ impl Queue {
         self.waiting.iter().map(|(.., id)| *id).collect()
     }
 
+    /// The streams that wait with new data, the last first.
+    pub(crate) fn with_new_data(&self) -> impl Iterator<Item = StreamId> {
+        self.waiting.iter().rev().filter(|(_, place, _)| *place != Place::RETRANSMISSION).map(|(.., id)| *id)
+    }
+
     /// Queues a stream to send `bytes`. With no `place` it has had a turn, and goes to the back.
     pub(crate) fn push(&mut self, id: StreamId, level: u8, place: Option<Place>, bytes: u64) -> Turn {
         self.turns_taken += 1;

@@ -67,6 +67,16 @@ impl Streams {
         self.schedule.queue.len() > 1 || first().is_some_and(|stream| stream.buffer.queued() > 8 * 1024)
     }
 
+    /// Whether more than `bytes` wait that have never been sent. So many streams count as more, however short.
+    pub(crate) fn has_backlog_over(&self, bytes: u64) -> bool {
+        const MANY_STREAMS: usize = 64;
+        let mut sum = 0;
+        self.schedule.queue.with_new_data().enumerate().any(|(count, id)| {
+            sum += self.table.send(id).map_or(0, |stream| stream.buffer.queued());
+            sum > bytes || count >= MANY_STREAMS
+        })
+    }
+
     pub(crate) fn linger_until(&self) -> Option<Time> {
         self.schedule.linger_until
     }

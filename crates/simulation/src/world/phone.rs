@@ -28,6 +28,7 @@ const LINKS: &[(&str, Preset)] = &[
     ("clean", LinkSpec::clean),
     ("city", LinkSpec::city),
     ("fading", LinkSpec::fading),
+    ("jittery", LinkSpec::jittery),
     ("rural", LinkSpec::rural),
 ];
 
@@ -179,6 +180,7 @@ impl App {
             DeviceNetwork::new(&format!("{name} {}", way.get().network.get()), metering, Arc::new(way))
         };
         let wifi = phone.is_on_wifi.get().then(|| network("Wi-Fi", WIFI, Metering::Unmetered));
+        self.client.set_bulk_on_both_networks(one_in(2));
         self.client.set_networks(wifi.into_iter().chain([network("cellular", CELLULAR, Metering::Metered)]));
     }
 

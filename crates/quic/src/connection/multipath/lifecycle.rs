@@ -93,6 +93,7 @@ impl Quic {
             max_id: PathId::INITIAL_MAX,
             status_sequence: 0,
             detours: Detours::default(),
+            stripe: None,
             doubt: Doubt::default(),
             reopening: Reopening::default(),
             escapes: Escapes::new(self.now),

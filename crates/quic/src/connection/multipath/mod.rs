@@ -5,7 +5,8 @@
 //! written, so recovery, validation and migration are written once and cost a lone path nothing.
 //!
 //! [`lifecycle`] opens and closes paths, [`frames`] reads what the peer says of them, [`choice`] picks the main
-//! one, and [`standby`] sends on the rest. [`escape`] covers the time before there is a second.
+//! one, and [`standby`] sends on the rest. [`striping`] shares bulk data with the second, if the client asks.
+//! [`escape`] covers the time before there is a second.
 //!
 //! On the wire:
 //!
@@ -24,10 +25,13 @@ mod escape;
 mod frames;
 mod lifecycle;
 mod standby;
+mod striping;
 
 use self::choice::Doubt;
 use self::escape::Escapes;
 use self::lifecycle::Reopening;
+use self::striping::Stripe;
+pub(super) use self::striping::StripingWish;
 use super::Quic;
 use crate::frame::{Content, Control, PathControl};
 use crate::packet::LONG_FORM;
@@ -46,6 +50,7 @@ pub(super) struct Multipath {
     /// The number of our latest PATH_STATUS frames.
     status_sequence: u32,
     pub(super) detours: Detours,
+    stripe: Option<Stripe>,
     doubt: Doubt,
     reopening: Reopening,
     escapes: Escapes,

@@ -39,6 +39,7 @@ impl Quic {
         if transmit.is_some() || self.is_closed() {
             return self.count_sent(transmit);
         }
+        self.review_stripe();
         let second = self.second_path().map(|path| path.id);
         let duty = self.second_paths_duty();
         (0..self.other_paths().len()).find_map(|index| {
@@ -46,11 +47,18 @@ impl Quic {
             let duty = if Some(path.id) == second { duty } else { Duty::None };
             let is_ack_due = path.received.due().is_some_and(|due| due <= self.now);
             let has_work = duty != Duty::None || is_ack_due || path.contact.pings || path.migration.is_some();
-            if !has_work || !path.can_send() {
+            let has_stripe = self.has_stripe_for(path);
+            if !(has_work || has_stripe) || !path.can_send() {
                 return None;
             }
             self.on_path(path.id, |quic| {
-                let transmit = quic.transmit_path_frame(out).or_else(|| quic.transmit_standing_by(duty, out));
+                let mut transmit = None;
+                if has_work {
+                    transmit = quic.transmit_path_frame(out).or_else(|| quic.transmit_standing_by(duty, out));
+                }
+                if has_stripe && transmit.is_none() {
+                    transmit = quic.transmit_stripe(max_datagrams, out);
+                }
                 quic.count_sent(transmit)
             })?
         })
@@ -63,7 +71,8 @@ impl Quic {
             [
                 path.received.due(),
                 path.sent.loss_at(),
-                hand_back_at(path),
+                self.hand_back_at(path),
+                self.stripe_due(path),
                 path.challenge_due(),
                 path.validation_deadline(),
             ]
@@ -86,19 +95,25 @@ impl Quic {
         }
         self.settle_paths();
         self.choose_main_path();
-        self.on_other_paths(
-            |path| is_due(hand_back_at(path)),
-            |quic| {
-                quic.path.standing.has_originals = false;
-                quic.resend_oldest(usize::MAX);
-            },
-        );
+        for index in 0..self.other_paths().len() {
+            let path = &self.other_paths()[index];
+            if is_due(self.hand_back_at(path)) {
+                self.on_path(path.id, |quic| {
+                    quic.path.standing.has_originals = false;
+                    quic.resend_oldest(usize::MAX);
+                });
+            }
+        }
         self.drop_stale_controls();
+        let loaded = self.other_paths().iter().find(|path| self.has_stripe_for(path)).map(|path| path.id);
         let Some(multipath) = &mut self.multipath else { return };
         debug_assert_eq!(multipath.main, self.path.id);
         multipath.detours.forget_delivered(&self.streams);
         for path in multipath.others.iter_mut().filter(|path| path.standing.is_live()) {
-            path.controller.on_dry();
+            if Some(path.id) == loaded {
+                continue;
+            }
+            path.controller.on_dry(now);
             if path.sent.is_idle() {
                 path.controller.on_idle();
                 path.sent.shrink();
@@ -204,12 +219,15 @@ impl Quic {
             quic.count_sent(Some(quic.path.route.addresses.transmit(draft.size)))
         })?
     }
-}
 
-/// When the frames that only `path` carries go back to the main one.
-fn hand_back_at(path: &Path) -> Option<Time> {
-    if !path.standing.has_originals {
-        return None;
+    /// When the frames that only `path` carries go back to the main one.
+    fn hand_back_at(&self, path: &Path) -> Option<Time> {
+        if !path.standing.has_originals {
+            return None;
+        }
+        // At the end of a shared load the main path has room, and the load waits for nothing else.
+        let is_last = self.side.is_server() && self.striping.is_wanted() && !self.streams.has_waiting();
+        let overdue_at = if is_last { path.late_at() } else { path.failing_at() };
+        earliest(Some(path.awaited_since()? + path.probe_timeout()), overdue_at)
     }
-    earliest(Some(path.awaited_since()? + path.probe_timeout()), path.failing_at())
 }

@@ -1,0 +1,50 @@
+# Jitter is no queue
+
+**Problem.** On `jittery`, which is `city` with up to 40 ms of jitter each way, the link stood idle for a third of a screen. A screen's p99 was 4.2 s, against 2.9 on `city`.
+
+The link delivers in order, as a radio does. So a late packet holds up those behind it, and packets 1.4 ms apart all take about 31 of the 40 ms. A lone packet sometimes takes 2 ms, and sets the minimum.
+The controller allowed 2.5 steps between samples for jitter, which came to 16 ms. It took the rest for a queue, slowed down, and then measured its own pace as the link's rate.
+
+All figures are in virtual time, on whole trips. Those of the options are ratios to the old controller, on the tuning apps with 60 phones and one seed, so 3% is noise and 6% in the last column.
+
+## The baseline
+
+The controller had changed since 0.5.0, so that one lost packet no longer changes how a burst is paced (F1084), and had never been timed beside it. Over five named links and five recordings, with the held-out apps
+and two seeds, small requests' p99 was 0.999 of 0.5.0's and tiles' 0.998. No link was more than 2.1% worse on either. There was no loss to mend.
+
+## Options
+
+| Allowance for jitter | `jittery`, screen p50 / p99 | Connected small p99: `city` | `steady-city` |
+| --- | --- | --- | --- |
+| 5 steps, like the study's prototype | 0.75 / 0.77 | 1.04 | 1.09 |
+| 3 × step² / packet spacing, which fits uniform jitter | 0.70 / 0.73 | 1.27 | 1.29 |
+| The same from the steps that turn back, as a queue's do not | 0.76 / 0.84 | 1.12 | 1.15 |
+| 3 steps between lone packets | 0.81 / 1.00 | 1.00 | 1.07 |
+| **The least average delay of dense packets,** plus 2 steps | 0.71 / 0.72 | 0.99 | 1.03 to 1.12 |
+
+Steps cannot tell jitter from the sawtooth of the sender's own bursts, or from a radio's changing rate, so every estimator that scales them lengthens real queues.
+Lone packets can, but a first screen has none, and first screens are the p99.
+
+The chosen one compares like with like. A load begins on an empty queue, so the least delay that a run of dense packets has had is the path's own. Steps only bound it.
+[studies/link-use-switches.patch](studies/link-use-switches.patch) has the others.
+
+## What the transport's tests then found
+
+No test was loosened. Three failed, and each showed something real.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Against Cubic in a 30 ms buffer we took 0.77 of the link | The estimator added about 5 ms on a link with little jitter | The first 8 ms are left out, as the target queue makes up for them. The margin is 3 steps. Our share is 0.65, and was 0.61 |
+| Ten phones filled the buffer, and dropped 23% | Each newcomer took the others' queue for hold-up | Packets hold each other up only if they are closer together than a step. Over 12 seeds no run kept a long queue, against one before |
+| A light load waited 0.9 s once losses began | F1390, which struck one seed in a hundred, had moved to one of the test's sixty | Fixed, below |
+
+F1390: a sender of 5 kB every 100 ms was light only while it offered under a quarter of the link's rate. But such a trickle measures that rate at anything from 130 to 680 kB/s, and repair doubles what it offers.
+It then backed off to what it had happened to deliver. Now a sender that has run dry, and has sent under half an initial window since the lost packet, is light whatever the rate. None of 1,000 seeds fails.
+
+Those two changes cost part of the gain: the p99 went from 0.72 to 0.76. A margin of 3.5 steps gave 0.74, but 1.5% more on small requests' p90 on steady radios.
+
+## Result
+
+On the held-out apps, with 100 phones and three seeds, a screen on `jittery` takes 0.72 of the time at p50 and 0.79 at p99. Small requests' p99 is 1.01 of what it was.
+
+**Wrong guess.** We expected the quadratic law to win, since it predicted the lab's delays well. It fitted the emulator's uniform jitter, and nothing else.
