@@ -55,7 +55,9 @@ class Site:
         return self.serve(self.args.larkwire, "edge", "--config", config, "--take-over")
 
     def drivers(self, edges: list[str], flags: str) -> subprocess.Popen[str]:
-        common = f"--edges {','.join(edges)} --ca cert.pem --seed {self.args.seed} --max-silence {self.args.max_silence}"
+        common = (
+            f"--edges {','.join(edges)} --ca cert.pem --seed {self.args.seed} --max-silence {self.args.max_silence}"
+        )
         return self.start(self.args.offers, "drivers", *f"{common} {flags}".split())
 
 
@@ -106,9 +108,27 @@ def calm(site: Site) -> str:
             addresses[number] = free_address()
             site.serve(site.args.larkwire, "link", "--listen", addresses[number], "--to", address, "--link", "city")
     flags = f"--drivers {site.args.drivers or 300} --epoch {time.time() + RAMP} --ramp {RAMP} --gap 15 --fault-at 0"
-    reports = reports_of(site.drivers(addresses, f"{flags} --seconds 120 --request-gap 4" + " --relayed" * site.args.relayed))
+    reports = reports_of(
+        site.drivers(addresses, f"{flags} --seconds 120 --request-gap 4" + " --relayed" * site.args.relayed)
+    )
     waits = [wait for it in reports for _, wait in it["waits"]]
-    return f"{summary(reports, waits)}, {sum(it['rescues'] > 0 for it in reports)} of them from an edge that seemed dead"
+    return (
+        f"{summary(reports, waits)}, {sum(it['rescues'] > 0 for it in reports)} of them from an edge that seemed dead"
+    )
+
+
+def backlog(site: Site) -> str:
+    """One command reads a long mailbox, with no link in between."""
+    address, count = free_address(), 300_000
+    site.edge(address, 1)
+    url = f"https://localhost:{address.partition(':')[2]}/offers/1/0/1/{2 * count}"
+    began = time.perf_counter()
+    reader = site.start(site.args.larkwire, "request", url, "--ca", "cert.pem", "--subscribe")
+    assert reader.stdout
+    for number in range(count):
+        assert reader.stdout.readline().startswith(f'{{"id": "{number}", ')
+    took, used = time.perf_counter() - began, cpu_seconds(reader)
+    return f"{count / took:.0f} events a second, at {1e6 * used / count:.1f} µs each, in {resident_kib(reader)} KiB"
 
 
 def cpu_seconds(process: subprocess.Popen[str]) -> float:
@@ -140,7 +160,12 @@ def crowd(site: Site) -> str:
 
 def main() -> None:
     faults = ("quiet", "kill", "freeze", "new-address", "take-over")
-    cases = {**{fault: partial(through, fault=fault) for fault in faults}, "calm": calm, "crowd": crowd}
+    cases = {
+        **{fault: partial(through, fault=fault) for fault in faults},
+        "calm": calm,
+        "backlog": backlog,
+        "crowd": crowd,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("larkwire", type=lambda path: Path(path).resolve())
     parser.add_argument("offers", type=lambda path: Path(path).resolve())

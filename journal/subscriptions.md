@@ -52,9 +52,11 @@ These runs count the phones that moved in two minutes ([moves-with-no-fault.patc
 | The same with a subscription | 3 of 200 |
 | Real processes: a subscription, and a write every 4 s | 7 of 300 |
 | The same through a `larkwire link` before each edge | 15 of 300 |
+| 0.5.0's `fleet`, with no stream and a write every 4 s; every second | 3; 1 moves by 100 |
+| The same through `larkwire link` | 0; 4 moves by 100 |
 
-**Every one of those moves was a wrong suspicion.** A run of losses takes a lone packet and the first pings after it, while another edge answers. Its chance grows with
-the number of lone packets, and doubles where each socket has a link of its own, since the navigator counts on all of a phone's packets sharing one.
+**Every one of those moves was a wrong suspicion.** A run of losses takes a lone packet and the first pings after it, while another edge answers. The counts are too small
+to say much more: the chance seems to grow with the number of lone packets.
 Two guesses were wrong: no phone moved for a survey, and none began on TCP and returned to QUIC.
 
 The trial's rate was not reproduced. At these rates a move costs one handshake, and the stream now follows it, so the navigator's patience was left alone:

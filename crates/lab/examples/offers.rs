@@ -90,7 +90,9 @@ fn now() -> f64 {
 }
 
 async fn until(time: f64) {
-    sleep(Duration::from_secs_f64((time - now()).max(0.0))).await;
+    if let Ok(wait) = Duration::try_from_secs_f64(time - now()) {
+        sleep(wait).await;
+    }
 }
 
 /// When a driver's offers are made. Both ends work that out, so the mailbox needs no store.

@@ -2,7 +2,7 @@
 import collections
 import inspect
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, Self
 
 _HeaderSource = Callable[[bool], list[Any] | Awaitable[list[Any]]]
 
@@ -25,13 +25,13 @@ class Subscription:
         self._unread.clear()
         self._feed.cancel()
 
-    async def __aenter__(self) -> "Subscription":
+    async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    def __aiter__(self) -> "Subscription":
+    def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Any:
