@@ -12,6 +12,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -160,7 +161,7 @@ def crowd(site: Site) -> str:
 
 def main() -> None:
     faults = ("quiet", "kill", "freeze", "new-address", "take-over")
-    cases = {
+    cases: dict[str, Callable[[Site], str]] = {
         **{fault: partial(through, fault=fault) for fault in faults},
         "calm": calm,
         "backlog": backlog,

@@ -4,7 +4,6 @@
 
 use larkwire::{BoxError, client, payment};
 
-#[expect(dead_code, reason = "only the store reads every field")]
 #[path = "../../crates/larkwire/src/client/outbox/format.rs"]
 mod format;
 
