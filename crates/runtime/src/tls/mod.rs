@@ -3,9 +3,9 @@
 mod client;
 mod compression;
 mod dial;
+mod known_server;
 mod pins;
 mod resumption;
-#[cfg_attr(not(feature = "saved-tickets"), expect(dead_code, reason = "no client can then have a folder"))]
 mod saved;
 mod secret;
 mod sections;
@@ -30,9 +30,11 @@ use rustls::pki_types::pem;
 pub use self::client::ClientTls;
 #[doc(hidden)]
 pub use self::dial::Dial;
+#[doc(hidden)]
+pub use self::known_server::KnownServer;
 pub use self::pins::Pin;
 #[doc(hidden)]
-pub use self::resumption::{KnownServer, Resumption};
+pub use self::resumption::Resumption;
 #[doc(hidden)]
 pub use self::saved::{TicketFolder, fuzz as fuzz_ticket_file};
 #[doc(hidden)]

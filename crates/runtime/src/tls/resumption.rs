@@ -10,16 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larkwire_h3::EarlySettings;
 use larkwire_h3::quic::EarlyData;
 use parking_lot::Mutex;
 use rustls::NamedGroup;
 use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, Tls12ClientSessionValue, Tls13ClientSessionValue,
 };
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use tokio::time::Instant;
 
+use super::known_server::KnownServer;
 use super::saved::{self, FileName, Keeper, Record};
 
 /// An address that turns early data down this often in a row is most likely several servers behind a balancer...
@@ -69,16 +69,6 @@ struct Issuer {
     token: Option<Bytes>,
     /// Dials to this address since early data was last accepted there.
     misses: u32,
-}
-
-/// The server that early data is for. Only those that share its secret can read it.
-#[derive(Clone, Debug)]
-#[doc(hidden)]
-pub struct KnownServer {
-    pub settings: EarlySettings,
-    pub is_larkwire: bool,
-    pub is_portable: bool,
-    pub certificates: Arc<[CertificateDer<'static>]>,
 }
 
 /// One QUIC connection's view of its client's tickets.

@@ -136,7 +136,11 @@ impl Call {
             head.method == sent.method() && head.uri.path_and_query() == sent.uri().path_and_query();
         check!(call.subject, is_same, "call {} has arrived as {} {}", call.id, head.method, head.uri);
         call.compare(sent.headers(), &head.headers);
-        crate::world::net::copies::check_early(&call, head);
+        if head.headers.contains_key("early-data") {
+            story::count(format_args!("a read runs as early data"));
+            let is_read = head.method == Method::GET && !head.headers.contains_key("idempotency-key");
+            check!(call.subject, is_read, "call {} has run as early data", call.id);
+        }
         Some(call)
     }
 

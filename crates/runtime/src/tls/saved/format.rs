@@ -15,7 +15,7 @@ use larkwire_h3::quic::{Reader, put_varint};
 use ring::digest;
 
 use super::{Binding, Ticket};
-use crate::tls::KnownServer;
+use crate::tls::known_server::KnownServer;
 
 const MAGIC: &[u8] = b"larkwire ticket 1\n";
 const IS_LARKWIRE: u64 = 1;

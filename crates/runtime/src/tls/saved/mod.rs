@@ -144,17 +144,22 @@ impl std::fmt::Debug for Ticket {
 mod tests {
     use std::path::Path;
 
+    use rustls::RootCertStore;
+    use rustls::client::WebPkiServerVerifier;
+
     use super::*;
-    use crate::tls::ClientTls;
+    use crate::tls::{certificates, provider};
 
     /// `larkwire request --tickets` wrote it. It has long expired, so no edge can be shown it.
     #[test]
     fn a_ticket_of_format_1_is_found_and_read_whole() {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/stored/tickets-1");
-        let tls = ClientTls::from_pem_file(path.join("root.pem")).unwrap().with_ticket_folder(&path).unwrap();
-        let (_, resumption) = tls.dial("elsewhere.test", ([127, 0, 0, 1], 443).into(), false);
-        let sessions = &resumption.unwrap().sessions;
-        let keeper = sessions.keeper.as_ref().unwrap();
+        let roots = certificates(&std::fs::read(path.join("root.pem")).unwrap()).unwrap();
+        let mut store = RootCertStore::empty();
+        store.add(roots[0].clone()).unwrap();
+        let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build().unwrap();
+        let verifier = Arc::new(Verifier { standard, roots, pins: Vec::new() });
+        let keeper = Keeper::new(TicketFolder::on_disk(&path), verifier);
         let name = ServerName::try_from("localhost").unwrap();
         let [file] = keeper.files(&name)[..] else { panic!("the folder has one ticket") };
         let bytes = std::fs::read(path.join(file.to_string())).unwrap();

@@ -3,12 +3,8 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
-use http::Method;
-use http::request::Parts;
 use larkwire::net::Datagram;
 
-use crate::story;
-use crate::world::call::Call;
 use crate::world::world;
 
 const MOST_KEPT: usize = 40;
@@ -33,14 +29,5 @@ impl Copies {
         for inbox in world().edges.iter().filter_map(|edge| edge.port.borrow().upgrade()) {
             self.0.borrow().iter().for_each(|datagram| inbox.push(datagram.clone()));
         }
-    }
-}
-
-/// Checks a request that has reached a backend, if it came before its handshake's end and so may be a copy.
-pub(crate) fn check_early(call: &Call, head: &Parts) {
-    if head.headers.contains_key("early-data") {
-        story::count(format_args!("a read runs as early data"));
-        let is_read = head.method == Method::GET && !head.headers.contains_key("idempotency-key");
-        check!(call.subject, is_read, "call {} has run as early data", call.id);
     }
 }
