@@ -130,7 +130,7 @@ fn frame(frame: Frame<'_>) -> Value {
         }
         Frame::Parity(body) => ("parity", json!({"length": body.len()})),
         Frame::Timestamp(at) => ("timestamp", json!({"time": millis(at)})),
-        Frame::Striping(changes) => ("striping", json!({"changes": changes})),
+        Frame::Striping(wish) => ("striping", json!({"changes": wish.0})),
         Frame::Multipath(path, frame) => {
             let name = match frame {
                 MultipathFrame::Ack(_) => "path_ack",

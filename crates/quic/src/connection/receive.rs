@@ -5,7 +5,6 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::Quic;
-use super::multipath::StripingWish;
 use crate::ack::Arrival;
 use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
@@ -262,7 +261,7 @@ impl Quic {
             Frame::Timestamp(_) | Frame::Parity(_) => {
                 return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
             }
-            Frame::Striping(changes) => self.on_striping(StripingWish(changes))?,
+            Frame::Striping(wish) => self.on_striping(wish)?,
             Frame::Padding => {}
             Frame::ResetStream { id, code, final_size } => {
                 self.streams.on_reset(now, id, code, final_size)?

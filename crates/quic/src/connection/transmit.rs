@@ -6,14 +6,13 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::Quic;
-use super::multipath::StripingWish;
 use crate::ack_request::AckRequest;
 use crate::cid::LocalIds;
 use crate::coding::put_varints;
 use crate::config::SecondPath;
 use crate::congestion::Room;
 use crate::ecn::EcnCodepoint;
-use crate::frame::{self, Content, Control, PathControl, Role};
+use crate::frame::{self, Content, Control, PathControl, Role, StripingWish};
 use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::packet_builder::{Draft, HeaderFields, PacketBuilder};

@@ -8,7 +8,7 @@ mod stream;
 pub(crate) use self::ack::Ack;
 pub(crate) use self::multipath::{
     AbandonReason, MultipathFrame, PATH_ACK, PATH_ACK_ECN, PATH_NEW_CONNECTION_ID, PATH_RETIRE_CONNECTION_ID,
-    PathControl, PathStatus,
+    PathControl, PathStatus, StripingWish,
 };
 pub(crate) use self::sent::{Content, Control, Pending, Role, SentFrame, StreamControl};
 pub use self::stream::StreamRange;
@@ -101,8 +101,7 @@ pub(crate) enum Frame<'a> {
     Parity(&'a [u8]),
     /// When the largest packet of the next ACK frame arrived, by the peer's clock.
     Timestamp(Span),
-    /// How often a client has changed its mind about bulk data on both paths.
-    Striping(u64),
+    Striping(StripingWish),
     /// With the path ID that it names.
     Multipath(u64, MultipathFrame<'a>),
 }
@@ -186,7 +185,7 @@ impl<'a> Frames<'a> {
             }),
             PARITY => Frame::Parity(rest.counted()?),
             TIMESTAMP => Frame::Timestamp(Span::from_micros(TIMESTAMP_MICROS) * rest.varint()?),
-            STRIPING => Frame::Striping(rest.varint()?),
+            STRIPING => Frame::Striping(StripingWish(rest.varint()?)),
             _ => Frame::Multipath(rest.varint()?, MultipathFrame::read(kind, rest)?),
         })
     }

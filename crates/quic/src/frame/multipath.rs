@@ -36,6 +36,16 @@ pub(crate) struct PathStatus {
     pub(crate) is_backup: bool,
 }
 
+/// Whether a client wants bulk data on both paths. It counts the changes of its mind, so the greater is the newer.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StripingWish(pub(crate) u64);
+
+impl StripingWish {
+    pub(crate) fn is_wanted(self) -> bool {
+        self.0 % 2 == 1
+    }
+}
+
 /// Why a path is abandoned (RFC 10069 section 4.2.1).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum AbandonReason {

@@ -31,7 +31,6 @@ use self::choice::Doubt;
 use self::escape::Escapes;
 use self::lifecycle::Reopening;
 use self::striping::Stripe;
-pub(super) use self::striping::StripingWish;
 use super::Quic;
 use crate::frame::{Content, Control, PathControl};
 use crate::packet::LONG_FORM;

@@ -6,7 +6,7 @@
 use crate::connection::Quic;
 use crate::connection::transmit::{NEARLY_FULL_BYTES, ShortDraft};
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
-use crate::frame::Control;
+use crate::frame::{Control, StripingWish};
 use crate::packet_builder::{HeaderFields, PacketBuilder};
 use crate::path::{Path, Purpose, Stage, Transmit};
 use crate::path_id::PathId;
@@ -14,16 +14,6 @@ use crate::time::{Span, Time};
 
 /// The second path joins a load only if the main one alone would be busy for this much longer than the second lags.
 const JOIN_MARGIN: Span = Span::from_millis(100);
-
-/// Whether a client wants bulk data on both paths. It counts the changes of its mind, so the greater is the newer.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct StripingWish(pub(crate) u64);
-
-impl StripingWish {
-    pub(crate) fn is_wanted(self) -> bool {
-        self.0 % 2 == 1
-    }
-}
 
 /// The second path's part in the load at hand.
 #[derive(Debug)]
