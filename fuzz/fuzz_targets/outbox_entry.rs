@@ -21,9 +21,18 @@ libfuzzer_sys::fuzz_target!(|rest: &[u8]| {
     assert!(Entry::decode(rest.to_vec().into()).is_err());
     let parts = Vec::from_iter(rest.splitn(4, |byte| *byte == b'|'));
     let filled = match parts[..] {
-        [uri, stage, value, body] => {
-            [START, br#""uri":""#, uri, br#"","stage":"#, stage, br#","headers":[["a",""#, value, b"\"]]}\n", body].concat()
-        }
+        [uri, stage, value, body] => [
+            START,
+            br#""uri":""#,
+            uri,
+            br#"","stage":"#,
+            stage,
+            br#","headers":[["a",""#,
+            value,
+            b"\"]]}\n",
+            body,
+        ]
+        .concat(),
         _ => rest.to_vec(),
     };
     let file = [checksum(&[&filled]).as_bytes(), b"\n", &filled].concat();
