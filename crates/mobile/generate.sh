@@ -18,7 +18,7 @@ for language in python kotlin swift; do
         --out-dir "$out/$language" >/dev/null
     cp "$library" "$out/$language/"
 done
-# Java has no default arguments, so without this a new field of a request or a header would break its callers.
-perl -pi -e 's/^data class (Request|Header) \(/data class $1 \@JvmOverloads constructor(/' "$out/kotlin/larkwire/larkwire.kt"
+# Java has no default arguments, so without this a new field of one of these would break its callers.
+perl -pi -e 's/^data class (Config|Request|Header) \(/data class $1 \@JvmOverloads constructor(/' "$out/kotlin/larkwire/larkwire.kt"
 cp -R kotlin swift "$out/"
 for extras in python/*.py; do echo && cat "$extras"; done >>"$out/python/larkwire.py"
