@@ -20,3 +20,65 @@ A miss added a task, a channel, three timers, and a library that made strings of
 | A timer wheel of the worker's own for fetches | All of tokio is 10 µs in 400, and its timers are a small part of that |
 
 A seeded test sends 1,500 varied requests to three like edges, over HTTP/3, HTTP/2 and HTTP/1.1. It compares each answer and each forwarded request.
+
+## What each change gave
+
+Edges of one worker ran side by side on `city`, and swapped cores three times a second. Each had its own backend and phones, and no answer was wrong.
+The machine was busy, and one program took from 305 to 450 µs an answer within the hour. So only the ratios in one run count, and 1% is noise. Each figure is one run, and the second without a cache is of the held-out apps.
+
+| CPU saved, % | Whole trips with a cache | With none | Rush hour | Small requests alone |
+| --- | --- | --- | --- | --- |
+| All of it, with the call to a backend as a record | 9.4, 8.0 | 6.2, 5.9 | 7.4 | 3.1 |
+| Plain heads, of that | 2.4 | | 2.5 | |
+
+The waits of tiles and small requests moved by less than they do between two runs of one program. Plain heads add 0.2% to the link's bytes on trips, and 0.7% in rush hour.
+The handler, the marks and the fetch landed together with the new call, and were not timed apart. Over TCP, hits and small reads cost what they did, within 10%.
+
+**Wrong guess.** The prototype saved 16 to 18% without plain heads, and this saves about 6. It had no routes, limits, pools, deadlines, cache policy or memory account, which probably explains the difference.
+
+| Not kept | CPU saved, % | Why |
+| --- | --- | --- |
+| Plain heads for every response | 8 on small requests alone | Their downlink grows by 8%, and would grow by more in a flood. It also saves 9 KiB an idle phone |
+| [Prefetching the next packet's part of a body](studies/prefetched-bodies.patch) | 1.6, 0.8, 0.3 on trips, 0 in rush hour | Near the noise, and it has cost 2% on an idle machine |
+| Prefetching the streams that a visit will touch, and a connection only once | 0 | |
+| The program's code copied to huge pages | 3 to 4 on small requests | 24 MB a process, and unsafe code that remaps itself |
+| A purge delay of 10 s | 0 | |
+
+That patch's switches are the environment variables `K0` to `K3`. It applies to 3bc24d9b, as does the one below.
+
+**No ratio to nginx came of these runs.** In both that had it, nginx overran its links: it sent 225 to 240 kB an answer, and four tiles in five were cancelled. The cause was not found. The phones of three proxies shared two cores.
+
+## What is left
+
+An answer on whole trips, with 48 kB sent, in a run where it took 405 µs:
+
+| | µs |
+| --- | --- |
+| The kernel, with 5.6 sends and 0.6 sleeps | 97 |
+| QUIC, of which parity is 9 | 100 |
+| Copies 30, and sealing 26 | 56 |
+| The driver, the worker and tokio | 50 |
+| HTTP/3 and QPACK | 32 |
+| Routes, the cache and the backend's client | 30 |
+| Allocation, and the rest | 40 |
+
+The roofline for a tile of 25 kB is 73 µs, so an answer is still at four to five times it. All that this entry rebuilt is in the sixth row, and removing it whole would save 7%.
+No function above the kernel takes more than 3%, but for `memmove`. A small request takes 340 to 440 µs when it has a wake-up to itself, and about 40 over TCP in a tight loop.
+So the cost follows the number of wake-ups and visits, and the layout of the code: the beat, the pacer's grid and the profile-guided build decide it.
+
+## An idle phone
+
+The aim is 32 KiB. With 666 phones on two workers it is 46, where it was 48. [A sampling allocator](studies/heap-blame.patch) blamed each resident page on the blocks that kept it, when the total was 49:
+
+| KiB a phone | Live | Resident |
+| --- | --- | --- |
+| The session | 5.9 | 6.0 |
+| The two packed header tables | 7.1 | 8.0 |
+| Control streams and keys | 4.1 | 5.6 |
+| Small lists that a burst had allocated | 0.5 | 5.8 |
+| A worker's own tables, each alone in a page of 512 KiB that bodies had filled | 0.5 | 7.9 |
+| The program's code | | 3 |
+| Other small blocks, and their pages | about 3 | about 13 |
+
+A resting connection now frees those small lists. That gave less than the 5 KiB that they were blamed for, probably since other blocks keep the same pages.
+The worker's tables are a fixed 2.6 MB, so they count for less with more phones. Giving back the free blocks of their pages needs a walk of mimalloc's heap in unsafe code, and would split huge pages, so it was not built.
