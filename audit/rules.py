@@ -74,6 +74,8 @@ def exact_requests(record: Record) -> Cases:
         may_go_early = is_read and not order.size and not run["key"]
         if may_go_early and EARLY_MARK in got:
             got.remove(EARLY_MARK)
+        if is_read and asks_for_the_rest(record, run):
+            got = without(got, {"range", "if-range"})
         if order.kind == "map":  # The cache may ask whether what it has still holds.
             got = without(got, {"if-none-match"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
@@ -81,6 +83,14 @@ def exact_requests(record: Record) -> Cases:
         found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
         changes = [(a, b) for a, b in zip_longest([*wanted, *sent], [*found, *got]) if a != b]
         yield unless(not changes, f"{order.send} reached a backend changed: {changes[:1]}")
+
+
+def asks_for_the_rest(record: Record, run: Json) -> bool:
+    """It asks for the end of the response that an earlier run of its send began, under that response's tag."""
+    headers = dict(run["headers"])
+    earlier = [it for it in record.runs_of[run["call"]] if it["send"] == run["send"] and it["at"] < run["at"]]
+    tags = {dict(it["answer"]["headers"])["etag"] for it in earlier}
+    return bool(re.fullmatch(r"bytes=\d+-", headers.get("range", ""))) and headers.get("if-range") in tags
 
 
 def exact_responses(record: Record) -> Cases:

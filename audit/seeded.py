@@ -128,6 +128,15 @@ def fail_gateway(
     return seed
 
 
+def ask_for_rest(is_first: bool = False, tag: str | None = None) -> Seed:
+    def seed(record: Record) -> None:
+        run = run_of(record, "tile")
+        added = [["range", "bytes=300000-"], ["if-range", tag or dict(run["answer"]["headers"])["etag"]]]
+        record.runs.append(run | {"headers": run["headers"] + added, "at": run["at"] + (-99 if is_first else 1)})
+
+    return seed
+
+
 def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
 
@@ -175,6 +184,8 @@ def peak(name: str) -> Seed:
 
 
 SEEDS: list[tuple[rules.Rule, str, Seed]] = [
+    (rules.exact_requests, "a range in a first attempt", ask_for_rest(is_first=True)),
+    (rules.exact_requests, "the rest of another version", ask_for_rest(tag='"other"')),
     (rules.exact_requests, "two headers swapped", swap_tags),
     (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
     (rules.exact_requests, "an early write", lambda r: run_of(r, "post")["headers"].append(rules.EARLY_MARK)),
