@@ -198,6 +198,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [format-2-from-outside](format-2-from-outside.md) | Does format 2 hold when it is used by the manual? |
 | [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
 | [loosened-tests](loosened-tests.md) | Do the tests that were loosened pass as first written, and can the audit fail? |
+| [outside-check](outside-check.md) | What did someone who wrote none of the new features find in them, and by which method? |
 | [ci](ci.md) | Where does CI's time go, and why did it fail by chance? |
 | [chance-failures-under-patroni](chance-failures-under-patroni.md) | Why did tests of the guard fail now and then? |
 | [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
