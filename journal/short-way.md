@@ -46,7 +46,16 @@ The handler, the marks and the fetch landed together with the new call, and were
 
 That patch's switches are the environment variables `K0` to `K3`. It applies to 3bc24d9b, as does the one below.
 
-**No ratio to nginx came of these runs.** In both that had it, nginx overran its links: it sent 225 to 240 kB an answer, and four tiles in five were cancelled. The cause was not found. The phones of three proxies shared two cores.
+## Beside nginx
+
+A plain build, in three runs of `scale.py cpu --links city`, with 300 phones and an MTU of 1,500:
+
+| Over nginx's CPU | Aim | Now | Before |
+| --- | --- | --- | --- |
+| Rush hour | 0.6 | 0.69, 0.68, 0.65 | 0.76, 0.71, 0.69 |
+| Small requests alone | 0.7 | 0.98, 0.98, 0.97 | 0.99, 1.00, 0.99 |
+
+Whole trips gave no ratio. In all three runs nginx overran its links: it sent 200 to 240 kB an answer, and four tiles in five were cancelled. That happened with 100 phones too, so the phones were probably not short of CPU. The cause was not found.
 
 ## What is left
 
