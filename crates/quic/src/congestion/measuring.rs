@@ -229,10 +229,12 @@ impl Controller {
         // A link that took all it was given may be as fast as it was before a cautious start.
         self.measured = Some((self.measured.map_or(rate, |(old, _)| old.max(rate)), now));
         self.rate = Some(rate);
+        // What a short buffer drops seems to have passed it, so only what has arrived is saved.
+        let arrived = sample.proven.min(sample.delivered);
         if sample.saturated {
-            self.observed.add(rate.min(sample.proven), sample.span);
+            self.observed.add(arrived, sample.span);
         } else {
-            self.observed.raise(rate.min(sample.proven), sample.span);
+            self.observed.raise(arrived, sample.span);
         }
         if sample.passed * self.round_time() > FLOWING_PACKETS * self.mtu as f64 {
             self.flowed_at = now;
