@@ -30,6 +30,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
 | [jitter](jitter.md) | How is jitter told from a queue? |
 | [careful-resume](careful-resume.md) | How fast may a new connection start? |
+| [fewer-sends](fewer-sends.md) | Do one grid, lazy acknowledgements or longer bursts save an edge CPU? |
 | [crawling-links](crawling-links.md) | What do the slowest small requests wait behind? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |

@@ -10,7 +10,7 @@
 | A table at the edge, by address | No: many phones share an address, and the next connection may reach another worker or edge |
 | **Sealed in the address token** | It is already bound to the address, dated, good once at a worker, saved across restarts and read by every edge with the secret |
 
-The edge saves only rates at which it has really sent, so a phone that lies in its timestamps cannot raise the figure. An edge of 0.5.0 takes such a token for none, which costs at most a round trip during an upgrade.
+The edge saves only rates at which it has really sent, and been acknowledged, so a phone that lies in its timestamps cannot raise the figure. An edge of 0.5.0 takes such a token for none, which costs at most a round trip during an upgrade.
 
 ## Beside draft-ietf-tsvwg-careful-resume-24
 

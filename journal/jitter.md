@@ -26,7 +26,7 @@ Steps cannot tell jitter from the sawtooth of the sender's own bursts, or from a
 Lone packets can, but a first screen has none, and first screens are the p99.
 
 The chosen one compares like with like. A load begins on an empty queue, so the least delay that a run of dense packets has had is the path's own. Steps only bound it.
-[studies/link-use-switches.patch](studies/link-use-switches.patch) has the others.
+[studies/link-use-switches.patch](studies/link-use-switches.patch), which applies to 7e8e10b5, has the others.
 
 ## What the transport's tests then found
 

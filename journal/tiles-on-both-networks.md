@@ -21,10 +21,11 @@ Ratios to the same two networks with tiles on one, in virtual time on the tuning
 | The second stops a round trip early, so that its losses are mended in time | 0.83 / 0.76 | 1.03 / 0.97 | 0.82 / 0.76 | 1.05 |
 | The main path repeats all that the second holds at the end | 0.78 / 0.75 | 0.98 / 0.90 | 0.81 / 0.76 | 1.22 |
 | Parity for the second path's last packets | 0.72 / 0.71 | 1.01 / 0.94 | 0.79 / 0.79 | 1.09 |
-| **And the second stops when its packets would arrive last,** hands back what is late at the end, and repeats its first challenge | 0.70 / 0.69 | 0.92 / 0.93 | 0.76 / 0.76 | 1.07 |
-| The same without the repeated challenge, and stopping twice as early | 0.69 / 0.72 | 0.93 / 0.92 | 0.77 / 0.77 | 1.07 |
+| **And the second stops as much earlier as its round trip is longer,** hands back what is late at the end, and repeats its first challenge | 0.70 / 0.70 | 0.94 / 0.93 | 0.75 / 0.76 | 1.07 |
+| The same without the repeated challenge | 0.69 / 0.72 | 0.93 / 0.92 | 0.77 / 0.77 | 1.07 |
 | The second also repeats what is late on the main one | 0.70 / 0.70 | 0.93 / 0.93 | 0.76 / 0.75 | 1.09 |
 
+Stopping only half as early gave 0.01 more on `city`, but made the median screen 1.4 times as long beside a second path of 1 s, whose last losses are mended late.
 Each path's decoder was already its own, so parity on the second needed nothing of the phone. [studies/link-use-switches.patch](studies/link-use-switches.patch) has the variants that lost.
 
 ## Result

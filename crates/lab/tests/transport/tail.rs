@@ -40,9 +40,10 @@ fn the_standard_setting_repairs_nothing_but_credit() {
         Stack::Larkwire(config)
     };
     let mut net = Net::new(LinkSpec::city());
-    // So wide that it grants no more.
+    // So wide that it grants no more, on the connection or on a stream.
     let mut client = Config::client();
     client.connection_window = 64 << 20;
+    client.unread_stream_window = client.stream_window;
     net.add(without(client), without(Config::server()));
     for _ in 0..20 {
         net.ask(0, Ask::RIDE);

@@ -1,6 +1,6 @@
 //! Has a server save what it measures of a path in the client's address token, for the next connection to resume from.
 //!
-//! The token is sealed, names the address, and is good once at a worker. So a client can only hand the figure back, or not.
+//! The token is sealed, names the address, and is good once at a worker. So a client can only hand the figure back.
 
 use super::Quic;
 use crate::congestion::Capacity;
@@ -31,7 +31,7 @@ impl Quic {
     /// Call it while a load is being sent, so that a new token costs no packet of its own.
     pub(super) fn review_saved_capacity(&mut self) {
         let latest = self.saved_capacity.latest;
-        if self.side.is_client() || latest.is_some_and(|(_, at)| self.now < at + LEAST_AGE) || 1.0 == 0.0 {
+        if self.side.is_client() || latest.is_some_and(|(_, at)| self.now < at + LEAST_AGE) {
             return;
         }
         let Some(capacity @ Capacity { rate, .. }) = self.path.controller.capacity() else { return };
