@@ -8,13 +8,13 @@ The edge's path for reads, its calls to backends and the client's retries were a
 
 | Method | Size | Found |
 | --- | --- | --- |
-| The same random exchanges through the build from before the rewrites and the new one, over HTTP/1.1, HTTP/2, HTTP/3 and the client, to HTTP/1.1 and h2c backends | 23,500 exchanges | Nothing. They differ only in races that a build also shows against itself |
+| The same random exchanges through the build from before the rewrites and the new one, over HTTP/1.1, HTTP/2, HTTP/3 and the client, to HTTP/1.1 and h2c backends | 23,500 exchanges, and 4,300 against 0.5.0 | Nothing. They differ only in races that a build also shows against itself |
 | A model of the cache under writes, purges, reloads, take-overs and cancelled reads | Three runs, of over 15,000 reads in the two that were counted | Nothing |
 | Payments to a backend that keeps the settling contract and does not deduplicate, while edges, backends and PostgreSQL are killed and paused. Four of the nine runs began with an upgrade from 0.5.0 | Over 23,000 payments | F2541 |
 | Subscriptions and outboxes under the same faults, with their processes killed too | 60 subscriptions, 1,232 entries | Nothing |
 | One sentence of the manual at a time, against a backend or a file that is odd but legal | | F2540, F2542 and F2544 to F2549 |
 | One worker that loses three quarters of its core under 500 phones, with other HTTP clients beside them | | F2543 |
-| [The audit](audit.md) | All 55 scenes before the rewrites, and 17 after | Three faults of its own |
+| [The audit](audit.md) | All 55 scenes before the rewrites, and 20 after | Three faults of its own |
 
 Load and faults found no wrong answer. The seeded simulation already covers that ground. All four wrong results came from an input that the writer had taken to be impossible.
 
