@@ -282,6 +282,15 @@ async fn answered_under_a_ration_of_25() -> usize {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_with_no_priority_keeps_within_a_ration_too() {
+    let world = world_with_a_ration_of_25();
+    let phone = world.phone_at(0).await;
+    phone.fetch(get()).await.unwrap().unwrap();
+    join_all((0..100).map(|_| phone.fetch(get()))).await;
+    assert!(world.seen().len() < 35, "{}", world.seen().len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_ration_holds_back_most_requests_that_can_wait_too() {
     assert!(answered_under_a_ration_of_25().await < 50);
 }

@@ -315,13 +315,33 @@ async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_e
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shed_burst_that_cannot_wait_gets_five_retries_in_all() {
+async fn a_shed_burst_that_cannot_wait_gets_five_prompt_retries_and_one_after_a_move() {
     let world = World::new(2, async |_, _| rejected());
     let phone = world.phone_at(0).await;
     let fetched = join_all((0..60).map(|_| phone.fetch(interactive(hasty_get())))).await;
     assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_err()));
     pass(80_000).await;
     assert_eq!(world.seen().len(), 65 + TRY_AFTER_A_MOVE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_burst_with_no_priority_adds_no_more_load_and_follows_too() {
+    let world = World::new(2, async |_, _| rejected());
+    assert!(first_attempts_of_60(&world, &world.phone_at(0).await, None).await <= 65);
+    assert!(world.seen().len() <= 100, "{}", world.seen().len());
+
+    let world = World::new(2, async |_, _| rejected());
+    let phone = world.phone_at(0).await;
+    join_all((0..60).map(|_| phone.fetch(hasty_get()))).await;
+    pass(80_000).await;
+    assert!(world.seen().len() <= 65, "{}", world.seen().len());
+
+    let world = World::new(2, async |visit: Visit, _| if visit.edge == 1 { ok() } else { rejected() });
+    let phone = world.phone_at(0).await;
+    let fetches = Vec::from_iter((0..60).map(|_| phone.fetch(get())));
+    pass(2200).await;
+    assert_eq!(world.seen().iter().filter(|(edge, _)| *edge == 1).count(), 60);
+    assert!(join_all(fetches).await.into_iter().all(|fetched| fetched.unwrap().is_ok()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ use larkwire_h3::{Profile, ShedOrder};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::backoff::doubled;
 use crate::payment::{Query, Verdict};
 use crate::shedding::{FULL, SHEDDING};
 use crate::{Error, ErrorKind, Outcome, semantics};
@@ -32,10 +33,9 @@ const OPEN_FOR: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_millis(2500);
 /// ...unless its edge is full, and may keep it waiting for ten seconds.
 const TIMEOUT_AT_A_FULL_EDGE: Duration = Duration::from_secs(11);
-/// For how long a ration holds that is not named again. Each lapse lets a request out, beyond the share.
-const RATION_LIFE: Duration = Duration::from_secs(10);
-/// The same, for one that holds back only bulk requests. A turn comes every few seconds then.
-const MILD_RATION_LIFE: Duration = Duration::from_secs(2);
+/// For how long a ration holds that is not named again. Only a request can find out that it has ended, but each that a
+/// lapse lets out is beyond the share. So the first of these doubles with each lapse in vain, up to the second.
+const RATION_LIVES: [Duration; 2] = [Duration::from_millis(2500), Duration::from_secs(10)];
 /// Under a smaller ration than this, the edge's time is better spent on more requests than on copies of a few.
 const REPAIRED_PERCENT: u64 = 50;
 
@@ -89,12 +89,15 @@ struct Ration {
     percent: u64,
     /// Each new request adds `percent`, and sending one takes 100. That spaces them more evenly than dice would.
     credit: u64,
+    vain_lapses: u32,
+    has_lapsed: bool,
 }
 
 impl Ration {
     fn lets_out(&mut self, now: Instant, order: ShedOrder, ask: Ask) -> bool {
-        let life = if self.percent == 100 { MILD_RATION_LIFE } else { RATION_LIFE };
+        let life = doubled(RATION_LIVES, self.vain_lapses);
         if now >= self.confirmed_at + life {
+            self.has_lapsed = true;
             return true;
         }
         match (order, ask) {
@@ -155,7 +158,10 @@ impl Overload {
         if let Some(percent @ 1..=100) = semantics::number(warning) {
             // Phones that hear of it together must not send together.
             let credit = earlier.map_or_else(|| rand::random_range(0..100), |ration| ration.credit);
-            news.ration = Some(Ration { confirmed_at: now, percent, credit });
+            // At 100% a lapse lets out only a scout.
+            let earlier = earlier.filter(|_| percent < 100);
+            let vain_lapses = earlier.map_or(0, |ration| ration.vain_lapses + u32::from(ration.has_lapsed));
+            news.ration = Some(Ration { confirmed_at: now, percent, credit, vain_lapses, has_lapsed: false });
         }
         news.is_overwhelmed = news.ration.is_none_or(|ration| ration.percent < REPAIRED_PERCENT);
     }
@@ -307,15 +313,17 @@ mod tests {
             hear(no_ration);
             assert_eq!(sent_of_100(), [100; 4]);
         }
-        hear("30");
+        hear("20");
         assert!(overload.pauses_repair());
-        sleep(BUSY_FOR - SECOND).await;
+        sleep(2 * SECOND).await;
         overload.on_shed();
-        sleep(RATION_LIFE - SECOND).await;
-        assert_eq!(sent_of_100(), [0, 30, 100, 100]);
+        sleep(2 * SECOND).await;
+        assert_eq!(sent_of_100(), [0, 20, 100, 100]);
         sleep(SECOND).await;
         assert_eq!(sent_of_100(), [100; 4]);
-        hear("30");
+        hear("20");
+        sleep(4 * SECOND).await;
+        assert_eq!(sent_of_100(), [0, 20, 100, 100], "it holds for longer after a lapse in vain");
         overload.hear(&HeaderMap::new());
         assert_eq!(sent_of_100(), [100; 4]);
     }

@@ -106,6 +106,7 @@ struct Phone {
     ration: Option<(u16, Time)>,
     warning: Option<Warning>,
     credit: u16,
+    vain_lapses: u32,
     /// Tiles, and small requests.
     waiting: [VecDeque<Request>; 2],
     next_look: Time,
@@ -180,7 +181,7 @@ impl Plot {
 impl Phone {
     fn ration(&self, now: Time) -> Option<u16> {
         let (percent, at) = self.ration?;
-        (now < at + if percent == 100 { 2.0 } else { 10.0 }).then_some(percent)
+        (now < at + 2.5 * f64::from(1 << self.vain_lapses.min(2))).then_some(percent)
     }
 }
 
@@ -241,6 +242,7 @@ impl Model {
             active,
             ration: None,
             warning: None,
+            vain_lapses: 0,
             credit: self.random.random_range(0..100),
             waiting: Default::default(),
             next_look: 0.0,
@@ -372,6 +374,12 @@ impl Model {
         if phone.is_stubborn {
             return;
         }
+        phone.vain_lapses = match warning {
+            Some(Warning::Ration(..100)) => {
+                phone.vain_lapses + u32::from(phone.ration.is_some() && phone.ration(now).is_none())
+            }
+            _ => 0,
+        };
         let earlier = std::mem::replace(&mut phone.warning, warning);
         phone.ration = if let Some(Warning::Ration(percent)) = warning { Some((percent, now)) } else { None };
         for line in 0..2 {

@@ -398,6 +398,7 @@ impl Call {
     async fn wait(&mut self, wait: Wait) -> Step {
         let Self { request, attempts, last_edge, .. } = self;
         let last_edge = last_edge.as_ref().expect("only a failure is followed by a wait");
+        request.join_burst();
         let event = match wait {
             Wait::Pause(pause) => {
                 request.turn(pause.way, last_edge);

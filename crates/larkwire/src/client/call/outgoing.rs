@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use http::request::Parts;
 use http::{Method, Response};
 use http_body::Body as _;
-use larkwire_h3::Profile;
+use larkwire_h3::{Guess, Profile};
 use tokio::time::Instant;
 
 use super::failure::{Failure, left_behind};
@@ -77,7 +77,7 @@ impl Outgoing {
         if routes.context().has_edges && (head.method.is_safe() || has_key) {
             options.controls.sick_notice = Some(Arc::default());
         }
-        let (profile, guess) = route.classify(&head);
+        let (profile, guess) = route.classify(log.accepted(), &head);
         options.controls.guess = guess;
         Ok(Self {
             route,
@@ -145,6 +145,15 @@ impl Outgoing {
                     self.route.redirect_detour(last);
                 }
             }
+        }
+    }
+
+    /// A burst shows only with its fourth request. If the first three have to wait, they do so with the rest.
+    pub(super) fn join_burst(&mut self) {
+        let guess = &mut self.options.controls.guess;
+        if *guess == Some(Guess::Interactive) && self.route.has_led_a_burst(self.log.accepted(), &self.head) {
+            *guess = Some(Guess::Bulk);
+            self.profile = self.profile.or_bulk();
         }
     }
 

@@ -170,13 +170,13 @@ impl Route {
     }
 
     /// Decides once what a new request is. Rations, the lines for shed requests and the edge all go by that.
-    pub(super) fn classify(&self, head: &Parts) -> (Profile, Option<Guess>) {
+    pub(super) fn classify(&self, now: Instant, head: &Parts) -> (Profile, Option<Guess>) {
         let profile = crate::semantics::profile(&head.method, &head.headers);
         if matches!(profile.urgency, Urgency::Stated(_)) {
             return (profile, None);
         }
         let (method, path) = (head.method.as_str().as_bytes(), head.uri.path().as_bytes());
-        let now = Instant::now().into_std();
+        let now = now.into_std();
         let guess = match self.current().as_ref().and_then(Link::quic) {
             Some(connection) => {
                 connection.inspect(|h3| self.classifier.lock().guess(now, method, path, Some(h3)))
@@ -184,6 +184,12 @@ impl Route {
             None => self.classifier.lock().guess(now, method, path, None),
         };
         (if guess == Some(Guess::Bulk) { profile.or_bulk() } else { profile }, guess)
+    }
+
+    /// Whether the request that was [classified](Self::classify) at `made` has turned out to be among the first of a burst.
+    pub(super) fn has_led_a_burst(&self, made: Instant, head: &Parts) -> bool {
+        let (method, path) = (head.method.as_str().as_bytes(), head.uri.path().as_bytes());
+        self.classifier.lock().has_led_a_burst(made.into_std(), method, path)
     }
 
     /// Waits for a link that takes requests.
