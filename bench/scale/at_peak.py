@@ -15,8 +15,10 @@ import contextlib
 import csv
 import itertools
 import os
+import random
 import re
 import signal
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -112,7 +114,7 @@ class Site:
         groups = [Cpus(own.cores[at : at + workers]) for at in range(0, len(own), workers)]
         self.seats = [group for group in groups for _ in range(self.args.slowdown)]
         self.backend = self.serve(self.rest, self.build.edge, "backend", "--threads", 1 + workers, "--listen", ANY_PORT)
-        self.edges = [self.start_edge(index, ANY_PORT) for index in range(edges)]
+        self.edges = [self.start_edge(index, lasting_address()) for index in range(edges)]
         for seat in self.seats[edges:]:
             self.occupy(seat)
 
@@ -233,6 +235,17 @@ class Bench:
     def each_build(self, measure: Callable[[Cpus, Build], float]) -> dict[Build, float]:
         builds, cpus = self.args.build, Cpus.ours()
         return dict(zip(builds, cpus.side_by_side(len(cpus.cores) // len(builds), measure, builds), strict=True))
+
+
+def lasting_address() -> str:
+    """One that the kernel gives to no connection while its edge is dead."""
+    lowest = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    while True:
+        port = random.randrange(1024, lowest)
+        with contextlib.suppress(OSError), socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+            tcp.bind(("127.0.0.1", port))
+            udp.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
 
 
 def sleep_until(unix_time: float) -> None:

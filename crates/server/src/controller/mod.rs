@@ -8,7 +8,7 @@
 //! Only if the worker stays late with no bulk request starting does it ask its clients for less, with a [`Ration`].
 //!
 //! Only the worker's own time counts: a request that waits for a backend or a slow link has started, and is never
-//! shed.
+//! shed. `journal/losing-an-edge-at-peak.md` has the measurements.
 
 mod pans;
 mod ration;
@@ -293,7 +293,8 @@ impl<T> Controller<T> {
 
         let is_late = self.delay >= LATE;
         if let Some(ration) = &mut self.ration {
-            let verdict = if self.delay >= STRAINED {
+            // Interactive requests rank above handshakes, so none is held back for a storm of those, which passes.
+            let verdict = if self.delay >= STRAINED && !self.backlog.has_handshakes {
                 Verdict::Strained
             } else if is_late {
                 Verdict::Late

@@ -145,6 +145,13 @@ fn a_ration_takes_bulk_requests_step_by_step_before_any_interactive_one_and_ends
 }
 
 #[test]
+fn a_storm_of_handshakes_holds_back_no_interactive_request() {
+    let mut bench = Bench::new(100);
+    bench.run(Backlog { has_handshakes: true, ..BEHIND }, 8000 * MS);
+    assert_eq!((bench.rationed(), bench.controller.held_back_percent(bench.now)), (98, 0));
+}
+
+#[test]
 fn a_ration_ends_though_no_round_follows() {
     let mut bench = Bench::new(100);
     bench.run(BEHIND, 10_000 * MS);
