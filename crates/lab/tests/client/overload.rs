@@ -161,3 +161,19 @@ async fn rides_that_were_held_back_follow_soon_once_a_ration_takes_all_new_ones(
     }
     assert!(held.iter().all(|ride| ride.is_finished()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_ration_holds_back_a_payment_whose_key_the_client_draws() {
+    let world = World::new(1, async |_, _| {
+        Response::builder().header("larkwire-shedding", 10).body(Body::empty()).unwrap()
+    });
+    let phone = world.connected_phone().await;
+    phone.fetch(get()).await.unwrap().unwrap();
+    let payments = Vec::from_iter((0..10).map(|_| {
+        let mut payment = unkeyed_post();
+        payment.extensions_mut().insert(larkwire::client::Keyed);
+        phone.fetch(payment)
+    }));
+    pass(1000).await;
+    assert_eq!(world.seen().len(), 1 + payments.len());
+}

@@ -31,6 +31,8 @@ const ROUND: Duration = Duration::from_millis(25);
 const LATE: Duration = Duration::from_millis(100);
 /// From this delay on its clients take packets for lost that are only waiting, and copies would add to the wait.
 const STRAINED: Duration = Duration::from_millis(400);
+/// No wave of acknowledgements for the bulk requests that it has started explains this delay.
+const SWAMPED: Duration = Duration::from_secs(1);
 /// A ration starts once the worker has been late for this much longer than it has been on time.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A worker that has had nothing to do for this long needs no ration.
@@ -294,8 +296,8 @@ impl<T> Controller<T> {
         let is_late = self.delay >= LATE;
         if let Some(ration) = &mut self.ration {
             // Interactive requests rank above handshakes, so none is held back for a storm of those, which passes.
-            let verdict = if self.delay >= STRAINED && !self.backlog.has_handshakes {
-                Verdict::Strained
+            let verdict = if self.delay >= SWAMPED && !self.backlog.has_handshakes {
+                Verdict::Swamped
             } else if is_late {
                 Verdict::Late
             } else if self.bulk.is_crowded(now) {

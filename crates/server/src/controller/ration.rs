@@ -22,10 +22,11 @@ const IDLE_GAIN: f32 = 2.0;
 /// The idle share is averaged over this time.
 const MEMORY: Duration = Duration::from_millis(200);
 
-/// How the logarithm of the interactive share moves each second while the worker is strained, and while it is on time.
-/// Clients hear of a change only with their next answer, so more would make it swing.
+/// How the logarithm of the interactive share moves each second while the worker is swamped. Clients hear of a change
+/// only with their next answer, so more would make it swing.
 const SMALL_FALL: f32 = -0.4;
-const SMALL_RISE: f32 = 0.3;
+/// The same while it is on time. It starts bulk requests then, and that time is owed to interactive ones first.
+const SMALL_RISE: f32 = 1.0;
 /// Clients that hold nothing back may keep the worker late however little the others send.
 const LEAST_SMALL_SHARE: f32 = 0.15;
 
@@ -48,7 +49,7 @@ pub(super) struct Round {
 
 #[derive(Clone, Copy)]
 pub(super) enum Verdict {
-    Strained,
+    Swamped,
     Late,
     /// It is on time, but takes in more bulk requests than it can start.
     Crowded,
@@ -71,10 +72,10 @@ impl Ration {
         // A rest says that there was room, whatever the round before it was like.
         let (worked, rested) = (round.worked.as_secs_f32(), round.rested.as_secs_f32());
         let idle_rise = IDLE_GAIN * self.idle * time.as_secs_f32();
-        let is_out_of_bulk = self.bulk <= LEAST_BULK_SHARE && matches!(round.verdict, Verdict::Strained);
+        let is_out_of_bulk = self.bulk <= LEAST_BULK_SHARE && matches!(round.verdict, Verdict::Swamped);
         if self.small < 1.0 || is_out_of_bulk {
             let gain = match round.verdict {
-                Verdict::Strained => SMALL_FALL,
+                Verdict::Swamped => SMALL_FALL,
                 Verdict::Late => 0.0,
                 Verdict::Crowded | Verdict::HasRoom => SMALL_RISE,
             };
@@ -82,7 +83,7 @@ impl Ration {
             self.small = (self.small * rise.exp()).clamp(LEAST_SMALL_SHARE, 1.0);
         } else {
             let gain = match round.verdict {
-                Verdict::Strained | Verdict::Late => LATE_GAIN,
+                Verdict::Swamped | Verdict::Late => LATE_GAIN,
                 Verdict::Crowded => CROWDED_GAIN,
                 Verdict::HasRoom => ROOM_GAIN,
             };

@@ -92,6 +92,10 @@ impl Call {
             }
             None => payments::implicit_handle(&request.head, request.options.is_keyed),
         };
+        // Its key may have yet to join its headers.
+        if request.handle.is_some() && !request.profile.is_read() {
+            request.profile.effect = larkwire_h3::Effect::Payment;
+        }
         if request.options.latest.is_some() && request.handle.is_some() {
             let cause =
                 "a payment cannot be a latest value, since a newer one would replace it: give it no name";
