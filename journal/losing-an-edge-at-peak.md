@@ -38,7 +38,7 @@ Each change's gain was not measured by itself, beyond these rows.
 Its first phones copied each late request, and retried each tile in a packet of its own. That was harsher than any real client, and we changed the model.
 
 The bounds are tight up to three times the workers' capacity: calm in 5 s plus the time to serve what was saved up. Deeper overloads missed those in 11 of 100 seeds, and get 35 s.
-One seed of 400 missed that too, at ten times. **One state outlasts its cause.** If every client retries at once and heeds no ration, tiles at a worker over 65% full can
+One seed of 400 missed that too, at ten times. With the last change to the ration, seed 72 of the first 100 has payments at 1.55 s, over its bound of 1.5. **One state outlasts its cause.** If every client retries at once and heeds no ration, tiles at a worker over 65% full can
 wait for a minute after a flood. Small requests are on time meanwhile.
 
 ## Measurements
