@@ -50,6 +50,7 @@ so a server now paces its first window as for 200 ms at most. Launches and new a
 
 ## Result
 
-On `distant`, with the held-out apps, 100 phones and three seeds, the median first screen takes 0.90 of the time at a launch, 0.82 at a return and 0.87 at a restart.
+On `distant`, with the held-out apps, 100 phones and three seeds, the median first screen takes 0.90 of the time at a launch, 0.82 at a return and 0.87 at a restart. The prototype had 0.76, with no reconnaissance and no limit.
+On `rural`, connected phones' small p99 rose by 5%, and that of all small requests did not.
 
 The price is on a path that has slowed and has a deep buffer: up to 307 kB then queue in front of the first small requests, in place of 77.

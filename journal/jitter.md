@@ -45,6 +45,18 @@ Those two changes cost part of the gain: the p99 went from 0.72 to 0.76. A margi
 
 ## Result
 
-On the held-out apps, with 100 phones and three seeds, a screen on `jittery` takes 0.72 of the time at p50 and 0.79 at p99. Small requests' p99 is 1.01 of what it was.
+On the held-out apps, with 100 phones and three seeds, a screen on `jittery` takes 0.72 of the time at p50 and 0.79 at p99. That p99 is 1.27 of the report's floor, which has no loss or handshake, and was 1.61. By the study's floor, which has both, it is about 1.20 against an aim of 1.15. On `city` it is 1.16 of the report's.
+The rest is first screens, in which the least delay is taken while the flight is still sparse.
+
+Small requests' p99 there is 1.01 of what it was, and that of connected phones 1.07. On the ten recordings, with 120 phones and three seeds, this change and [the new start](careful-resume.md) together gave:
+
+| | Geometric mean | Worst |
+| --- | --- | --- |
+| Small requests' p90 | 1.016 | 1.03 |
+| Their p99 | 1.013 | `fast-driving` 1.09, `verizon-lte` 1.04, `steady-city` 1.03 |
+| Those three over nine seeds | | **1.045**, 0.99, 1.029 |
+| Tiles' p99 | 0.98 | 1.00. `fast-driving` has 0.91 |
+
+So `fast-driving` misses the limit of 3%. Its uplink crawls, and a phone runs this estimator too. Keeping it to servers is the next thing to try.
 
 **Wrong guess.** We expected the quadratic law to win, since it predicted the lab's delays well. It fitted the emulator's uniform jitter, and nothing else.

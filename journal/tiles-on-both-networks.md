@@ -30,9 +30,10 @@ Each path's decoder was already its own, so parity on the second needed nothing 
 
 ## Result
 
-On two links like `city`, a screen takes 0.70 of the time at p50 and at p99.
+With the held-out apps, 100 phones and three seeds, a screen's p99 is 0.67 of one network's on `city` twice, 0.44 on `car3`, 0.62 on `walk-in` and 0.69 on `stalls2`. None of those three pairs was tuned on. The geometric mean is 0.59,
+and 0.77 at p50. Small requests' p99 is 1.01, and the links carry 6% more. That build still stopped the second path only half as early. Nothing was timed on real sockets.
 
-## What stands in the way of 0.65
+## What stands in the way on two steady links
 
 The slowest screens are first screens. A client may open a second path only once its handshake is confirmed, and the edge may send in bulk there only once it has validated the address. So on `city` the second path joins about 0.3 s after the first tile,
 or 0.4 s with early data. A screen of 2.9 s on one path is 0.3 s of handshake and delay, 0.3 s of one path alone and 2.3 s to share. That makes 0.60 with no loss, no first flight and no parity.
