@@ -115,6 +115,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [backend-connections](backend-connections.md) | Why does a payment take a new connection, and what does the proxy cost? |
 | [reusing-connections](reusing-connections.md) | When may writes share a backend's connection? |
 | [backend-faults](backend-faults.md) | When is a request hedged, and a backend ejected? |
+| [calls-as-records](calls-as-records.md) | Why is a call to a backend a record, and no future? |
+| [other-protocols](other-protocols.md) | What do TCP clients, TLS and HTTP/2 backends, and long bodies cost beside nginx? |
 | [slow-origins](slow-origins.md) | How many requests may wait at a backend? |
 | [changing-pools](changing-pools.md) | How do backends come and go, and who is busy? |
 | [proof-of-not-running](proof-of-not-running.md) | How can the edge know that a backend never ran a payment? |

@@ -27,6 +27,7 @@ const STEP_BYTES: usize = 64 * 1024;
 const HUGE_STEP_BYTES: usize = 1 << 20;
 const HUGE_BYTES: u64 = 8 << 20;
 /// Until then a body with a length doubles its step each time that it fills one so soon, as no slow phone does.
+/// The step stays within [`MEMORY_BYTES`], since the last one is kept in memory for as long as the body is.
 const QUICK_STEP: Duration = Duration::from_millis(20);
 /// The server charges each request with a body for this much.
 const PAID_BYTES: usize = 8 * 1024;
@@ -181,7 +182,7 @@ impl Tape {
         self.tail = Tail::default();
         self.most_in_memory = match filed.bytes {
             HUGE_BYTES.. => HUGE_STEP_BYTES,
-            _ if was_quick => (2 * self.most_in_memory).clamp(STEP_BYTES, HUGE_STEP_BYTES),
+            _ if was_quick => (2 * self.most_in_memory).clamp(STEP_BYTES, MEMORY_BYTES),
             _ => STEP_BYTES,
         };
         self.step_began = self.step_began.map(|_| Instant::now());
