@@ -127,16 +127,36 @@ async fn a_server_that_ignores_ranges_is_read_again_from_its_start() {
     assert!(bytes == content(1));
 }
 
+fn capped(mut request: Request<Body>, most: usize) -> Request<Body> {
+    if let Some(range) = request.headers_mut().get_mut("range") {
+        let first: usize = range.to_str().unwrap()[6..].trim_end_matches('-').parse().unwrap();
+        *range = format!("bytes={first}-{}", LENGTH.min(first + most) - 1).parse().unwrap();
+    }
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_may_end_while_another_edge_is_asked_for_the_rest() {
+    let mut world = World::new(3, async |visit: Visit, request| {
+        // The third fetch is begun on suspicion, and outlasts the second.
+        pass(if visit.earlier == 2 { 15_000 } else { 0 }).await;
+        one_version(visit, capped(request, 1_500_000)).await
+    });
+    let phone = world.connected_phone().await;
+    let faults = async {
+        kill_after(&mut world, &phone, 3000).await;
+        pass(6000).await;
+        pause_edge(&world, &phone, 6000).await;
+    };
+    let ((bytes, end), ()) = tokio::join!(read(&phone, get()), faults);
+    end.unwrap();
+    assert!(bytes == content(1));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_server_that_gives_less_than_it_is_asked_for_is_asked_again() {
     for most in [20_000, 1_000_000] {
-        let mut world = World::new(2, move |visit, mut request: Request<Body>| {
-            if let Some(range) = request.headers_mut().get_mut("range") {
-                let first: usize = range.to_str().unwrap()[6..].trim_end_matches('-').parse().unwrap();
-                *range = format!("bytes={first}-{}", LENGTH.min(first + most) - 1).parse().unwrap();
-            }
-            one_version(visit, request)
-        });
+        let mut world = World::new(2, move |visit, request| one_version(visit, capped(request, most)));
         let phone = world.connected_phone().await;
         let ((bytes, end), ()) = tokio::join!(read(&phone, get()), kill_after(&mut world, &phone, 5000));
         end.unwrap();

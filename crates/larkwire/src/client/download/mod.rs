@@ -167,6 +167,7 @@ impl Download {
                 Event::Read(Read::Failed(..)) if self.refetch.is_some() || self.failure.is_some() => {}
                 Event::Read(Read::Failed(_, error)) if !self.sources.takes_more() => return Err(error),
                 Event::Read(Read::Failed(link, error)) => self.fetch_again(link, error, stalled_at),
+                Event::Read(Read::Spent(_)) if self.refetch.is_some() => {}
                 Event::Read(Read::Spent(link)) => self.ask_for_more(link, Duration::ZERO, stalled_at),
                 Event::Read(Read::Differed) => self.note_failure(changed()),
                 Event::Suspected(link) => self.fetch_again(link, left_behind(), stalled_at),

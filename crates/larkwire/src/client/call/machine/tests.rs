@@ -309,6 +309,17 @@ impl World {
                         "it hides a run"
                     );
                 }
+                if let Event::Answered(id, answer) = event
+                    && answer.status.is_redirection()
+                    && self.payment().is_some()
+                    && !self.is_question
+                {
+                    let is_latest = self.step == Step::Await && id.0 + 1 == self.attempts.len();
+                    assert!(
+                        is_latest || !self.may_have_run_besides(Some(id)),
+                        "an outdated redirect moves it"
+                    );
+                }
                 assert!(!delivery.leaves_handle_unused || !may_have_run);
                 self.attempts.iter_mut().for_each(|truth| truth.is_open = false);
                 self.has_delivered = true;
