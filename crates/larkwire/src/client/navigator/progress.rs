@@ -67,7 +67,7 @@ impl Watch {
             let lost = after.lost_bytes - before.lost_bytes;
             // Scraps of retransmissions can pass where full packets do not. A trickle amid greater losses is no progress.
             let progress = if up < lost.min(MOST_SCRAPS) { 0 } else { up };
-            self.up.note(progress, lost >= FULL_PACKET, length);
+            self.up.note(progress, progress >= FULL_PACKET, lost >= FULL_PACKET, length);
             // With less than a period's worth waiting behind what is on its way, the app sets the pace, and TCP would
             // be no faster.
             let on_its_way = up as f64 * vitals.hearing.rtt.div_duration_f64(length);
@@ -75,7 +75,10 @@ impl Watch {
                 self.up.slow.clear();
             }
             let down = after.received_bytes - before.received_bytes;
-            self.down.note(down, after.missed_packets > before.missed_packets, length);
+            let missed = after.missed_packets - before.missed_packets;
+            // Short packets add up. They are scraps if over two packets were missed for each full one that they amount to.
+            let is_scraps = down < MOST_SCRAPS.min(missed * FULL_PACKET / 2);
+            self.down.note(down, down >= FULL_PACKET && !is_scraps, missed > 0, length);
         }
         if !vitals.has_open_reads {
             self.down = Flow::default();
@@ -100,7 +103,7 @@ impl Watch {
 }
 
 impl Flow {
-    fn note(&mut self, bytes: u64, has_lost: bool, length: Duration) {
+    fn note(&mut self, bytes: u64, has_progressed: bool, has_lost: bool, length: Duration) {
         let rate = bytes as f64 / length.as_secs_f64();
         if SLOW.contains(&rate) {
             self.slow.push(rate);
@@ -108,10 +111,10 @@ impl Flow {
             self.slow.clear();
         }
         // Chance loses a packet now and then, and not in period after period.
-        self.starved = match (bytes < FULL_PACKET, has_lost) {
-            (false, _) => 0,
-            (true, true) => self.starved + 1,
-            (true, false) => self.starved.saturating_sub(1),
+        self.starved = match (has_progressed, has_lost) {
+            (true, _) => 0,
+            (false, true) => self.starved + 1,
+            (false, false) => self.starved.saturating_sub(1),
         };
     }
 
