@@ -40,6 +40,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
 | [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |
 | [early-data](early-data.md) | What may go as 0-RTT, and how is a ticket good only once? |
+| [saved-tickets](saved-tickets.md) | How does a ticket outlive the app, and serve at any edge? |
+| [handshake-cost](handshake-cost.md) | What does a newcomer cost an edge, and what is the floor? |
 | [path-state](path-state.md) | What belongs to a path, and what to its connection? |
 | [second-network](second-network.md) | What must a client with two paths beat? |
 | [two-paths](two-paths.md) | When is a second path used, and what does it cost? |
