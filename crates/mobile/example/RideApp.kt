@@ -15,8 +15,8 @@ import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.callbackFlow
 import kotlinx.coroutines.flow.emptyFlow
-import kotlinx.coroutines.flow.onEach
 import kotlinx.coroutines.flow.retry
+import kotlinx.coroutines.flow.transform
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
@@ -160,8 +160,10 @@ class Driver(private val phone: Phone, private val login: Login) {
     fun offers(): Flow<Event> {
         val place = "offer-${login.user}"
         val last = listOfNotNull(phone.storage[place]?.let { Header("last-event-id", it) })
-        return phone.larkwire.subscribe(Request("https://$HOST/offers", headers = last), freshHeaders = login::headers)
-            .onEach { phone.storage[place] = it.id }
+        return phone.larkwire.subscribe(Request("https://$HOST/offers", headers = last), freshHeaders = login::headers).transform {
+            emit(it)
+            phone.storage[place] = it.id
+        }
     }
 
     /** It needs no network. Run [sendTrips] next. */

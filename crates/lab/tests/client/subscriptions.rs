@@ -130,14 +130,47 @@ async fn no_offer_is_lost_repeated_or_long_delayed_by_a_fault() {
     for (fault, limit_ms) in
         [(Fault::Kill, 4000), (Fault::Freeze, 4000), (Fault::NewAddress, 4000), (Fault::Drain, 600)]
     {
-        let drivers = if WIRE == Version::HTTP_3 { 300 } else { 60 };
+        let drivers = match (WIRE, fault) {
+            // With no fault, `city` holds an offer now and then for longer than this limit. So it takes a thousand
+            // to measure a p99, and the next test holds every offer to a limit where no loss can excuse it.
+            (Version::HTTP_3, Fault::Drain) => 3300,
+            (Version::HTTP_3, _) => 300,
+            _ => 60,
+        };
         let waits = waits_through(fault, drivers).await;
         let [p50, p99] = [50, 99].map(|rank| waits[waits.len() * rank / 100]);
         println!("{fault:?}: {} offers, p50 {p50:?}, p99 {p99:?}, longest {:?}", waits.len(), waits.last());
         // TCP repairs no loss ahead of time, and its dial takes three round trips.
         let limit = Duration::from_millis(limit_ms + if WIRE == Version::HTTP_3 { 0 } else { 4000 });
         assert!(p99 <= limit, "{fault:?}");
+        if matches!(fault, Fault::Drain) {
+            // With no fault the slowest of 7,500 offers has taken 1.3 s.
+            assert!(waits.iter().all(|wait| *wait <= limit.max(Duration::from_millis(1500))));
+        }
     }
+}
+
+/// Each driver has ten offers a second, so some are made at every step of his move.
+#[tokio::test(start_paused = true)]
+async fn a_drain_delays_no_offer_on_a_link_that_loses_nothing() {
+    let mailbox = Mailbox::new(|driver, offer| Duration::from_millis(5000 + driver * 37 % 100 + offer * 100));
+    let world = mailbox.world(2);
+    let (epoch, times) = (mailbox.epoch, mailbox.times);
+    let drivers = (0..50).map(async |driver| {
+        let phone = world.phone_of([0], |builder| builder);
+        let mut subscription = opened(&phone, offers(driver)).await;
+        phone.client.set_edges([0, 1].map(address)).unwrap();
+        for offer in 0..200 {
+            assert_eq!(subscription.next().await.unwrap().unwrap().id, offer.to_string());
+            let wait = (epoch + times(driver, offer)).elapsed();
+            assert!(wait <= LinkSpec::clean().rtt, "offer {offer} of driver {driver} took {wait:?}");
+        }
+        assert!(matches!(*subscription.state().borrow(), StreamState::Open(edge) if edge == address(1)));
+    });
+    tokio::join!(join_all(drivers), async {
+        pass(10_000).await;
+        world.drain(0).await;
+    });
 }
 
 #[tokio::test(start_paused = true)]

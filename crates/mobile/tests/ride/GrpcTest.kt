@@ -28,6 +28,7 @@ import larkwire.Client
 import larkwire.Handle
 import larkwire.LarkwireException
 import larkwire.LarkwireInterceptor
+import larkwire.MaxSilence
 import larkwire.Request
 import larkwire.RequestException
 import larkwire.grpc.GrpcChannel
@@ -129,6 +130,18 @@ suspend fun grpcCalls() {
             assertEquals("count $name", ClientCalls.blockingUnaryCall(channel, one, options, "count $name"))
         }
         assertEquals(listOf("ran"), records(name))
+    }
+    step("a tunnel ends a stream that has stated its longest silence, and no other") {
+        val radio = Radio(listOf(edge))
+        val near = radio.addresses.single()
+        val mobile = trustingBuilder().also { LarkwireInterceptor.install(it, Client(configFor(listOf(near))), near) }.build()
+        val (patient, impatient) = listOf(CallOptions.DEFAULT, CallOptions.DEFAULT.withOption(GrpcChannel.TAG, MaxSilence(3_000)))
+            .map { GrpcChannel(mobile, "https://$near").open(both, it).apply { call.sendMessage("before") } }
+        assertEquals(listOf("before", "before"), listOf(patient, impatient).map { it.messages.receive() })
+        radio.hears = false
+        assertEquals(emptyList<String>() to Code.UNAVAILABLE, impatient.result())
+        radio.hears = true
+        assertEquals(listOf("after") to Code.OK, patient.sendAll("after").result())
     }
     step("a writer that ignores isReady fails its stream, and not the phone's memory") { name ->
         val open = channel.open(both).apply { call.sendMessage("hang $name") }
