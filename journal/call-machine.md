@@ -42,3 +42,18 @@ Records reach an app through a queue and not a callback. A callback would run on
 ## What it cost
 
 It saved no lines: the deciding part and its driver are longer than what they replace, by the types of the events and actions.
+
+`bench/phone.py` ran 40 phones of the `food_delivery` workload on `city`. The builds also differ by other changes of the same day, so none of this is the machine's cost alone.
+
+| Build | CPU for a request, µs | Thousands of instructions |
+| --- | --- | --- |
+| Before all of that day's changes | 1,202, 1,202, 1,217 | 469, 470, 470 |
+| Shortly before the machine | | 602 |
+| Two soon after it | | 618, 620 |
+| With records, modes and all the rest | 1,163, 1,217, 1,202 | 552, 570, 581 |
+
+So the time is the same, and the machine with its records may add up to 3% of instructions. The rise from 470 to 602 came before it, and was not traced.
+
+## A change that was not meant
+
+With one rule for all attempts, a redirect that came late was handed to the app while a later attempt of the payment could be running. The old code had kept it back. Reading the change found that, and the search did not, since it had no check for it. It has one now.
