@@ -84,3 +84,20 @@ hardly the peak: a full worker never rests, and batches by itself.
 
 ## After those runs
 
+Two more trials showed that the share of small requests fell too readily.
+
+- **A storm on a sixth of a core.** 750 cold phones send rides, and 500 of them unmarked tiles. On 0.5.0, 12 to 16% of the rides of phones that panned waited over 5 s, against 0 to 1% of the
+  others'. We had closed that gap the wrong way: 13 to 22% against 6 to 15%. The worker was late for its handshakes, and held back 68% of rides for them. With no ration of small requests it was 0.4% against 0.
+- **Whole trips at 1.1 times the peak** held 30% of small requests for up to 26 s, and payments too. A payment whose key the client draws had no key yet when it was classified, so it was rationed like a ride (F2440).
+
+So the share now falls only after a second without catching up, and never while handshakes wait. It rises three times as fast. On a busy machine, with no old build beside it:
+
+| | Result |
+| --- | --- |
+| The storm, two runs | 8.3% against 5.4%, and 0.6% against 1.4% |
+| Whole trips, 3,000 phones, one run | small p99 0.82 s, payments' 0.71 s, tiles' 10.5 s |
+| 3,800 phones, with the core never idle, one run | small p99 **13.8 s** at a median of 0.32 s, payments' 1.2 s, tiles' 30 s, and no failure |
+| Three times the peak, a quarter of a core, one run | 89% of the peak's answers, payments' p99 1.3 s, and 92% of rides in 3 s |
+
+A ride that a ration holds back still waits until the share is 100% again, which is what keeps a phone to its share. Our reading of the third row is that the first three tiles of each pan, which count as
+interactive, take the time of rides. We did not measure that. The tables above were not made again.
