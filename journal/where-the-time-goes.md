@@ -83,3 +83,90 @@ There were 400 edges, 680,000 phones, 87,825,166 requests, 923,253 answers a sec
 - 400 edges that start in the same second need 5 s to be ready, where two need 0.9. A third of them gave up waiting for the ledger's login, and began without it.
 
 **What to do, in this order:** take the cliff at 80% away, give each edge less to do, and spare a restart its second round trip.
+
+## After the new data path, the overload controller and saved tickets
+
+This is a plain build of a0f9b290 with `saved-tickets`, on the same requests and on other machines of the same pool. Their hosts took 8% of the time, against 11% in the first run.
+
+**An edge needed 61 s of CPU for work whose limit is 19 s, or 3.3 times as much.** The median machine ended after 78 s, and the last one after 107.
+
+There were 400 edges, 680,000 phones, 87,825,166 requests, 1,060,813 answers a second, 6,474 payments a second, 2,008 failed or unfinished, 0 wrong.
+
+| All requests, ms | Typical | Slowest 1% |
+| --- | --- | --- |
+| A launch's first answer | 353 | 2239 |
+| A restart's first answer | 177 | 774 |
+| Small requests | 178 | 2157 |
+| Small requests, once connected | 169 | 2619 |
+| Payments | 618 | 2161 |
+| Tiles | 1121 | 13304 |
+| The link's floor for small requests | 132 | 155 |
+| The link's floor for tiles | 860 | 2310 |
+
+| By machine | Half | 90% | The last |
+| --- | --- | --- | --- |
+| The edge is ready, ms | 5087 | 5145 | 5488 |
+| 99% of launches have an answer, ms | 895 | 1724 | 22626 |
+| Small requests' p99, ms | 852 | 1784 | 70189 |
+| Payments' p99, ms | 1604 | 2241 | 19841 |
+| Tiles' p99, ms | 3840 | 18858 | 42598 |
+| The last answer, s | 78 | 84 | 107 |
+| The edge's CPU for an answer, µs | 277 | 332 | 444 |
+
+| Means, by small requests' p99 | The first 90% | The last 10% | The last |
+| --- | --- | --- | --- |
+| Computing, % of the edge's core | 51 | 52 | 33 |
+| In the kernel, sending and receiving, % | 24 | 23 | 17 |
+| Of that, passing packets to the phones on loopback, % | 8 | 7 | 3 |
+| Waiting for the disk, % | 0 | 0 | 0 |
+| Waiting for the host to run it, % | 6 | 24 | 58 |
+| Waiting for packets and timers, % | 19 | 3 | 0 |
+| Answers a second | 2694 | 2271 | 1402 |
+| CPU for an answer, µs | 280 | 333 | 357 |
+| A fixed piece of work, ms | 116 | 138 | 159 |
+| A round trip to the ledger, ms | 41 | 41 | 26 |
+| The phones' CPU, % of a core | 183 | 187 | 120 |
+| Requests that phones started late | 1192 | 27829 | 162679 |
+| Packets that found the edge's socket full | 0 | 939 | 35565 |
+| The edge's memory, MiB | 1630 | 1542 | 1283 |
+| Rides' p50, ms | 180 | 579 | 6279 |
+| Payments' p50, ms | 591 | 1032 | 3903 |
+| Small requests' p99, ms | 897 | 12495 | 70189 |
+
+| Medians, by how busy the core was | Machines | Small p99, ms | Tiles' p99, ms | Retries |
+| --- | --- | --- | --- | --- |
+| 50 to 70% | 66 | 696 | 2920 | 142 |
+| 70 to 80% | 103 | 734 | 2984 | 440 |
+| 80 to 90% | 105 | 872 | 4182 | 5582 |
+| 90 to 97% | 76 | 1106 | 11444 | 13101 |
+| 97 to 100% | 50 | 2630 | 24445 | 25212 |
+
+Since the machines differ, this compares like with like. Each cell is a median, before and after.
+
+| Time that the host took | Machines | Small p99, ms | Tiles' p99, s | CPU for an answer, µs |
+| --- | --- | --- | --- | --- |
+| Under 2% | 111, 125 | 461, 720 | 3.0, 2.9 | 265, 258 |
+| 2 to 10% | 163, 172 | 774, 833 | 8.2, 3.9 | 290, 285 |
+| 10 to 20% | 53, 49 | 10,772, 1,044 | 20.1, 9.9 | 334, 284 |
+| 20 to 35% | 36, 41 | 19,669, 1,306 | 29.7, 16.2 | 417, 302 |
+| More | 37, 13 | 34,472, 12,247 | 38.9, 27.1 | 503, 317 |
+
+**The cliff is gone.** The fleet's small p99 went from 23 s to 2.2, and it gave 15% more answers a second. A restart's typical first answer went from 328 ms to 177.
+
+**A calm edge is hardly cheaper:** 258 µs against 265, on machines that ran the fixed piece of work 11% slower.
+
+**Two things were worse.**
+
+- *Payments took 618 ms at the median, against 270.* That is all of the rise in calm machines' small p99, since their rides had 446 ms against 457. Edges logged at least 1,670 times that a ledger server had not answered in time, 1,182 of them for the third machine, which used 1.3 cores against 2.9 in the first run. A stalling host would explain that, but its stolen time was not recorded, so a fault of ours is not ruled out. With two edges, on a slightly earlier commit, a payment took only 30 ms more than a ride.
+- *2,008 requests failed, against 447.* Of those, 1,812 were refused as `route_busy`, which the first run never saw. 43 ended as unknown.
+
+**A small run found a bug first.** One edge at 1.1 times its peak held payments for 21 s, because the phone rationed those whose key it draws (F2440). It was fixed before this run.
+
+## What stands in the way
+
+The edge is at 3.3 times its limit, and the aim is twice.
+
+- **The kernel alone takes the whole limit.** It has a third of the edge's time, or about 90 µs an answer. A third of that is loopback's delivery to the phones, which a real edge does not pay.
+- **The proxy is no longer the place to look.** Routes, the cache and the backend's client are 7% of an answer ([short-way](short-way.md)). The rest of our own half is QUIC, and waking with cold caches.
+- **Fewer sends cost waits.** One grid for all bursts saved under 1%, and longer bursts saved 3.7% for a longer queue ([fewer-sends](fewer-sends.md)).
+- **The tail is machines that lose a fifth of their time or more.** Here their phones had no other edge to go to. A run in which they do needs a network that carries the tiles, or several edges on each machine.
