@@ -48,14 +48,36 @@ That patch's switches are the environment variables `K0` to `K3`. It applies to 
 
 ## Beside nginx
 
-A plain build, in three runs of `scale.py cpu --links city`, with 300 phones and an MTU of 1,500:
+A plain build on that busy Intel Xeon, in three runs of `scale.py cpu --links city`, with 300 phones and an MTU of 1,500:
 
 | Over nginx's CPU | Aim | Now | Before |
 | --- | --- | --- | --- |
 | Rush hour | 0.6 | 0.69, 0.68, 0.65 | 0.76, 0.71, 0.69 |
 | Small requests alone | 0.7 | 0.98, 0.98, 0.97 | 0.99, 1.00, 0.99 |
 
-Whole trips gave no ratio. In all three runs nginx overran its links: it sent 200 to 240 kB an answer, and four tiles in five were cancelled. That happened with 100 phones too, so the phones were probably not short of CPU. The cause was not found.
+Whole trips gave no ratio. In all three runs nginx overran its links: it sent 200 to 240 kB an answer, and four tiles in five were cancelled. That happened with 100 phones too, so the phones were probably not short of CPU. With packets of a real size, nginx cannot carry such trips at 8% loss.
+
+## On an idle machine
+
+Commit 40126245 ran beside 0.5.0 and nginx on a 32-core AMD EPYC, three times. No answer was wrong, and none failed. `pgo` is the profile-guided build, started with `MIMALLOC_ALLOW_THP=1`.
+The five rows of trips are `scale.py cache --seconds 25`, all at once on separate cores, with `TRIPS` in `trips.py` changed for the held-out apps and the smaller tiles. The other three are `scale.py cpu --links city --clients larkwire`.
+
+| µs an answer | `pgo` | Default | 0.5.0 | nginx |
+| --- | --- | --- | --- | --- |
+| Trips of `rides` on `clean`, with a cache | 293, 283, 296 | 347, 330, 346 | 376, 360, 372 | 885, 838, 932 |
+| Held-out trips on `clean` | 327, 318, 326 | 373, 369, 376 | 409, 394, 410 | 951, 895, 932 |
+| Trips of `rides` on `city`, with a cache | 362, 353, 364 | 400, 394, 407 | 433, 426, 439 | |
+| Held-out trips on `city` | 418, 404, 423 | 455, 441, 462 | 485, 463, 482 | |
+| Trips of `rides` on `city`, with a cache and `--tile-percent 15` | 235, 217, 225 | | | 433, 400, 430 |
+| Rush hour | 136, 136, 140 | 159, 154, 163 | 168, 161, 169 | 299, 284, 302 |
+| Its tiles | 117, 115, 122 | 127, 128, 137 | 139, 135, 147 | 297, 288, 303 |
+| Its small requests | 342, 336, 358 | 413, 405, 431 | 422, 413, 447 | 509, 505, 542 |
+| KiB for an idle phone, by `scale.py memory` | 49, 50, 50 | 43, 44, 43 | 45, 45, 46 | |
+
+**Most of the fall from 0.94 of nginx is no gain of the edge's.** 0.5.0 is itself at 0.42 on `clean`, where the link now has an MTU. On trips the code saves 4 to 9%, and the build with huge pages 8 to 15% more.
+nginx did not keep up on `clean` either. Its tiles took 3 to 5 s at the median, against 0.5 to 0.7, and 8 to 11% of requests were cancelled, against 2%. With the smaller tiles on `city` that was 18%, against 0.2%.
+
+Over the three runs of each kind of trips, the median of small requests' p99 was within 3.3% of 0.5.0's, and that of tiles' waits within 1%. The worst single run had a small p99 5.7% above it.
 
 ## What is left
 
