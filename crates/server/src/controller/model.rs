@@ -142,6 +142,10 @@ struct Model {
 }
 
 impl Plot {
+    fn is_deep(&self) -> bool {
+        self.depth() > 3.0
+    }
+
     fn draw(random: &mut Xoshiro256PlusPlus) -> Self {
         let troubles = [
             Trouble::Loss,
@@ -534,6 +538,20 @@ impl Model {
         waits.get(waits.len() * 99 / 100).copied().unwrap_or(0.0)
     }
 
+    /// When the trouble should be over.
+    fn calm(&self) -> Time {
+        let plot = &self.plot;
+        // What was saved up has to be served, with half of the spare time, or to reach its deadline.
+        let owed = self.owed as f64 * PHONE * plot.slowness / (PAN as f64 / PAN_GAP + 1.0 / RIDE_GAP);
+        let working_off = (2.0 * owed / (3.0 * (1.0 - plot.load))).min(PATIENCE);
+        let ends = match plot.trouble {
+            Trouble::LossAndStall(stall) => plot.ends.max(TROUBLE_BEGINS + stall),
+            _ => plot.ends,
+        };
+        // Deeper down, the socket overflows for many seconds, and phones repeat what it drops until their deadlines.
+        if plot.is_deep() { ends + 2.0 * PATIENCE + 5.0 } else { ends + 5.0 + working_off }
+    }
+
     /// What is wrong with the run.
     fn faults(&self) -> Vec<String> {
         let plot = &self.plot;
@@ -549,16 +567,7 @@ impl Model {
             0.0,
         );
 
-        // What was saved up has to be served, with half of the spare time, or to reach its deadline.
-        let owed = self.owed as f64 * PHONE * plot.slowness / (PAN as f64 / PAN_GAP + 1.0 / RIDE_GAP);
-        let working_off = (2.0 * owed / (3.0 * (1.0 - plot.load))).min(PATIENCE);
-        let ends = match plot.trouble {
-            Trouble::LossAndStall(stall) => plot.ends.max(TROUBLE_BEGINS + stall),
-            _ => plot.ends,
-        };
-        // Deeper down, the socket overflows for many seconds, and phones repeat what it drops until their deadlines.
-        let is_deep = plot.depth() > 3.0;
-        let calm = if is_deep { ends + 2.0 * PATIENCE + 5.0 } else { ends + 5.0 + working_off };
+        let calm = self.calm();
         at_most(
             "small requests' p99 in the calm",
             self.p99(&[Kind::Ride, Kind::Payment], calm..calm + 5.0),
@@ -574,7 +583,7 @@ impl Model {
         }
 
         let settled = TROUBLE_BEGINS + 12.0..plot.ends;
-        if settled.end > settled.start + 5.0 && plot.stubborn == 0.0 && !is_deep {
+        if settled.end > settled.start + 5.0 && plot.stubborn == 0.0 && !plot.is_deep() {
             if self.p99(&[Kind::Tile], settled.clone()) > 5.0 {
                 let seconds = &self.worked[settled.start as usize..settled.end as usize];
                 let idle = 1.0 - seconds.iter().sum::<f64>() / seconds.len() as f64;
@@ -604,4 +613,32 @@ fn no_state_outlasts_its_cause_and_no_worker_idles_while_tiles_wait() {
         [0, 1, 2, 3].map(share).into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The runs of the first 500 seeds' plots that are of some kind.
+fn runs_of(is_wanted: impl Fn(&Plot) -> bool) -> impl Iterator<Item = Model> {
+    (0..500).filter_map(move |seed| {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let plot = Plot::draw(&mut random);
+        is_wanted(&plot).then(|| Model::run(plot, random))
+    })
+}
+
+#[test]
+#[should_panic(expected = "known bug F2441")]
+fn payments_are_prompt_in_a_deep_overload() {
+    for model in runs_of(|plot| plot.is_deep() && plot.stubborn == 0.0) {
+        let wait = model.p99(&[Kind::Payment], TROUBLE_BEGINS + 12.0..model.plot.ends);
+        assert!(wait <= 1.5, "known bug F2441: {wait:.1} s in {:.2?}", model.plot);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug F2442")]
+fn tiles_recover_when_every_phone_retries_at_once() {
+    for model in runs_of(|plot| plot.stubborn == 1.0 && plot.load >= 0.65) {
+        let calm = model.calm();
+        let wait = model.p99(&[Kind::Tile], calm..calm + 5.0);
+        assert!(wait <= 3.0, "known bug F2442: {wait:.1} s in {:.2?}", model.plot);
+    }
 }
