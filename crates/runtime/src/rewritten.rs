@@ -2,7 +2,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -100,7 +100,8 @@ impl<T: AsyncRead + Unpin, R: Rewrite + Unpin> AsyncRead for Rewritten<T, R> {
             ready!(this.rewrite.poll_ready(cx, !this.input.is_empty()));
             if this.steps >= STEPS_PER_TURN {
                 this.steps = 0;
-                cx.waker().wake_by_ref();
+                // A plain wake-up would pass a worker that has yielded, whose requests gather their first frames.
+                let _ = pin!(tokio::task::yield_now()).poll(cx);
                 return Poll::Pending;
             }
             match if this.input.is_empty() { Step::NeedMore } else { this.rewrite.step(&mut this.input) } {
