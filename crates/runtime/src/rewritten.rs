@@ -2,11 +2,13 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::driver::yield_turn;
 
 /// After so many frames the connection's streams get a turn, to gather their short frames.
 pub const STEPS_PER_TURN: usize = 128;
@@ -101,7 +103,7 @@ impl<T: AsyncRead + Unpin, R: Rewrite + Unpin> AsyncRead for Rewritten<T, R> {
             if this.steps >= STEPS_PER_TURN {
                 this.steps = 0;
                 // A plain wake-up would pass a worker that has yielded, whose requests gather their first frames.
-                let _ = pin!(tokio::task::yield_now()).poll(cx);
+                yield_turn(cx);
                 return Poll::Pending;
             }
             match if this.input.is_empty() { Step::NeedMore } else { this.rewrite.step(&mut this.input) } {
