@@ -72,7 +72,7 @@ impl Routes {
             let rules = &route.settings;
             let meter = Arc::new(metrics.route(&rules.name()));
             let gate = Gate {
-                requires_key: rules.require_key,
+                requires_key: rules.payments.require_key,
                 rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),
                 users: route.users.clone(),
             };
@@ -94,7 +94,8 @@ impl Routes {
         });
         let mut routes: Vec<_> = routes.collect();
         routes.sort_by_key(|route| Reverse((route.rules.host_rank(), route.rules.path.len())));
-        let settling = routes.iter().filter(|route| route.rules.settle_path.is_some()).cloned().collect();
+        let settling =
+            routes.iter().filter(|route| route.rules.payments.settle_path.is_some()).cloned().collect();
         Self { all: routes, settling }
     }
 
@@ -172,7 +173,7 @@ impl Routes {
     /// Whether a backend of `route` may take `path` for a `settle_path`, under any host.
     fn is_for_settling(&self, route: &Route, path: &[u8]) -> bool {
         self.settling.iter().any(|other| {
-            let prefix = other.rules.settle_path.as_ref().map_or("", |path| path.prefix());
+            let prefix = other.rules.payments.settle_path.as_ref().map_or("", |path| path.prefix());
             has_prefix(path, prefix, b"/.", <[u8]>::eq_ignore_ascii_case) && other.shares_pool_with(route)
         })
     }
@@ -297,46 +298,16 @@ impl Route {
     /// For a path that may reach the handler of either route: what one demands, and only what both allow.
     fn restricted_by(&self, other: &Arc<Self>) -> Self {
         let mut both = self.guarded_by(&[other]);
-        let rules = &mut both.rules;
-        let others = &other.rules;
         if self.users.is_none() {
             both.users.clone_from(&other.users);
-            rules.user.clone_from(&others.user);
         }
-        rules.cache &= others.cache;
-        rules.hedge &= others.hedge;
-        rules.streaming &= others.streaming;
-        rules.max_body = rules.max_body.into_iter().chain(others.max_body).min();
-        if rules.settle_path != others.settle_path {
-            rules.settle_path = None;
-        }
-        rules.backend_deduplicates &= others.backend_deduplicates;
-        rules.backend_reads_body_first &= others.backend_reads_body_first;
-        if let Some(statuses) = &mut rules.refused_statuses {
-            statuses.retain(|own| others.refuses_with(**own));
-        }
-        rules.caller_headers = match (rules.caller_headers.take(), &others.caller_headers) {
-            (Some(own), Some(more)) => Some([own, more.clone()].concat()),
-            _ => None,
-        };
-        rules.ignored_headers.retain(|own| others.ignored_headers.iter().any(|it| **it == **own));
-        rules.ignored_cookies.retain(|own| others.ignored_cookies.contains(own));
-        rules
-            .credential_headers
-            .get_or_insert_default()
-            .extend(others.credential_headers.iter().flatten().cloned());
-        rules
-            .credential_cookies
-            .get_or_insert_default()
-            .extend(others.credential_cookies.iter().flatten().cloned());
-        rules.credential_headers.take_if(|names| names.is_empty());
-        rules.credential_cookies.take_if(|names| names.is_empty());
+        both.rules.restrict(&other.rules);
         both
     }
 
     /// Whether it demands something of a payment that `other` does not.
     fn protects_more_than(&self, other: &Self) -> bool {
-        self.rules.require_key && !other.rules.require_key
+        self.rules.payments.require_key && !other.rules.payments.require_key
             || self
                 .users
                 .as_ref()

@@ -290,7 +290,8 @@ impl Call {
         let may_be_on_its_way =
             matches!(outcome, Outcome::TimedOut | Outcome::Broken(_) | Outcome::UploadFailed);
         let has_peer = order.pool.has_healthy_besides(backend);
-        let may_repeat = retry::may_repeat(self.delivery, order.rules.backend_deduplicates, has_peer);
+        let may_repeat =
+            retry::may_repeat(self.delivery, order.rules.payments.backend_deduplicates, has_peer);
         let next = match self.history.after(outcome, may_repeat, &mut self.upload) {
             Ok(()) => Next::Retry,
             Err(refusal) => Next::Refuse(refusal),

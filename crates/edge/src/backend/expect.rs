@@ -45,7 +45,7 @@ impl Habit {
     pub(super) fn expect(&self, rules: &RouteSettings) -> Expect {
         let limit = rules.head_timeout() / 3;
         match self.0.load(Relaxed) {
-            _ if !rules.backend_reads_body_first => Expect::No,
+            _ if !rules.payments.backend_reads_body_first => Expect::No,
             UNKNOWN => Expect::Hold(limit.min(FIRST_WAIT)),
             ASKS => Expect::Hold(limit),
             IGNORES => Expect::Ask,

@@ -69,7 +69,7 @@ impl Writes {
     pub(super) fn set_routes<'a>(&self, routes: impl Iterator<Item = &'a RouteSettings>) {
         let mut scopes = Vec::from_iter(routes.map(|route| {
             let host = route.host.as_ref().map(|host| host.as_str()).filter(|host| !host.contains('*'));
-            (Scope { host: host.map(Into::into), prefix: route.path.as_bytes().into() }, route.cache)
+            (Scope { host: host.map(Into::into), prefix: route.path.as_bytes().into() }, route.caching.cache)
         }));
         scopes.sort_by_key(|(scope, is_cached)| {
             Reverse((scope.host.is_some(), scope.prefix.len(), *is_cached))

@@ -108,7 +108,7 @@ impl Cache {
 
     /// Whether a request is one for [`Self::look_up`].
     pub(crate) fn covers(head: &Head, route: &Route) -> bool {
-        route.rules.cache && matches!(head.method, Method::GET | Method::HEAD) && head.is_read()
+        route.rules.caching.cache && matches!(head.method, Method::GET | Method::HEAD) && head.is_read()
     }
 
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {

@@ -201,7 +201,7 @@ impl Source<'_> {
                 ));
             }
             canary
-                .check(taken, route.settle_path.is_some(), route.backend_deduplicates)
+                .check(taken, route.payments.settle_path.is_some(), route.payments.backend_deduplicates)
                 .map_err(|cause| self.error(place, cause))?;
             taken += canary.percent.unwrap_or(0.0);
         }
@@ -220,11 +220,14 @@ impl Source<'_> {
                 let cause = format!("the route on line {first} has the same host and path");
                 return Err(self.error(Some(route.span()), cause));
             }
-            if settings.require_key && settings.refused_statuses.is_none() {
+            if settings.payments.require_key && settings.payments.refused_statuses.is_none() {
                 let cause = format!("a route with `require_key` must state {STATE_REFUSALS}");
                 return Err(self.error(Some(route.span()), cause));
             }
-            settings.check_settling().map_err(|cause| self.error(Some(route.span()), cause))?;
+            settings
+                .payments
+                .check_settling(&settings.path)
+                .map_err(|cause| self.error(Some(route.span()), cause))?;
             if let Some(limit) = &settings.rate_limit {
                 limit
                     .check(settings.user.is_some())

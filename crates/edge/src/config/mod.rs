@@ -7,6 +7,7 @@ mod directory;
 mod file;
 mod front;
 mod pools;
+mod route;
 mod values;
 
 use std::collections::BTreeMap;
@@ -25,9 +26,10 @@ pub use self::backend_url::BackendUrl;
 pub(crate) use self::backend_url::{Address, Place, Scheme};
 use self::check::Source;
 pub(crate) use self::directory::DirectoryFile;
-pub(crate) use self::file::{File, RouteSettings};
+pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings};
+pub(crate) use self::route::RouteSettings;
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, host_name};
 use crate::purgers::Purgers;
@@ -158,9 +160,9 @@ impl Config {
         if let Some(codes) = flags.refused_statuses {
             let statuses: Result<_, _> = codes.into_iter().map(RefusedStatus::try_from).collect();
             let statuses = statuses.map_err(|cause| ConfigError(format!("--refused-statuses: {cause}")))?;
-            route.refused_statuses = Some(statuses);
+            route.payments.refused_statuses = Some(statuses);
         }
-        route.settle_path = (flags.settle_path.map(SettlePath::try_from).transpose())
+        route.payments.settle_path = (flags.settle_path.map(SettlePath::try_from).transpose())
             .map_err(|cause| ConfigError(format!("--settle-path: {cause}")))?;
         let mut routes = vec![route];
         for text in flags.cache {
@@ -168,7 +170,7 @@ impl Config {
             let mut cached = routes[0].clone();
             routes.retain(|route| route.path != path);
             cached.path = path;
-            cached.cache = true;
+            cached.caching.cache = true;
             routes.push(cached);
         }
         let cache_budget = flags.cache_budget.map(|text| CacheBudget::try_from(text.parse::<ByteSize>()?));

@@ -76,7 +76,7 @@ impl Asking<'_> {
 
     fn request(&self) -> Option<(Head, Whole)> {
         let key = self.question.key();
-        let path = self.route.rules.settle_path.as_ref()?;
+        let path = self.route.rules.payments.settle_path.as_ref()?;
         let uri = Uri::builder().scheme("https").authority(key.host()).path_and_query(path.0.clone());
         let mut head = Head::bare(Method::POST, uri.build().ok()?);
         head.set("larkwire-settle", self.question.attempt().to_string());
@@ -90,7 +90,7 @@ impl Asking<'_> {
         }
         // Without this, a backend that insists on TLS would answer with a redirect.
         head.set("x-forwarded-proto", "https");
-        if !self.route.rules.settle_is_grpc {
+        if !self.route.rules.payments.settle_is_grpc {
             return Some((head, Whole::default()));
         }
         head.set("content-type", "application/grpc");

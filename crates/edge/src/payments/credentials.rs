@@ -154,7 +154,13 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
     let counted = || parts.iter().filter(|part| part.counts).map(Part::field);
     let mut caller = Caller::new(counted(), retry_secret);
     let is_named = |name| {
-        rules.caller_headers.iter().chain(&rules.credential_headers).flatten().any(|it| it.as_str() == name)
+        rules
+            .payments
+            .caller_headers
+            .iter()
+            .chain(&rules.payments.credential_headers)
+            .flatten()
+            .any(|it| it.as_str() == name)
     };
     let is_of_network = |name| incidental::OF_THE_NETWORK.contains(&name) && !is_named(name);
     if counted().any(|(name, _)| is_of_network(name)) {
@@ -170,15 +176,15 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
 impl<'a> Part<'a> {
     fn header(name: &'a str, text: &'a [u8], rules: &RouteSettings) -> Self {
         let is_in = |names: &[Header]| names.iter().any(|listed| listed.as_str() == name);
-        if rules.credential_headers.as_deref().is_some_and(is_in) {
+        if rules.payments.credential_headers.as_deref().is_some_and(is_in) {
             return Self::credential(name, text, text);
         }
         let weight = weigh_header(name);
         let signer = incidental::signer(name, text);
         let is_incidental = weight == Weight::None && signer.is_none() && incidental::is_header(name);
-        let counts = match &rules.caller_headers {
+        let counts = match &rules.payments.caller_headers {
             Some(names) => is_in(names),
-            None => !is_incidental && !is_in(&rules.ignored_headers),
+            None => !is_incidental && !is_in(&rules.payments.ignored_headers),
         };
         Self {
             header: name,
@@ -194,14 +200,17 @@ impl<'a> Part<'a> {
         let name = String::from_utf8_lossy(name);
         let value = value.strip_prefix(b"=").unwrap_or(value);
         let is_in = |names: &[String]| names.iter().any(|listed| *listed == name);
-        if rules.credential_cookies.as_deref().is_some_and(is_in) {
+        if rules.payments.credential_cookies.as_deref().is_some_and(is_in) {
             return Self::credential(COOKIE.as_str(), text, value);
         }
         let weight = weigh_cookie(&name, value);
         let is_incidental = weight == Weight::None && incidental::is_cookie(&name);
-        let cookies_count =
-            rules.caller_headers.as_ref().is_none_or(|names| names.iter().any(|listed| **listed == COOKIE));
-        let counts = cookies_count && !is_incidental && !is_in(&rules.ignored_cookies);
+        let cookies_count = rules
+            .payments
+            .caller_headers
+            .as_ref()
+            .is_none_or(|names| names.iter().any(|listed| **listed == COOKIE));
+        let counts = cookies_count && !is_incidental && !is_in(&rules.payments.ignored_cookies);
         Self {
             header: COOKIE.as_str(),
             text,

@@ -166,7 +166,8 @@ impl Payments {
         if self.settles(&route) {
             payment = payment.settled_through(route.rules.name());
         }
-        let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
+        let reclaim =
+            if route.rules.payments.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let bid = Bid { payment, reclaim };
         // The task outlives a request that is cancelled, and with that the request's own charge.
         let charge = keyed.reserve(TASK_BYTES + head.held_bytes()).await?;

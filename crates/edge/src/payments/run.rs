@@ -34,7 +34,7 @@ pub(super) struct Run<'a> {
 impl Run<'_> {
     pub(super) async fn carry_out(&self, mut head: Head, body: Whole, mut reply: Reply, write: Write) {
         let rules = &self.route.rules;
-        let mut pursuit = Pursuit::new(Instant::now(), *rules.running_wait);
+        let mut pursuit = Pursuit::new(Instant::now(), *rules.payments.running_wait);
         let mut is_first = true;
         let answer = loop {
             let claim = match self.claim(pursuit, &reply).await {
@@ -148,7 +148,7 @@ impl Run<'_> {
             },
             (Trip::Unknown { cause, .. }, None) => return self.leave_in_doubt(cause, cause),
             (Trip::Unknown { cause, objection }, Some(inquiry)) => {
-                let pursuit = Pursuit::new(Instant::now(), *route.rules.running_wait);
+                let pursuit = Pursuit::new(Instant::now(), *route.rules.payments.running_wait);
                 let client = reply.is_awaited().then_some(keyed);
                 match Box::pin(payments.pursue_own(inquiry, route, client, pursuit)).await {
                     Some(finding) => {
@@ -208,7 +208,7 @@ impl Run<'_> {
     fn advise(&self, stored: StatusCode) {
         let rules = &self.route.rules;
         if stored == StatusCode::UNAUTHORIZED
-            && rules.refused_statuses.is_none()
+            && rules.payments.refused_statuses.is_none()
             && self.payments.advised_routes.lock().insert(rules.name())
         {
             tracing::warn!(

@@ -36,7 +36,7 @@ pub(super) enum End {
 impl Payments {
     /// Whether claims on `route` are made under its `settle_path`.
     pub(super) fn settles(&self, route: &Route) -> bool {
-        route.rules.settle_path.is_some() && self.ledger.can_settle()
+        route.rules.payments.settle_path.is_some() && self.ledger.can_settle()
     }
 
     /// The claim that has given a request the `status` of running or in doubt, and the means to ask about it if the
@@ -122,8 +122,8 @@ impl Payments {
     /// The replay of a result whose response only the backend has.
     pub(super) async fn fetch(&self, question: &Question, ending: Ending, keyed: &Keyed) -> Answer {
         let route = &keyed.route;
-        let mut pursuit = Pursuit::new(Instant::now(), *route.rules.running_wait);
-        while route.rules.settle_path.is_some() {
+        let mut pursuit = Pursuit::new(Instant::now(), *route.rules.payments.running_wait);
+        while route.rules.payments.settle_path.is_some() {
             match pursuit.on_no_result(Instant::now()) {
                 Next::Ask { until } => {
                     let asking = Asking { question, route, until, client: Some(keyed), turns: &self.turns };

@@ -85,7 +85,7 @@ impl Terms {
         let causes = objections(&self.ledger, &self.routes.read());
         causes.into_iter().for_each(|cause| self.report(cause));
         if self.ignores_settle_paths()
-            && self.routes.read().iter().any(|route| route.settle_path.is_some())
+            && self.routes.read().iter().any(|route| route.payments.settle_path.is_some())
             && !self.has_warned_of_format.swap(true, Relaxed)
         {
             tracing::warn!(
@@ -108,7 +108,7 @@ impl Terms {
             "Whether a success with no larkwire-result has barred a route's voids",
             &["route"],
         );
-        for route in self.routes.read().iter().filter(|route| route.settle_path.is_some()) {
+        for route in self.routes.read().iter().filter(|route| route.payments.settle_path.is_some()) {
             let name = route.name();
             ignored.with_label_values(&[&name]).set(self.ignores_settle_paths().into());
             barred.with_label_values(&[&name]).set(self.ledger.are_voids_barred(&name).into());
@@ -136,7 +136,7 @@ fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
     for (host, _) in ledger.per_user_hosts() {
         let names_users = serving(routes, &host).any(|route| route.user.is_some());
         for route in serving(routes, &host) {
-            if route.require_key || route.user.is_some() || !names_users {
+            if route.payments.require_key || route.user.is_some() || !names_users {
                 causes.extend(check_scope(ledger, routes, &host, route).err());
             }
         }
@@ -146,7 +146,7 @@ fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
 
 /// Earlier releases freed a key after a 401 by default. To store those unasked would stop their phones from paying.
 fn check_stated(ledger: &Ledger, route: &RouteSettings) -> Result<(), String> {
-    if route.refused_statuses.is_none() && ledger.is_migrated() == Some(true) {
+    if route.payments.refused_statuses.is_none() && ledger.is_migrated() == Some(true) {
         return Err(format!(
             "the ledger is from an earlier release, so the route {} must state {STATE_REFUSALS}. The flag is \
              --refused-statuses",

@@ -119,7 +119,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
                 false => Trip::NotRun(Ok(response.map(Buffer::new))),
             };
         }
-        let is_direct = route.rules.backend_is_direct && !shows_a_proxy(&response);
+        let is_direct = route.rules.payments.backend_is_direct && !shows_a_proxy(&response);
         if !is_named && may_be_a_gateways(response.status(), is_direct) {
             return Trip::unknown(Refusal::GATEWAY_FAILED);
         }
@@ -142,7 +142,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
 
 /// A redirect frees no key, or the payment could run both here and where it was sent.
 fn is_refused(route: &Route, status: StatusCode) -> bool {
-    route.rules.refuses_with(status) && !status.is_redirection()
+    route.rules.payments.refuses_with(status) && !status.is_redirection()
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
@@ -189,15 +189,15 @@ pub(super) async fn send(
         None => Upload::claimed(body, claim.tenure()),
     };
     // The cache would not learn of a write to the other path.
-    if route.rules.cache
-        || !route.rules.refused_statuses.iter().flatten().any(|status| status.is_redirection())
+    if route.rules.caching.cache
+        || !route.rules.payments.refused_statuses.iter().flatten().any(|status| status.is_redirection())
     {
         return route.send(head, upload(body), Delivery::Keyed).await;
     }
     let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;
     match other_slash(head, &first.response) {
         _ if first.is_repeat || first.response.headers().contains_key(RESULT) => return Ok(first),
-        Some(uri) if route.rules.refuses_with(first.response.status()) => head.uri = uri,
+        Some(uri) if route.rules.payments.refuses_with(first.response.status()) => head.uri = uri,
         _ => return Ok(first),
     }
     drop(first);

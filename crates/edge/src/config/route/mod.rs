@@ -1,0 +1,124 @@
+//! The settings of a `[[route]]`, with a file for each concern. Those here say which requests it takes and how they cross.
+
+mod caching;
+mod concern;
+mod payments;
+
+use std::fmt;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use toml::Spanned;
+
+use self::caching::CacheSettings;
+use self::concern::{OneOf, concern};
+use self::payments::PaymentSettings;
+use super::front::RateSettings;
+use super::pools::CanarySettings;
+use super::values::{Header, Hosts, Prefix, Span};
+use crate::users::UserSettings;
+
+concern! {
+    struct RouteSettings {
+        pub(crate) host: Option<Hosts>,
+        pub(crate) path: Prefix = Prefix(String::new()),
+        pub(crate) pool: Option<Spanned<String>>,
+        pub(crate) canary: Vec<CanarySettings>,
+        pub(crate) split_by: Option<Header>,
+        head_timeout: Option<Span>,
+        pub(crate) body_timeout: Span = Span::secs(60),
+        pub(crate) stream_timeout: Span = Span::secs(3600),
+        /// Closes a stream once its client has been unheard for this long, so that the backend learns that a phone has gone in
+        /// seconds and not in 80. It is off because a tunnel then ends the stream too, and a phone in the background is woken by
+        /// the edge's pings. Turn it on where an open stream means "available". See `journal/subscriptions.md`.
+        pub(crate) client_silence: Option<Span>,
+        pub(crate) max_body: Option<ByteSize>,
+        /// Passes request bodies on as they come, and lets a close cancel at once. It is off because a backend may then get
+        /// chunks, which some take for an empty body, and a response's head no longer says that the body arrived. Turn it on
+        /// for live uploads, and for answers that must begin before their upload ends. See `journal/whole-writes.md`.
+        pub(crate) streaming: bool,
+        /// Sends a late read to a second backend, and runs early data at once, which saves a returning phone a round trip. It
+        /// is off because either can run a read twice. Turn it on where reads have no effects. See `journal/true-outcomes.md`.
+        pub(crate) hedge: bool,
+        pub(crate) rate_limit: Option<RateSettings>,
+        pub(crate) user: Option<UserSettings>,
+    }
+    parts {
+        caching: CacheSettings,
+        payments: PaymentSettings,
+    }
+}
+
+impl RouteSettings {
+    /// For a path that may reach the handler of either route: keeps what one demands, and only what both allow.
+    pub(crate) fn restrict(&mut self, other: &Self) {
+        if self.user.is_none() {
+            self.user.clone_from(&other.user);
+        }
+        self.hedge &= other.hedge;
+        self.streaming &= other.streaming;
+        self.max_body = self.max_body.into_iter().chain(other.max_body).min();
+        self.caching.restrict(&other.caching);
+        self.payments.restrict(&other.payments);
+    }
+
+    pub(crate) fn takes_host(&self, host: &str) -> bool {
+        self.host.as_ref().is_none_or(|hosts| hosts.matches(host))
+    }
+
+    /// Of the routes that take a host, those of the highest rank are tried first.
+    pub(crate) fn host_rank(&self) -> usize {
+        self.host.as_ref().map_or(0, Hosts::rank)
+    }
+
+    /// Its host and prefix, for logs and metrics.
+    pub(crate) fn name(&self) -> String {
+        format!("{}{}/", self.host.as_ref().map_or("", |host| host.as_str()), *self.path)
+    }
+
+    /// The longest body that is taken whole.
+    pub(crate) fn max_body(&self) -> u64 {
+        self.max_body.unwrap_or(ByteSize::gib(1)).as_u64()
+    }
+
+    /// A stream is kept nowhere, so it has a limit only if one is set.
+    pub(crate) fn max_stream(&self) -> u64 {
+        self.max_body.map_or(u64::MAX, |size| size.as_u64())
+    }
+
+    /// The default is under the client's, so that the edge's verdict arrives before the client gives up.
+    pub(crate) fn head_timeout(&self) -> Duration {
+        self.head_timeout.as_deref().copied().unwrap_or(Duration::from_secs(60))
+    }
+
+    /// A series of messages often has no head until its first message.
+    pub(crate) fn stream_head_timeout(&self) -> Duration {
+        **self.head_timeout.as_ref().unwrap_or(&self.stream_timeout)
+    }
+}
+
+impl<'de> Deserialize<'de> for RouteSettings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Table)
+    }
+}
+
+struct Table;
+
+impl<'de> Visitor<'de> for Table {
+    type Value = RouteSettings;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a route's table")
+    }
+
+    fn visit_map<T: MapAccess<'de>>(self, mut table: T) -> Result<RouteSettings, T::Error> {
+        let names = RouteSettings::names();
+        let mut settings = RouteSettings::default();
+        while let Some(name) = table.next_key_seed(OneOf(&names))? {
+            settings.read(&name, &mut table)?;
+        }
+        Ok(settings)
+    }
+}

@@ -1,0 +1,82 @@
+//! A route's settings for payments. `docs/payments.md` describes them.
+
+use http::StatusCode;
+
+use super::concern::concern;
+use crate::config::values::{Header, RefusedStatus, SettlePath, Span};
+
+concern! {
+    struct PaymentSettings {
+        pub(crate) require_key: bool,
+        /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
+        /// before a handler acts. See `journal/stated-refusals.md`.
+        pub(crate) refused_statuses: Option<Vec<RefusedStatus>>,
+        /// Where the backend is asked about an attempt. It is unset because a handler that keeps no row of its attempts would
+        /// make the answers false. Set it once all keep `docs/settling.md`'s contract. See `journal/settling.md`.
+        pub(crate) settle_path: Option<SettlePath>,
+        /// Asks there by a gRPC call, since a gRPC server turns an empty POST away.
+        pub(crate) settle_is_grpc: bool,
+        pub(crate) backend_deduplicates: bool,
+        pub(crate) backend_is_direct: bool,
+        /// Lets a request whose body was still held go to another backend, so that a graceful restart leaves no payment in
+        /// doubt. It is off because a handler that acts on the head alone would run twice after a reset on the way. Turn it
+        /// on where handlers parse the body before they act. See `journal/proof-of-not-running.md`.
+        pub(crate) backend_reads_body_first: bool,
+        pub(crate) caller_headers: Option<Vec<Header>>,
+        pub(crate) credential_headers: Option<Vec<Header>>,
+        pub(crate) credential_cookies: Option<Vec<String>>,
+        pub(crate) ignored_headers: Vec<Header>,
+        pub(crate) ignored_cookies: Vec<String>,
+        pub(crate) running_wait: Span = Span::secs(5),
+    }
+}
+
+impl PaymentSettings {
+    /// Whether the operator has said that the backend gives `status` only before it acts.
+    pub(crate) fn refuses_with(&self, status: StatusCode) -> bool {
+        self.refused_statuses.iter().flatten().any(|refused| **refused == status)
+    }
+
+    pub(in crate::config) fn check_settling(&self, route_path: &str) -> Result<(), &'static str> {
+        match &self.settle_path {
+            None if self.settle_is_grpc => {
+                Err("`settle_is_grpc` needs a `settle_path`, such as \"/pay.Payments/Settle\"")
+            }
+            Some(path)
+                if format!("{route_path}/")
+                    .to_lowercase()
+                    .starts_with(&format!("{}/", path.prefix()).to_lowercase()) =>
+            {
+                Err(
+                    "no client may reach `settle_path`, so this route would take no request: give settling a path of its own",
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn restrict(&mut self, other: &Self) {
+        if self.settle_path != other.settle_path {
+            self.settle_path = None;
+        }
+        self.backend_deduplicates &= other.backend_deduplicates;
+        self.backend_reads_body_first &= other.backend_reads_body_first;
+        if let Some(statuses) = &mut self.refused_statuses {
+            statuses.retain(|own| other.refuses_with(**own));
+        }
+        self.caller_headers = match (self.caller_headers.take(), &other.caller_headers) {
+            (Some(own), Some(more)) => Some([own, more.clone()].concat()),
+            _ => None,
+        };
+        self.ignored_headers.retain(|own| other.ignored_headers.iter().any(|it| **it == **own));
+        self.ignored_cookies.retain(|own| other.ignored_cookies.contains(own));
+        self.credential_headers
+            .get_or_insert_default()
+            .extend(other.credential_headers.iter().flatten().cloned());
+        self.credential_cookies
+            .get_or_insert_default()
+            .extend(other.credential_cookies.iter().flatten().cloned());
+        self.credential_headers.take_if(|names| names.is_empty());
+        self.credential_cookies.take_if(|names| names.is_empty());
+    }
+}
