@@ -29,9 +29,22 @@ Over TCP, order does the work of acknowledgements. An admitted write is a `Debt`
 
 **Larkwire's own client is left out.** It names itself in the handshake, and takes any reset for unknown. A 502 with `unknown` would also end a payment that a reset lets it retry at another edge.
 
+## An acknowledged head is not a read head (F2601)
+
+The browser's test failed once in CI: order 10 of 30 ran twice. With the edge at real-time priority on the browser's one core, 1 of 400 broken orders ran twice, and the browser's own log gave the cause. Chromium acknowledged the head inside its loop that reads packets, and queued a task to hand the head to the request. The edge's reset came 0.2 ms later, and the same loop read it before that task ran. The request saw a stream error and no head, and started again over TCP. A close or the end of a drain could win the same race.
+
+| Option | Why not |
+| --- | --- |
+| Wait for QPACK's acknowledgement | The log shows it leaving in the same packet, before the task. |
+| Wait for flow-control credit, which does follow reads | A client sends it only after half a window. |
+| A ping after the head's acknowledgement, and then 10 ms | It outlasts one read loop, but not a queue of other tasks. It needs a timer all the same, and a close would wait for every idle browser to answer. |
+| **Wait 500 ms after the acknowledgement** | Chosen. One rule serves resets, closes and drains. |
+
+This is a judgement by time, since no frame states the fact. docs/limits.md says what is left. `a_client_has_time_to_read_a_head_that_it_has_acknowledged` failed before the change.
+
 ## Cost
 
-An evicted connection with an unanswered write keeps its send buffer for up to 3 s. A stop can take 3 s longer than `drain_timeout`. A broken response is reset one round trip later.
+An evicted connection with an unanswered write keeps its send buffer for up to 3 s. A stop can take 3 s longer than `drain_timeout`. A broken response is reset one round trip and 500 ms later. A drain or a close waits 500 ms more for a third party that has written.
 
 ## Wrong guesses
 

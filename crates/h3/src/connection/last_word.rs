@@ -2,7 +2,8 @@
 //!
 //! A browser takes a stream or a connection that ends before any head for a request that was never sent, and sends it
 //! again. So a write that may have run first gets its head, or else a 502. The reset or the close waits until the client
-//! has acknowledged that. Larkwire's own client takes any reset for an unknown outcome, and is spared the wait.
+//! has acknowledged that, and has had time to read it. Larkwire's own client takes any reset for an unknown outcome,
+//! and is spared the wait.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use super::Connection;
 use super::outbox::Outbox;
 use super::request::{Outbound, Phase, Request};
+use super::shutdown::Shutdown;
 use crate::error::Code;
 use crate::quic::{ReadError, StreamId};
 use crate::{Field, frame};
@@ -19,6 +21,9 @@ use crate::{Field, frame};
 pub const LAST_WORD_TIME: Duration = Duration::from_secs(3);
 /// Chromium reads no head until its upload has ended. So a reset also waits for that, until the upload pauses this long.
 const UPLOAD_PAUSE: Duration = Duration::from_secs(5);
+/// Chromium acknowledges a head at once, and queues a task that reads it. An end that comes before that task has run
+/// discards the head. No frame says that a head has been read, so the end waits this long after the acknowledgement.
+const READING_TIME: Duration = Duration::from_millis(500);
 
 /// The 502 that a write gets if it is given up before its own head.
 #[derive(Debug, Default, Clone, Copy)]
@@ -47,6 +52,8 @@ enum Ending {
     Finish,
     /// Its response has broken off.
     Reset { code: Code, awaits_upload_until: Option<Instant> },
+    /// The same, once the client has the head and may be reading it.
+    ResetAt { code: Code, at: Instant },
 }
 
 impl Connection {
@@ -93,8 +100,11 @@ impl Connection {
         let due = |word: &LastWord| match word.ending {
             Ending::Finish => None,
             Ending::Reset { awaits_upload_until, .. } => awaits_upload_until,
+            Ending::ResetAt { at, .. } => Some(at),
         };
-        self.last_words.iter().filter_map(due).min()
+        let is_last_wait = matches!(self.shutdown, Shutdown::Closing { .. }) && !self.has_untold_writes();
+        let close = if is_last_wait { self.answers_read_by() } else { None };
+        self.last_words.iter().filter_map(due).chain(close).min()
     }
 
     /// Writes what has found room, and ends the streams whose heads have arrived.
@@ -108,10 +118,22 @@ impl Connection {
     }
 
     /// Whether a close now could leave a client with no head for one of its writes.
-    pub(super) fn owes_last_words(&self) -> bool {
-        if !self.is_server() || self.peer_is_larkwire() || self.quic.is_closed() {
-            return false;
-        }
+    pub(super) fn owes_last_words(&self, now: Instant) -> bool {
+        let is_to_third_party = self.is_server() && !self.peer_is_larkwire() && !self.quic.is_closed();
+        is_to_third_party && (self.has_untold_writes() || self.may_be_reading(now))
+    }
+
+    /// Whether a third party may have acknowledged the answer to a write, and not yet read it.
+    pub(super) fn may_be_reading(&self, now: Instant) -> bool {
+        !self.peer_is_larkwire() && self.answers_read_by().is_some_and(|time| now < time)
+    }
+
+    /// When the client will have read the answers to writes that it has acknowledged.
+    fn answers_read_by(&self) -> Option<Instant> {
+        (!self.answered_writes.is_empty()).then(|| self.quic.answered_at() + READING_TIME)
+    }
+
+    fn has_untold_writes(&self) -> bool {
         !self.last_words.is_empty()
             || self.requests.iter().any(|(&id, request)| self.owes_a_head(id, request))
             || self.answered_writes.iter().any(|&id| self.quic.is_delivering(id))
@@ -133,15 +155,24 @@ impl Connection {
                     // This fails only if it has been done already.
                     let _ = self.quic.finish(id);
                 }
+                if has_arrived {
+                    self.note_answered_write(id);
+                }
                 has_arrived
             }
             Ending::Reset { code, awaits_upload_until } => {
                 awaits_upload_until.take_if(|until| *until <= now || !self.is_uploading(id));
-                let may_reset = has_arrived && awaits_upload_until.is_none();
-                if may_reset {
+                if has_arrived && awaits_upload_until.is_none() {
+                    word.ending = Ending::ResetAt { code: *code, at: now + READING_TIME };
+                }
+                false
+            }
+            Ending::ResetAt { code, at } => {
+                let is_due = *at <= now;
+                if is_due {
                     self.quic.reset(id, (*code).into());
                 }
-                may_reset
+                is_due
             }
         }
     }

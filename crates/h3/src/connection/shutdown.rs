@@ -147,7 +147,7 @@ impl Connection {
     ///
     /// A server first tells a third party of its writes, as [`cancel`](Self::cancel) does, for up to [`LAST_WORD_TIME`].
     pub fn close(&mut self, now: Instant) {
-        if !self.owes_last_words() {
+        if !self.owes_last_words(now) {
             return self.close_at_once(now);
         }
         match self.shutdown {
@@ -169,7 +169,7 @@ impl Connection {
     }
 
     pub(super) fn close_if_heard(&mut self, now: Instant) {
-        if matches!(self.shutdown, Shutdown::Closing { .. }) && !self.owes_last_words() {
+        if matches!(self.shutdown, Shutdown::Closing { .. }) && !self.owes_last_words(now) {
             self.close_at_once(now);
         }
     }
@@ -182,12 +182,16 @@ impl Connection {
     /// Both directions of a request are over, though QUIC may still be delivering ours.
     pub(super) fn on_request_over(&mut self, id: StreamId, request: &Request) {
         if self.is_server() && request.profile.effect == Effect::Write {
-            if self.answered_writes.len() == self.answered_writes.capacity() {
-                self.answered_writes.retain(|id| self.quic.is_delivering(*id));
-                self.answered_writes.reserve(self.answered_writes.len());
-            }
-            self.answered_writes.push(id);
+            self.note_answered_write(id);
         }
+    }
+
+    pub(super) fn note_answered_write(&mut self, id: StreamId) {
+        if self.answered_writes.len() == self.answered_writes.capacity() {
+            self.answered_writes.retain(|id| self.quic.is_delivering(*id));
+            self.answered_writes.reserve(self.answered_writes.len());
+        }
+        self.answered_writes.push(id);
     }
 
     /// The server sent GOAWAY.
@@ -266,7 +270,7 @@ impl Connection {
                 // Only the last GOAWAY proves to a client that what it sends next has not run.
                 let may_tell = now < tell_until || patience == Patience::Full;
                 let is_telling = may_tell && !self.ours.is_control_acknowledged(&self.quic);
-                if is_telling || self.is_delivering(now, patience) {
+                if is_telling || self.is_delivering(now, patience) || self.may_be_reading(now) {
                     let linger = now + SHORTEST_STEP;
                     self.shutdown = Shutdown::Draining { first_refused, linger, tell_until, patience };
                 } else {

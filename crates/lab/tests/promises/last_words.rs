@@ -47,6 +47,11 @@ fn begin_response(pair: &mut Pair, id: StreamId, body_bytes: usize) {
     server.send_body(now, id, vec![1; body_bytes].into(), false).unwrap();
 }
 
+fn close(pair: &mut Pair) {
+    let now = pair.now;
+    pair.server().unwrap().close(now);
+}
+
 fn is_closed(connection: Option<&mut Connection>) -> bool {
     connection.is_none_or(|connection| connection.quic().is_closed())
 }
@@ -61,6 +66,46 @@ fn a_response_that_breaks_off_is_reset_only_after_its_head_has_arrived() {
         run(&mut pair, 20 * SECOND);
         assert_eq!(heard(&mut pair), ["200", "failed"], "seed {seed}");
         assert_eq!(pair.server().unwrap().buffered_bytes() / 10_000, 0, "seed {seed}");
+    }
+}
+
+/// Chromium acknowledges a head before its page is told, and drops the head if the end comes in between.
+#[test]
+fn a_client_has_time_to_read_a_head_that_it_has_acknowledged() {
+    type Ending = fn(&mut Pair, StreamId);
+    let endings: [(&str, Ending); 5] = [
+        ("a reset", |pair, id| {
+            begin_response(pair, id, 1);
+            pair.server().unwrap().cancel(id);
+        }),
+        ("a close with no response", |pair, _| close(pair)),
+        ("a close within a response", |pair, id| {
+            begin_response(pair, id, 1);
+            close(pair);
+        }),
+        ("a close just after a response", |pair, id| {
+            respond(pair, id, vec![1], true);
+            run(pair, 200 * MILLISECOND);
+            close(pair);
+        }),
+        ("a drain", |pair, id| {
+            let now = pair.now;
+            pair.server().unwrap().go_away(now);
+            run(pair, 3 * SECOND);
+            respond(pair, id, vec![1], true);
+        }),
+    ];
+    for (name, end) in endings {
+        let (mut pair, id) = with_a_write(LinkSpec::clean(), Config::client());
+        end(&mut pair, id);
+        while heard(&mut pair).is_empty() {
+            assert!(!is_closed(pair.client()), "{name}");
+            run(&mut pair, MILLISECOND);
+        }
+        run(&mut pair, 400 * MILLISECOND);
+        assert!(heard(&mut pair).is_empty() && !is_closed(pair.client()), "{name} came too soon");
+        run(&mut pair, 600 * MILLISECOND);
+        assert!(heard(&mut pair) == ["failed"] || is_closed(pair.client()), "{name} did not come");
     }
 }
 
