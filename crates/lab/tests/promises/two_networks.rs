@@ -124,6 +124,9 @@ fn screens_load_sooner_over_both_networks_and_small_requests_stay_quick() {
     assert!(both.screen_ms.p50 < 0.8 * one.screen_ms.p50, "{one}{both}");
     let first_screen = |report: &Report| report.trips.as_ref().unwrap().launch.first_screen_ms.p50;
     assert!(first_screen(&both) < 0.85 * first_screen(&one), "{one}{both}");
+    let slowest = |report: &Report| report.trips.as_ref().unwrap().launch.first_screen_ms.p99;
+    assert!(slowest(&both) < 0.85 * slowest(&one), "{one}{both}");
+    assert!(both.screen_ms.p99 < 0.85 * one.screen_ms.p99, "{one}{both}");
     assert!(both.interactive_ms.p50 < 1.05 * one.interactive_ms.p50, "{one}{both}");
 }
 
