@@ -53,7 +53,7 @@ class Order:
     # The record holds its SHA-256 and its size.
     body: str = ""
     size: int = 0
-    # send, stream (the body), keyed or latest (the extensions), prepare (and send), resume or status.
+    # send, stream (the body), keyed or latest (the extensions), prepare (and send), resume, status or outbox.
     verb: str = "send"
     handle: str | None = None
     deadline: float = DEADLINE
@@ -167,7 +167,7 @@ def save(folder: Path, sends: list[Send], facts: Json) -> None:
 
 def load_runs(folder: Path) -> list[Json]:
     runs: dict[int, Json] = {}
-    for path in sorted(folder.glob("runs-*.jsonl")):
+    for path in [*sorted(folder.glob("runs-*.jsonl")), *folder.glob("attempts/*.jsonl")]:
         for line in lines(path):
             runs.setdefault(line["run"], {"backend": path.stem.replace("runs-", "backend")}).update(line)
     return list(runs.values())

@@ -23,6 +23,7 @@ WAKING_SECONDS = 2
 # A connection is promised to work again this long after an outage.
 RECOVERY_SECONDS = 1.5
 STORED_BYTES = 64 << 10
+OFFERS_A_SECOND = 10
 # The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
 PAYMENT_SECONDS = 4
 FRAMING = {"content-length", "transfer-encoding", "connection"}
@@ -78,6 +79,8 @@ def exact_requests(record: Record) -> Cases:
             got = without(got, {"range", "if-range"})
         if order.kind == "map":  # The cache may ask whether what it has still holds.
             got = without(got, {"if-none-match"})
+        if order.kind == "entry" and run["refused"]:  # Its sender had a stale token.
+            sent, got = without(sent, {"authorization"}), without(got, {"authorization"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
         wanted = (order.method, dict(order.headers).get("host", "localhost"), order.target, order.body, key)
         found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
@@ -102,7 +105,9 @@ def exact_responses(record: Record) -> Cases:
         if send.verdict is None:
             runs = [run for run in runs if run["send"] == send.order.send]
         if send.outcome == "Response":
-            whole = [run for run in runs if run["answer"]["body"] == send.ending["body"] and not run["broken"]]
+            # A backend that settles has saved its whole response, even if the first sending of it broke off.
+            given = [run for run in runs if not run["broken"] or "saved" in run]
+            whole = [run for run in given if run["answer"]["body"] == send.ending["body"]]
             runs = whole or [run for run in runs if was_told_to_move(record, send, run)]
         yield unless(runs, send)
 
@@ -197,7 +202,7 @@ def is_own_key_turned_away(record: Record, send: Send) -> bool:
 def posts_once(record: Record) -> Cases:
     """A write with no key is neither retried nor hedged."""
     for send in record.sends:
-        if send.order.kind in ("post", "edit", "position"):
+        if send.order.kind in ("post", "edit", "position") or (send.order.kind == "launch" and send.order.size):
             yield unless(len(record.effects(send.order.call)) <= 1, send)
 
 
@@ -281,6 +286,58 @@ def doubts_settle(record: Record) -> Cases:
             anew = any(is_unfinished(run) and run["send"] in late for run in record.effects(call))
             if sends[-1].order.phase == "settled" and not anew:
                 yield unless("in_doubt" not in sends[-1].ending.get("error", ""), sends[-1])
+
+
+def payments_settle(record: Record) -> Cases:
+    """Under `settle_path` no doubt is left for an operator, and each payment that ran and is asked for has its receipt."""
+    if record.facts["setup"]["settles"] and not record.facts["stopped_by"]:
+        yield unless(not record.facts["doubts"], f"{len(record.facts['doubts'])} are in doubt")
+        for call, sends in record.payments.items():
+            asked = [send for send in sends if send.order.phase == "sweep" and send.order.verb != "status"]
+            if asked and record.effects(call):
+                yield unless(asked[-1].answered, asked[-1])
+
+
+def offers_arrive(record: Record) -> Cases:
+    """A subscription gives each of its own mailbox's offers once and in order, and ends only when its app is killed."""
+    for seen in record.facts["subscriptions"]:
+        target, events = seen["target"], seen["events"]
+        yield unless(not seen["exits"], f"the subscription to {target} exited with {seen['exits']}")
+        for number, event in enumerate(events, int(events[0]["id"]) if events else 0):
+            found = event["id"], event["event"], event["data"]
+            yield unless(found == (str(number), "offer", f"{target}\n{number}"), f"{target} gave {event} for {number}")
+        # The app's last launch comes after all faults.
+        has_caught_up = events and made_at(events[-1]) > seen["lives"][-1][0]
+        yield unless(has_caught_up, f"{target} stopped at {events[-1:]}")
+
+
+def made_at(offer: Json) -> float:
+    return int(offer["id"]) / OFFERS_A_SECOND
+
+
+def offers_are_prompt(record: Record) -> Cases:
+    """Restarts and take-overs hold no offer up for 5 s, counted from its app's launch if that came later."""
+    if "calm" in record.facts["marks"]:
+        for seen in record.facts["subscriptions"]:
+            for event in seen["events"]:
+                due = max(made_at(event), *(began for began, _ in seen["lives"] if began < event["at"]))
+                late = event["at"] - due
+                yield None if late < 5 else f"{late:.1f} s for {event}. {record.cpu_between(due, event['at'])}"
+
+
+def outboxes_empty(record: Record) -> Cases:
+    """Each stored entry runs once, after the one before it, and every report of it has that run's status."""
+    latest: dict[int, float] = {}
+    for send in record.sends:
+        if send.order.kind == "entry":
+            runs, reports = record.effects(send.order.call), send.ending.get("reports", [])
+            if len(runs) != 1:
+                yield f"{send} ran {len(runs)} times, and was reported as {reports}"
+            elif {report.get("status") for report in reports} != {runs[0]["answer"]["status"]}:
+                yield f"{send} was reported as {reports}"
+            else:
+                earlier, latest[send.order.phone] = latest.get(send.order.phone, 0), runs[0]["at"]
+                yield unless(earlier < runs[0]["at"], f"{send} ran before an earlier entry")
 
 
 def no_needless_doubt(record: Record) -> Cases:
@@ -393,6 +450,11 @@ def features_are_used(record: Record) -> Cases:
             yield unless(any(word in status for status in statuses), f"no cache-status had {word}")
     if setup["idle_timeout"]:
         yield unless(any(EARLY_MARK in run["headers"] for run in record.runs), "no read went early")
+    if launches := [send for send in sends if send.order.kind == "launch"]:
+        runs = (run for send in launches for run in record.runs_of[send.order.call])
+        yield unless(any(EARLY_MARK in run["headers"] for run in runs), "no launch went early")
+    if setup["settles"] and record.faults("kill backend"):
+        yield unless(record.facts["voids"], "no attempt was voided")
     if setup["rate_limit"]:
         yield unless(any("rate_limited" in str(send.ending) for send in sends), "no request met a rate limit")
     if any(send.order.kind == "position" for send in sends):
@@ -496,6 +558,9 @@ CORRECTNESS: list[Rule] = [
     replays,
     absent_is_true,
     doubts_settle,
+    payments_settle,
+    offers_arrive,
+    outboxes_empty,
     no_needless_doubt,
     doubts_have_causes,
     gateways_leave_doubt,
@@ -506,4 +571,4 @@ CORRECTNESS: list[Rule] = [
     some_are_answered,
     features_are_used,
 ]
-TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections]
+TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections, offers_are_prompt]

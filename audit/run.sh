@@ -27,7 +27,7 @@ new=$root
     [ -n "${LARKWIRE_0_5_0:-}" ] || cargo build --quiet --release -p larkwire-cli
 ) &
 packages=(-p larkwire-audit)
-[ -n "${LARKWIRE:-}" ] || packages+=(-p larkwire-cli)
+[ -n "${LARKWIRE:-}" ] || packages+=(-p larkwire-cli --features larkwire-cli/saved-tickets)
 (cd "$new" && cargo build --quiet --release "${packages[@]}")
 wait $!
 

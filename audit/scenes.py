@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 from collections.abc import Awaitable, Callable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 import doubts
@@ -220,6 +220,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
 
     sparse = Habits(rest=2)
     riding = Habits(mishaps=False, rest=2, maps=True, live=True)
+    driving = Habits(rest=2, subscriptions=True, outboxes=True)
     tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
     return {
         "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
@@ -286,6 +287,22 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "two-networks": Scene(Setup(CITY, two_networks=True), dying_networks, riding, ("patient", "calm")),
         "live": Scene(Setup(CITY, relayed=1, two_networks=True), storm, Habits(live=True), ("patient",)),
         "upgrade-at-once": Scene(Setup(STEADY, released=True), upgrade(False, at_once=True), GENTLE, ("calm",)),
+        "settling": Scene(Setup(CITY, relayed=1, settles=True), storm, marks=("patient",)),
+        "settling-shards": Scene(Setup(CITY, 3, relayed=1, settles=True), storm, marks=("patient",)),
+        "drivers": Scene(Setup(CITY, relayed=1, settles=True), storm, driving, ("patient",)),
+        "drivers-tcp": Scene(Setup(None, relayed=1, settles=True), storm, driving, ("patient",)),
+        "drivers-take-overs": Scene(
+            Setup(CITY, settles=True),
+            lambda faults, _: faults.deal(SECONDS, *faults.of(faults.system.edges, "take-over", "restart")),
+            replace(driving, mishaps=False),
+            ("patient", "calm"),
+        ),
+        "launches": Scene(
+            Setup(None, direct=True, settles=True),
+            on_edges("crash", "pause", "take-over"),
+            Habits(rest=2, launches=True),
+            ("patient",),
+        ),
     }
 
 
@@ -318,7 +335,7 @@ async def play(scene: Scene, folder: Path, new: Programs, released: Programs, se
         facts["stopped_by"] = repr(error)
     finally:
         witness.done.set()
-        facts |= system.facts() | {"waits": witness.waits}
+        facts |= system.facts() | {"waits": witness.waits, "subscriptions": workload.commands.subscriptions}
         facts["crashed"]["phones"] = any(phones.has_crashed() for phones in workload.processes)
         await system.stop()
         for phones in workload.processes:

@@ -10,6 +10,7 @@ from record import DEADLINE, Json, Record, Send
 Seed = Callable[[Record], object]
 
 DOUBT = {"key": "k", "request": "POST /h2c/pay", "claimed_at": 0, "pid": 1}
+OK = {"status": 200}
 
 
 def answered(record: Record, kind: str, skip: int = 0) -> Send:
@@ -179,6 +180,35 @@ def exceed_rate(record: Record) -> None:
     record.runs += [run_of(record, "post")] * 36
 
 
+def settle(doubts: list[Json], ending: Json | None = None) -> Seed:
+    def seed(record: Record) -> None:
+        record.facts["setup"]["settles"] = True
+        record.facts["doubts"] = doubts
+        if ending:
+            ask_after(record, "resume", ending)
+
+    return seed
+
+
+def offer(*numbers: int, owner: str = "/a", exits: tuple[int, ...] = (), delay: float = 0) -> Seed:
+    """With 10, 11, 12 and no more, a subscription is right."""
+    events = [{"id": str(n), "event": "offer", "data": f"{owner}\n{n}", "at": n / 10 + delay} for n in numbers]
+    seen = {"target": "/a", "events": events, "exits": exits, "lives": [[0, 1], [1.15, 9]]}
+    return lambda record: record.facts.update(subscriptions=[seen])
+
+
+def store(*reports: Json, runs: int = 1, is_late: bool = False) -> Seed:
+    """With one report of 200, two entries of an outbox are right."""
+
+    def seed(record: Record) -> None:
+        for at in (2, 1 if is_late else 3):
+            order = replace(answered(record, "post").order, kind="entry", call=f"entry{at}", phone=0)
+            record.sends.append(Send(order, 0, endings=[{"outcome": "Stored", "reports": reports}]))
+            record.runs += [{"call": order.call, "send": "", "refused": False, "at": at, "answer": OK}] * runs
+
+    return seed
+
+
 def peak(name: str) -> Seed:
     return lambda record: record.facts["peaks"].update({name: 1e12})
 
@@ -221,6 +251,20 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.replays, "a payment forgotten", forget),
     (rules.absent_is_true, "it ran", lambda r: ask_after(r, "status", {"outcome": "StatusAbsent"})),
     (rules.doubts_settle, "a doubt stays", stay_in_doubt),
+    (rules.payments_settle, "a doubt", settle([DOUBT])),
+    (rules.payments_settle, "no receipt", settle([], {"outcome": "OutcomeUnknown"})),
+    (rules.offers_arrive, "one lost", offer(10, 12)),
+    (rules.offers_arrive, "one twice", offer(10, 11, 11, 12)),
+    (rules.offers_arrive, "two swapped", offer(11, 10, 12)),
+    (rules.offers_arrive, "another's", offer(10, 11, 12, owner="/b")),
+    (rules.offers_arrive, "it stalls", offer(10, 11)),
+    (rules.offers_arrive, "it ends", offer(10, 11, 12, exits=(1,))),
+    (rules.offers_are_prompt, "6 s", offer(10, 11, 12, delay=6)),
+    (rules.outboxes_empty, "one lost", store(OK, runs=0)),
+    (rules.outboxes_empty, "one twice", store(OK, runs=2)),
+    (rules.outboxes_empty, "no report", store()),
+    (rules.outboxes_empty, "two reports that differ", store(OK, {"outcome": "refused"})),
+    (rules.outboxes_empty, "out of order", store(OK, is_late=True)),
     (rules.no_needless_doubt, "a doubt", lambda r: r.facts.update(doubts=[DOUBT])),
     (rules.doubts_have_causes, "another edge's fault", blame_another_edge),
     *(

@@ -128,6 +128,8 @@ class Setup:
     # Each edge has a second link, which phones know as another network.
     two_networks: bool = False
     idle_timeout: str | None = None
+    # Backends keep a table of attempts, and routes have a `settle_path`.
+    settles: bool = False
 
 
 class System:
@@ -201,6 +203,9 @@ class System:
             host = self.host(index)
             runs = str(folder / f"runs-{index}.jsonl")
             command = [self.new.actors, "backend", f"{host}:{BACKEND}", runs, str(setup.backend_window)]
+            if setup.settles:
+                (folder / "attempts").mkdir(exist_ok=True)
+                command.append(str(folder / "attempts"))
             self.backends.append(Process(folder, f"backend{index}", command, (host, BACKEND)))
         for index in range(EDGES):
             host = self.host(index)
@@ -260,7 +265,7 @@ class System:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):
             canary = f'[[route.canary]]\npool = "{other}"\npercent = {self.canary_percent}\n'
-            rest = more + canary * bool(self.canary_percent)
+            rest = more + f'settle_path = "/{pool}/settle"\n' * setup.settles + canary * bool(self.canary_percent)
             text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{rest}'
             text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{rest}'
         (self.folder / f"edge{index}.toml").write_text(text)
@@ -303,6 +308,7 @@ class System:
         logs = {process.name: process.log.read_text(errors="replace") for process in self.processes()}
         return {
             "faults": self.faults,
+            "voids": sum(not row.stat().st_size for row in self.folder.glob("attempts/*.jsonl")),
             "seed": self.seed,
             "ejections": [found for edge in self.edges for found in ejections(logs[edge.name])],
             "peaks": self.peaks,

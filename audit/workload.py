@@ -11,6 +11,7 @@ from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import doubts
+from commands import Commands
 from phones import Phones
 from record import DEADLINE, Fields, Json, Order, Plan, Send
 from system import PATIENCE, System
@@ -51,6 +52,10 @@ class Habits:
     maps: bool = False
     # Phones send their positions as latest values, and listen to event streams.
     live: bool = False
+    # Apps that are killed and launched again follow a subscription, keep an outbox, or start from saved tickets.
+    subscriptions: bool = False
+    outboxes: bool = False
+    launches: bool = False
     deadline: float = DEADLINE
 
 
@@ -71,9 +76,11 @@ class Workload:
         self.tasks = asyncio.TaskGroup()
         self.going = True
         self.phase = "load"
+        self.commands = Commands(system, lambda: self.going)
 
     def sends(self) -> list[Send]:
-        return sorted((send for p in self.processes for send, _ in p.waiting.values()), key=lambda send: send.began)
+        sends = [send for process in self.processes for send, _ in process.waiting.values()]
+        return sorted(sends + self.commands.sends, key=lambda send: send.began)
 
     async def during(self, faults: Awaitable[None]) -> None:
         habits = [(self.tiles, 5.0), (self.ride, 0.6), (self.post, 1.0), (self.pay, 0.5)]
@@ -85,7 +92,14 @@ class Workload:
             habits += [(self.load_map, 0.1)]
         if self.habits.live:
             habits += [(self.position, 0.15), (self.listen, 4.0)]
+        if self.habits.launches:
+            habits += [(self.launch, 1.0)]
         async with self.tasks:
+            for phone in range(self.habits.phones):
+                if self.habits.subscriptions:
+                    self.tasks.create_task(self.commands.subscribe(phone))
+                if self.habits.outboxes:
+                    self.tasks.create_task(self.commands.keep_outbox(phone, self.entry))
             if self.habits.edits:
                 habits = []
                 for phone in range(self.habits.phones):
@@ -99,10 +113,12 @@ class Workload:
         while await asyncio.sleep(self.random.uniform(0, 2 * gap), True) and self.going:
             self.tasks.create_task(habit(phone))
 
-    async def send(self, order: Order) -> Send:
+    def named(self, order: Order) -> Order:
         name = f"s{next(self.numbers)}"
-        order = replace(order, send=name, phase=self.phase, headers=[*order.headers, ["x-attempt", name]])
-        return await self.processes[order.phone % len(self.processes)].send(order)
+        return replace(order, send=name, phase=self.phase, headers=[*order.headers, ["x-attempt", name]])
+
+    async def send(self, order: Order) -> Send:
+        return await self.processes[order.phone % len(self.processes)].send(self.named(order))
 
     def chance(self, percent: float) -> bool:
         return self.random.random() * 100 < percent
@@ -200,6 +216,24 @@ class Workload:
         """An event stream of up to 12 s, which a drain lets finish."""
         plan = Plan(4000 * self.random.randint(2, 12), chunked=1, gap=1000, events=1, broken=int(self.mishap(10)))
         await self.send(self.order("events", phone, "GET", f"events/{phone}", plan, ["accept", "text/event-stream"]))
+
+    def command(self, kind: str, phone: int, method: str, path: str, plan: Plan) -> Order:
+        """An order that a command line can carry, with no credential."""
+        order = self.named(self.order(kind, phone, method, path, plan))
+        headers = [field for field in order.headers[2:] if field[0] != "x-odd" and field[1]]
+        headers.append(["content-type", "text/plain"])
+        body = "" if method == "GET" else self.text(self.random.choice([40, 40, 5000]))
+        return replace(order, headers=headers, body=body, deadline=DEADLINE, cancel_after=None)
+
+    async def launch(self, phone: int) -> None:
+        """Only the read may go early."""
+        method, verb = self.random.choice([*[("GET", "send")] * 3, ("POST", "send"), ("POST", "keyed")])
+        order = self.command("launch", phone, method, f"rides/{phone}", Plan(self.random.randint(0, 9000)))
+        await self.commands.launch(replace(order, verb=verb))
+
+    def entry(self, phone: int) -> Order:
+        plan = Plan(200, self.random.choice([201, 201, 402, 500]), wait=self.random.randrange(300))
+        return replace(self.command("entry", phone, "POST", "pay", plan), verb="outbox")
 
     def handler(self, plan: Plan) -> Plan:
         """How this scene's handlers of payments and posts behave."""

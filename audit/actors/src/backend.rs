@@ -25,6 +25,8 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
+use crate::attempts::Attempts;
+use crate::mailbox;
 use crate::record::{fields, now, sha256};
 
 const PIECE: usize = 4000;
@@ -36,8 +38,14 @@ const EVENT_BYTES: usize = 2000;
 static IS_SLOW: AtomicBool = AtomicBool::new(false);
 
 /// Serves until SIGTERM, and then finishes what it has begun. After SIGUSR1 it takes five times as long, and 100 ms more.
-/// `window` is that of each HTTP/2 stream.
-pub(crate) async fn serve(address: &str, record: &str, window: u32) -> Result<(), BoxError> {
+/// `window` is that of each HTTP/2 stream. With `attempts`, payments keep the contract of settling.
+pub(crate) async fn serve(
+    address: &str,
+    record: &str,
+    window: u32,
+    attempts: Option<Attempts>,
+) -> Result<(), BoxError> {
+    let attempts = attempts.map(Arc::new);
     let record = Arc::new(File::options().create(true).append(true).open(record)?);
     let mut stop = signal(SignalKind::terminate())?;
     let mut slow_down = signal(SignalKind::user_defined1())?;
@@ -54,7 +62,9 @@ pub(crate) async fn serve(address: &str, record: &str, window: u32) -> Result<()
         };
         socket.set_nodelay(true).ok();
         let record = record.clone();
-        let service = hyper::service::service_fn(move |request| answer(request, record.clone()));
+        let attempts = attempts.clone();
+        let service =
+            hyper::service::service_fn(move |request| answer(request, record.clone(), attempts.clone()));
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http2().initial_stream_window_size(window);
         tokio::spawn(open.watch(builder.serve_connection(TokioIo::new(socket), service).into_owned()));
@@ -71,8 +81,20 @@ fn write(mut record: &File, line: &Value) -> std::io::Result<()> {
 
 /// The header `x-plan` says what to do: see `Plan` in `audit/record.py`.
 /// With `x-cache-control`, the response has that `cache-control`, varies by language and sets no cookie.
-async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Response<Body>, BoxError> {
+async fn answer(
+    request: Request<Incoming>,
+    record: Arc<File>,
+    attempts: Option<Arc<Attempts>>,
+) -> Result<Response<Body>, BoxError> {
     let (head, body) = request.into_parts();
+    if head.uri.path().contains("/offers/") {
+        return mailbox::offers(head.uri.path(), &head.headers);
+    }
+    if let Some(attempts) = &attempts
+        && head.uri.path().ends_with("/settle")
+    {
+        return attempts.settle(&head.headers);
+    }
     let Some(plan) = head.headers.get("x-plan") else { return Ok(Response::new(Body::empty())) };
     let plan: HashMap<String, u64> = serde_json::from_slice(plan.as_bytes())?;
     let (received, unread) = match plan["eager"] {
@@ -130,7 +152,7 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     }
 
     let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
-    let line = json!({
+    let mut line = json!({
         "run": run, "at": now(), "host": head.uri.host().or(text("host")), "unframed": unframed,
         "call": text("x-call"), "send": text("x-attempt"), "key": text("idempotency-key"), "refused": refused,
         "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
@@ -138,7 +160,20 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
         "whole_events": whole_events,
         "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },
     });
-    write(&record, &line)?;
+    match (attempts, text("larkwire-attempt")) {
+        (Some(attempts), Some(attempt)) if !refused => {
+            // Until its row is in, a question voids the attempt.
+            sleep(Duration::from_millis(plan["wait"])).await;
+            line["at"] = now().into();
+            line["finished"] = now().into();
+            line["saved"] = hex::encode(&body).into();
+            if !attempts.insert(attempt, &format!("{line}\n"))? {
+                return Ok(Response::builder().status(409).body(Body::empty())?);
+            }
+            response.headers_mut().insert("larkwire-result", attempt.parse()?);
+        }
+        _ => write(&record, &line)?,
+    }
 
     let wait = plan["wait"] + if run % 4 == 0 { plan["straggle"] } else { 0 };
     sleep(Duration::from_millis(if IS_SLOW.load(Relaxed) { 5 * wait + 100 } else { wait })).await;
