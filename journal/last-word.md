@@ -40,7 +40,7 @@ The browser's test failed once in CI: order 10 of 30 ran twice. With the edge at
 | A ping after the head's acknowledgement, and then 10 ms | It outlasts one read loop, but not a queue of other tasks. It needs a timer all the same, and a close would wait for every idle browser to answer. |
 | **Wait 500 ms after the acknowledgement** | Chosen. One rule serves resets, closes and drains. |
 
-This is a judgement by time, since no frame states the fact. docs/limits.md says what is left. `a_client_has_time_to_read_a_head_that_it_has_acknowledged` failed before the change.
+With 16 orders open at a time, the old edge repeated four or more of 3,000 in each of three runs, and the new one none in three. This is a judgement by time, since no frame states the fact. docs/limits.md says what is left. `a_client_has_time_to_read_a_head_that_it_has_acknowledged` failed before the change.
 
 ## Cost
 

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use super::Connection;
 use super::outbox::Outbox;
 use super::request::{Outbound, Phase, Request};
-use super::shutdown::Shutdown;
 use crate::error::Code;
 use crate::quic::{ReadError, StreamId};
 use crate::{Field, frame};
@@ -102,7 +101,7 @@ impl Connection {
             Ending::Reset { awaits_upload_until, .. } => awaits_upload_until,
             Ending::ResetAt { at, .. } => Some(at),
         };
-        let is_last_wait = matches!(self.shutdown, Shutdown::Closing { .. }) && !self.has_untold_writes();
+        let is_last_wait = self.is_closing() && !self.has_untold_writes();
         let close = if is_last_wait { self.answers_read_by() } else { None };
         self.last_words.iter().filter_map(due).chain(close).min()
     }

@@ -168,8 +168,12 @@ impl Connection {
         self.terminate(now, ConnectionError::Closed);
     }
 
+    pub(super) fn is_closing(&self) -> bool {
+        matches!(self.shutdown, Shutdown::Closing { .. })
+    }
+
     pub(super) fn close_if_heard(&mut self, now: Instant) {
-        if matches!(self.shutdown, Shutdown::Closing { .. }) && !self.owes_last_words(now) {
+        if self.is_closing() && !self.owes_last_words(now) {
             self.close_at_once(now);
         }
     }
