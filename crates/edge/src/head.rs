@@ -107,16 +107,7 @@ impl Head {
         if takes_trailers {
             fields.push(Field::new("te", "trailers"));
         }
-        fields.push(Field::new("x-forwarded-for", spell_address(peer.addr.ip())));
-        fields.push(Field::new("x-forwarded-proto", "https"));
-        fields.push(Field::new("x-forwarded-host", Bytes::copy_from_slice(host.as_bytes())));
-        // RFC 9110 section 7.6.3
-        let via = match peer.protocol {
-            Protocol::Http3 => "3 larkwire",
-            Protocol::Http2 => "2 larkwire",
-            Protocol::Http1 => "1.1 larkwire",
-        };
-        fields.push(Field::new("via", via));
+        fields.extend(forwarding(peer.addr.ip(), host, peer.protocol));
         Self {
             upgrade: if request.method == Method::GET && is_websocket { request.upgrade } else { None },
             method: request.method,
@@ -168,13 +159,10 @@ impl Head {
         }
     }
 
-    /// The same with `fields`.
-    pub(crate) fn own(method: Method, uri: Uri, fields: &[(&'static str, &'static str)]) -> Self {
-        let mut head = Self::bare(method, uri);
-        for &(name, value) in fields {
-            head.push(Field::new(name, value));
-        }
-        head
+    /// Gives a request of the edge's own the fields that a client at `address` would have brought about.
+    pub(crate) fn state_forwarding(&mut self, address: IpAddr, protocol: Protocol) {
+        let host = self.uri.authority().map_or("", Authority::as_str);
+        self.fields.extend(forwarding(address, host, protocol));
     }
 
     /// The `content-length` of `body`. An empty one has none, unless the method expects content (RFC 9110 section 8.6).
@@ -305,6 +293,22 @@ impl Head {
         self.marks = self.marks | Marks::of_field(&field);
         self.fields.push(field);
     }
+}
+
+/// The fields by which a backend learns where a request came from.
+fn forwarding(address: IpAddr, host: &str, protocol: Protocol) -> [Field; 4] {
+    // RFC 9110 section 7.6.3
+    let via = match protocol {
+        Protocol::Http3 => "3 larkwire",
+        Protocol::Http2 => "2 larkwire",
+        Protocol::Http1 => "1.1 larkwire",
+    };
+    [
+        Field::new("x-forwarded-for", spell_address(address)),
+        Field::new("x-forwarded-proto", "https"),
+        Field::new("x-forwarded-host", Bytes::copy_from_slice(host.as_bytes())),
+        Field::new("via", via),
+    ]
 }
 
 fn map_of<'a>(fields: impl IntoIterator<Item = &'a Field>, take: impl Fn(&Bytes) -> Bytes) -> HeaderMap {

@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use http::StatusCode;
 
 use super::condition::Health;
-use super::connection::Connection;
+use super::connection::{Connection, Unprocessed};
 use super::delivery::Delivery;
 use super::expect::Expect;
 use super::health::Backend;
@@ -145,6 +145,7 @@ impl Attempt {
         match outcome {
             Outcome::Answered(response) => self.slot.answered(now, response.status),
             Outcome::Unreachable(error) => self.backend().mark_unreachable(error),
+            Outcome::TurnedDown(Unprocessed::Handshake(error)) => self.backend().mark_unreachable(error),
             Outcome::TurnedDown(_) => self.slot.retire(self.connection()),
             Outcome::Broken(error) => self.slot.failed(error),
             Outcome::TimedOut => {

@@ -16,7 +16,7 @@ use larkwire_server::Hold;
 use super::alarm::{self, NO_HURRY};
 use super::attempt::{Answer, Attempt};
 use super::condition::Health;
-use super::connection::Connection;
+use super::connection::{Connection, Unprocessed};
 use super::delivery::Delivery;
 use super::health::Backend;
 use super::hedge::Grade;
@@ -281,7 +281,9 @@ impl Call {
     ) -> Progressed {
         let backend = attempt.backend();
         match outcome {
-            Outcome::Unreachable(_) => self.tried.unreachable.push(backend.clone()),
+            Outcome::Unreachable(_) | Outcome::TurnedDown(Unprocessed::Handshake(_)) => {
+                self.tried.unreachable.push(backend.clone())
+            }
             Outcome::TurnedDown(_) | Outcome::Broken(_) => self.tried.failed.push(backend.clone()),
             // Nothing ties the request to this backend any longer, so it starts afresh.
             Outcome::Unsent => self.hedge = None,

@@ -2,7 +2,7 @@
 
 use std::future::{pending, poll_fn};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::uri::Scheme;
+use http::uri::{Authority, Scheme};
 use http_body::Frame;
 use larkwire_runtime::net::Network;
 use larkwire_runtime::{Body, BoxError};
@@ -25,7 +25,7 @@ use super::http1::{Http1, Unread};
 use super::http2::{Http2, Purpose, Refused, Stream, WINDOW_BYTES};
 use super::pulse::is_retransmitting;
 use super::response_head::ResponseHead;
-use super::tls::Tls;
+use super::tls::{self, Tls};
 use super::transport::{Ending, Io, SendError, Uploaded};
 use crate::config::{Address, PoolConfig};
 use crate::head::Head;
@@ -39,6 +39,10 @@ const QUEUE_PAUSE: Duration = Duration::from_millis(10);
 /// Opens connections to one backend.
 pub(super) struct Dialer {
     pub(super) endpoint: Endpoint,
+    /// The pool's `host`.
+    host: Option<Authority>,
+    /// The edge's end of its latest connection.
+    own_address: Mutex<IpAddr>,
     manner: Mutex<Manner>,
     /// What stands in for TCP. It carries no TLS.
     network: Option<Arc<dyn Network>>,
@@ -62,6 +66,8 @@ pub(super) enum Connection {
 pub(super) enum Unprocessed {
     Http1(Unread),
     Http2(Refused),
+    /// It did not accept the edge's certificate, for this reason.
+    Handshake(io::Error),
 }
 
 impl Unprocessed {
@@ -70,6 +76,7 @@ impl Unprocessed {
         match self {
             Self::Http1(proof) => Some(proof.into_body()),
             Self::Http2(proof) => proof.into_body(),
+            Self::Handshake(_) => None,
         }
     }
 }
@@ -82,7 +89,7 @@ impl Manner {
         {
             let name = pool.settings.server_name.as_ref().map_or(endpoint.host(), |name| name.as_str());
             let protocol: &[u8] = if endpoint.scheme.http2 { b"h2" } else { b"http/1.1" };
-            manner.tls = Some(Arc::new(Tls::new(tls, name, protocol)));
+            manner.tls = Some(Arc::new(Tls::new(tls, pool.identity.as_ref(), name, protocol)));
         }
         manner
     }
@@ -91,7 +98,18 @@ impl Manner {
 impl Dialer {
     pub(super) fn new(endpoint: Endpoint, pool: &PoolConfig, minds_resets: Arc<AtomicBool>) -> Self {
         let manner = Manner::new(&endpoint, pool).into();
-        Self { manner, network: pool.network.clone(), endpoint, minds_resets }
+        Self {
+            host: pool.settings.host.as_deref().cloned(),
+            own_address: Mutex::new(Ipv4Addr::LOCALHOST.into()),
+            manner,
+            network: pool.network.clone(),
+            endpoint,
+            minds_resets,
+        }
+    }
+
+    pub(super) fn own_address(&self) -> IpAddr {
+        *self.own_address.lock()
     }
 
     pub(super) fn configure(&self, pool: &PoolConfig) {
@@ -101,15 +119,18 @@ impl Dialer {
     pub(super) async fn dial(self: &Arc<Self>, purpose: Purpose) -> io::Result<Connection> {
         let open = async {
             let io = self.open_io().await?;
+            if let Some(Ok(address)) = io.tcp().map(TcpStream::local_addr) {
+                *self.own_address.lock() = address.ip();
+            }
             if !self.endpoint.scheme.http2 {
-                return Ok(Connection::Http1(Box::new(Http1::new(io))));
+                return Ok(Connection::Http1(Box::new(Http1::new(io).for_host(self.host.clone()))));
             }
             let scheme = if self.endpoint.scheme.tls { Scheme::HTTPS } else { Scheme::HTTP };
             let dialer = self.clone();
             let watched = purpose.silence_limit.zip(io.tcp().map(AsRawFd::as_raw_fd));
             let give_up = move || dialer.clone().outlive(watched);
             Ok(Connection::Http2(
-                Http2::open(io, scheme, purpose, self.minds_resets.clone(), give_up)
+                Http2::open(io, scheme, self.host.clone(), purpose, self.minds_resets.clone(), give_up)
                     .await
                     .map_err(io::Error::other)?,
                 None,
@@ -229,9 +250,16 @@ impl Connection {
         request: &Head,
     ) -> Poll<Result<ResponseHead, SendError<Unprocessed>>> {
         match self {
-            Self::Http1(connection) => {
-                connection.poll_head(cx, request).map_err(|error| error.map(Unprocessed::Http1))
-            }
+            Self::Http1(connection) => connection.poll_head(cx, request).map_err(|error| match error {
+                SendError::Failed(error)
+                    if connection.is_unheard() && tls::is_refusal_of_identity(&error) =>
+                {
+                    let cause =
+                        format!("it refused the edge's certificate, so see the pool's `cert`: {error}");
+                    SendError::NotProcessed(Unprocessed::Handshake(io::Error::other(cause)))
+                }
+                error => error.map(Unprocessed::Http1),
+            }),
             Self::Http2(connection, stream) => {
                 let stream = stream.as_mut().expect("a request has been started");
                 stream.poll_head(cx, connection, request).map_err(|error| error.map(Unprocessed::Http2))

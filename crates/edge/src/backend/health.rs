@@ -15,12 +15,14 @@ use futures_util::future::join_all;
 use http::Method;
 use http::uri::Authority;
 use larkwire_runtime::Body;
+use larkwire_server::Protocol;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::affinity::Point;
 use super::closing::Closing;
 use super::condition::{Condition, Echo, Event, Health};
-use super::connection::{Connection, Dialer};
+use super::connection::{Connection, Dialer, Unprocessed};
 use super::expect::{Expect, Habit};
 use super::http2::Purpose;
 use super::probe::Probing;
@@ -38,6 +40,7 @@ pub(super) const SURVEY_LIMIT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Backend {
     pub(crate) name: String,
+    pub(super) point: Point,
     pub(super) dialer: Arc<Dialer>,
     config: ArcSwap<PoolConfig>,
     pub(super) habit: Habit,
@@ -72,6 +75,7 @@ impl Backend {
     ) -> Self {
         Self {
             name: dialer.endpoint.url(),
+            point: Point::of(dialer.endpoint.url().as_bytes()),
             dialer: Arc::new(dialer),
             config: config.into(),
             condition: AtomicU8::new(earlier.map(|it| it.condition().for_twin()).unwrap_or_default().into()),
@@ -240,7 +244,8 @@ impl Backend {
         let name = settings.server_name.as_ref().map_or("", |name| name.as_str());
         let path = settings.health_path.as_ref().map_or("", |path| path.as_str());
         let grpc = settings.grpc_health.as_ref().map(|service| format!("grpc:{service}")).unwrap_or_default();
-        format!("{} {name} {path}{grpc}", self.name)
+        let host = settings.host.as_ref().map(|host| format!(" {}", **host)).unwrap_or_default();
+        format!("{} {name} {path}{grpc}{host}", self.name)
     }
 
     pub(super) fn failure(&self) -> Option<FailedProbe> {
@@ -292,15 +297,23 @@ impl Backend {
         self.condition().liveness
     }
 
-    pub(super) fn probe_head(&self, path: Option<&str>) -> Head {
+    /// It has the forwarding headers of any request, since a backend may turn away whatever lacks them.
+    pub(super) fn probe_head(&self, method: Method, path: Option<&str>) -> Head {
         let served = self.served_host.lock().clone().filter(|_| path.is_none());
         let config = self.config();
-        let named =
-            config.settings.server_name.as_ref().map_or(self.dialer.endpoint.authority.as_str(), |name| name);
+        let named = match (&config.settings.host, &config.settings.server_name) {
+            (Some(host), _) => host.as_str(),
+            (None, Some(name)) => name.as_str(),
+            (None, None) => self.dialer.endpoint.authority.as_str(),
+        };
         let host = served.as_ref().map_or(named, Authority::as_str);
-        let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
         let uri = format!("https://{host}{}", path.unwrap_or("/"));
-        Head::bare(method, uri.parse().expect("the host and the path were checked"))
+        let mut head = Head::bare(method, uri.parse().expect("the host and the path were checked"));
+        head.state_forwarding(
+            self.dialer.own_address(),
+            if self.is_http2() { Protocol::Http2 } else { Protocol::Http1 },
+        );
+        head
     }
 
     /// A health path must answer 2xx, and gRPC's check `SERVING`. Without either, any answer to `OPTIONS /` shows life.
@@ -309,10 +322,12 @@ impl Backend {
         let path = settings.health_path.as_ref().map(|path| path.as_str());
         let (head, body) = match &settings.grpc_health {
             Some(service) => {
-                let uri = self.probe_head(Some(grpc_health::PATH)).uri;
-                (Head::own(Method::POST, uri, &grpc_health::FIELDS), grpc_health::question(service))
+                let mut head = self.probe_head(Method::POST, Some(grpc_health::PATH));
+                grpc_health::FIELDS.into_iter().for_each(|(name, value)| head.set(name, value));
+                (head, grpc_health::question(service))
             }
-            None => (self.probe_head(path), Body::empty()),
+            None if path.is_some() => (self.probe_head(Method::GET, path), Body::empty()),
+            None => (self.probe_head(Method::OPTIONS, None), Body::empty()),
         };
         let exchange = async {
             match connection.send(&head, body, Expect::No).await {
@@ -322,6 +337,7 @@ impl Backend {
                 Ok(response) if path.is_none() || response.status.is_success() => Ok(()),
                 Ok(response) => Err(format!("its health path answered {}", response.status)),
                 Err(SendError::Failed(error)) => Err(format!("its probe failed: {error}")),
+                Err(SendError::NotProcessed(Unprocessed::Handshake(error))) => Err(error.to_string()),
                 Err(_) => Err("it turned its probe down".into()),
             }
         };

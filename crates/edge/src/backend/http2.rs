@@ -13,7 +13,7 @@ use bytes::Bytes;
 use h2::client::{self, ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http::header::CONTENT_LENGTH;
-use http::uri::{InvalidUri, PathAndQuery, Scheme};
+use http::uri::{Authority, InvalidUri, PathAndQuery, Scheme};
 use http::{HeaderMap, Method, Request, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire_runtime::net::unacknowledged;
@@ -76,6 +76,8 @@ pub(super) struct Http2 {
 
 struct Shared {
     scheme: Scheme,
+    /// It is sent in place of each request's own.
+    host: Option<Authority>,
     /// Closed once the connection has ended.
     alive: oneshot::Sender<()>,
     /// Its TCP socket, until then.
@@ -123,6 +125,7 @@ impl Http2 {
     pub(super) async fn open<F: Future<Output = ()> + Send>(
         io: Io,
         scheme: Scheme,
+        host: Option<Authority>,
         purpose: Purpose,
         minds_resets: Arc<AtomicBool>,
         give_up: impl Fn() -> F + Send + Sync + 'static,
@@ -155,7 +158,10 @@ impl Http2 {
             .await?;
         // A burst sent before the backend has stated its limit would be refused, or wait unsent.
         poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {
-            Poll::Ready(_) => Poll::Ready(Err("the backend closed the connection: does it speak HTTP/2?")),
+            Poll::Ready(Err(error)) if error.is_io() => {
+                Poll::Ready(Err(format!("the connection failed ({error}): does the backend speak HTTP/2, and accept the pool's `cert`?")))
+            }
+            Poll::Ready(_) => Poll::Ready(Err("the backend closed the connection: does it speak HTTP/2?".into())),
             Poll::Pending if sender.current_max_send_streams() > 0 => Poll::Ready(Ok(())),
             Poll::Pending => Poll::Pending,
         })
@@ -163,6 +169,7 @@ impl Http2 {
         let (alive, ended) = oneshot::channel();
         let shared = Arc::new(Shared {
             scheme,
+            host,
             alive,
             socket,
             cut: cut.clone(),
@@ -198,12 +205,15 @@ impl Http2 {
     pub(super) fn start(&mut self, head: &Head, body: Body) -> Result<Stream, SendError<Refused>> {
         let mut uri = head.uri.clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
+        if let Some(host) = &self.shared.host {
+            uri.authority = Some(host.clone());
+        }
         if let Some(escaped) = escaped_target(&head.uri) {
             uri.path_and_query = Some(escaped.map_err(|error| SendError::Failed(Box::new(error)))?);
         }
         let mut request = Request::new(());
         *request.method_mut() = head.method.clone();
-        *request.uri_mut() = Uri::from_parts(uri).expect("only the scheme of an absolute URI changed");
+        *request.uri_mut() = Uri::from_parts(uri).expect("an absolute URI stays one");
         *request.headers_mut() = head.header_map();
         request
             .headers_mut()

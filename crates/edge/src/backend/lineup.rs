@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::affinity::Point;
 use super::condition::Health;
 use super::upstream::{Limits, Upstream};
-use crate::config::PoolSettings;
+use crate::config::{Header, PoolSettings};
+use crate::head::Head;
 
 /// Steps of the golden ratio spread evenly.
 const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -17,6 +19,8 @@ pub(super) struct Lineup {
     tickets: Vec<u64>,
     heaviest: u64,
     pub(super) limits: Limits,
+    pub(super) is_sticky: bool,
+    sticky_by: Option<Header>,
     pub(super) has_http1: bool,
     pub(super) reads_chunks: bool,
     pub(super) has_http2: bool,
@@ -43,7 +47,8 @@ struct Rank {
     priority: u16,
     /// A lighter seat is passed over for a part of the requests.
     sits_out: bool,
-    load: usize,
+    /// The requests that wait there, or in a sticky pool its distance from the client.
+    cost: u64,
 }
 
 impl Lineup {
@@ -61,6 +66,8 @@ impl Lineup {
             tickets,
             heaviest,
             limits: Limits::of(settings),
+            is_sticky: settings.sticky,
+            sticky_by: settings.sticky_by.clone(),
             reads_chunks: settings.reads_chunks,
             has_http1: seats.iter().any(|seat| !seat.upstream.backend.is_http2()),
             has_http2: seats.iter().any(|seat| seat.upstream.backend.is_http2()),
@@ -73,10 +80,32 @@ impl Lineup {
         self.seats.iter().map(|seat| &seat.upstream)
     }
 
+    /// Who a request's client is, if the pool is sticky.
+    pub(super) fn client(&self, head: &Head) -> Option<Point> {
+        if self.is_sticky { Point::of_client(head, self.sticky_by.as_deref()) } else { None }
+    }
+
+    /// Whether `client` goes to `upstream` when that is healthy.
+    pub(super) fn is_home(&self, upstream: &Arc<Upstream>, client: Point) -> bool {
+        let is_rival = |seat: &&Seat| {
+            Arc::ptr_eq(&seat.upstream, upstream) || seat.upstream.backend.health() == Health::Up
+        };
+        let distance =
+            |seat: &&Seat| (seat.priority, client.distance_to(seat.upstream.backend.point, seat.weight));
+        self.seats
+            .iter()
+            .filter(is_rival)
+            .min_by_key(distance)
+            .is_some_and(|seat| Arc::ptr_eq(&seat.upstream, upstream))
+    }
+
     /// The healthiest with the fewest requests waiting. Equals take turns, as often as their weights say.
+    ///
+    /// For a `client` it is the nearest of the healthiest, however many wait there.
     pub(super) fn best(
         &self,
         turn: usize,
+        client: Option<Point>,
         is_usable: impl Fn(&Upstream) -> bool,
         has_failed: impl Fn(&Upstream) -> bool,
         is_full: impl Fn(&Upstream) -> bool,
@@ -98,11 +127,15 @@ impl Lineup {
                 is_down: health > Health::Ejected,
                 has_failed: has_failed(upstream),
                 health,
-                is_full: is_full(upstream),
+                // A client's session is at its own backend, so it waits for a place there.
+                is_full: client.is_none() && is_full(upstream),
                 is_unproven: *weight == 0,
                 priority: *priority,
-                sits_out: place > 0 && part(luck, self.heaviest) >= *weight,
-                load: upstream.load(),
+                sits_out: client.is_none() && place > 0 && part(luck, self.heaviest) >= *weight,
+                cost: match client {
+                    Some(client) => client.distance_to(upstream.backend.point, *weight),
+                    None => upstream.load() as u64,
+                },
             };
             if rank == Rank::default() {
                 return Some(upstream);

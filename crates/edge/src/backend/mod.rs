@@ -5,6 +5,7 @@
 //! `Roster` keeps a backend for each. A [`Pool`] picks among a worker's upstreams, and a `Call` makes one request's
 //! attempts. `retry`, `wait`, `hedge`, `condition`, `headroom`, `outlier`, `expect` and `reuse` are policy, with no I/O.
 
+mod affinity;
 mod alarm;
 mod attempt;
 mod call;

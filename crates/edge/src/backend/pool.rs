@@ -188,16 +188,20 @@ impl Pool {
                 && !is_among(upstream, &tried.unreachable)
         };
         let has_failed = |upstream: &Upstream| is_among(upstream, &tried.failed);
+        let client = lineup.client(head);
         if self.has_trials.load(Relaxed)
             && let Some(due) = lineup
                 .upstreams()
                 .filter(|it| it.backend.health() <= Health::Ejected)
+                .filter(|it| client.is_none_or(|client| lineup.is_home(it, client)))
                 .find(|it| is_usable(it) && !has_failed(it) && it.backend.take_trial(is_harmless))
             && let Ok(slot) = admit(due)
         {
             return Ok(slot.into_trial());
         }
-        match lineup.best(self.turn.fetch_add(1, Relaxed), is_usable, has_failed, |it| check(it).is_err()) {
+        match lineup
+            .best(self.turn.fetch_add(1, Relaxed), client, is_usable, has_failed, |it| check(it).is_err())
+        {
             Some(best) => admit(best),
             None if lineup.upstreams().len() == 0 => Err(Refusal::NO_BACKENDS),
             None => {
@@ -215,13 +219,18 @@ impl Pool {
         usage: &Arc<Usage>,
     ) -> Option<Slot> {
         let lineup = self.lineup.load();
+        // A backend without the client's session could answer first.
+        if lineup.is_sticky {
+            return None;
+        }
         let is_other = |upstream: &Upstream| !Arc::ptr_eq(first, &upstream.backend);
         let is_within_share = self.share_check(&lineup, usage);
         let has_place = |upstream: &Upstream| {
             is_within_share(lineup.limits, upstream)
                 && upstream.has_place(lineup.limits, head.profile.is_background(), None)
         };
-        let best = lineup.best(self.turn.fetch_add(1, Relaxed), is_other, |_| false, |it| !has_place(it))?;
+        let best =
+            lineup.best(self.turn.fetch_add(1, Relaxed), None, is_other, |_| false, |it| !has_place(it))?;
         has_place(best).then(|| best.admit(now, usage, None, None))
     }
 

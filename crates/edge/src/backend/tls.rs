@@ -4,11 +4,15 @@
 //! handshake several times as costly. So it is offered only to a backend that has refused a handshake without it.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use larkwire_runtime::BoxError;
 use larkwire_runtime::tls::ClientTls;
+use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -21,8 +25,20 @@ pub(super) struct Tls {
 }
 
 impl Tls {
-    pub(super) fn new(trust: &ClientTls, name: &str, protocol: &[u8]) -> Self {
-        let connector = |tls: &ClientTls| tls.config(&[protocol]).into();
+    pub(super) fn new(
+        trust: &ClientTls,
+        identity: Option<&Arc<CertifiedKey>>,
+        name: &str,
+        protocol: &[u8],
+    ) -> Self {
+        let connector = |tls: &ClientTls| {
+            // A resumed session shows no certificate, so none may come from a connection with another.
+            let Some(identity) = identity else { return tls.config(&[protocol]).into() };
+            let mut config = tls.fresh_sessions().config(&[protocol]);
+            Arc::make_mut(&mut config).client_auth_cert_resolver =
+                Arc::new(SingleCertAndKey::from(identity.clone()));
+            config.into()
+        };
         Self {
             name: name.into(),
             quick: trust.with_quick_key_exchange().ok().as_ref().map(connector),
@@ -50,6 +66,28 @@ impl Tls {
     }
 }
 
+/// Whether `error`, on a connection that has brought nothing else, says that the backend did not accept the edge's
+/// certificate.
+///
+/// In TLS 1.3 a client has finished its handshake before the server sees its certificate, so this comes only after a request
+/// has been written. The server's own handshake has failed, and it has read none of that request (RFC 8446 section 4.4.4).
+pub(super) fn is_refusal_of_identity(error: &BoxError) -> bool {
+    let cause = error.downcast_ref().and_then(io::Error::get_ref).and_then(|cause| cause.downcast_ref());
+    matches!(
+        cause,
+        Some(rustls::Error::AlertReceived(
+            AlertDescription::BadCertificate
+                | AlertDescription::CertificateExpired
+                | AlertDescription::CertificateRequired
+                | AlertDescription::CertificateRevoked
+                | AlertDescription::CertificateUnknown
+                | AlertDescription::DecryptError
+                | AlertDescription::UnknownCA
+                | AlertDescription::UnsupportedCertificate
+        ))
+    )
+}
+
 fn is_bad_certificate(error: &io::Error) -> bool {
     matches!(
         error.get_ref().and_then(|cause| cause.downcast_ref()),
@@ -59,8 +97,6 @@ fn is_bad_certificate(error: &io::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use rustls::NamedGroup;
     use rustls::crypto::ring::kx_group::{SECP384R1, X25519};
     use rustls::pki_types::PrivateKeyDer;
@@ -90,7 +126,7 @@ mod tests {
                 }
             });
             let trust = ClientTls::from_pem(identity.cert.pem().as_bytes()).unwrap();
-            let tls = Tls::new(&trust, "localhost", b"http/1.1");
+            let tls = Tls::new(&trust, None, "localhost", b"http/1.1");
             for _ in 0..2 {
                 let stream = tls.connect(|| TcpStream::connect(address)).await.unwrap();
                 assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), used);

@@ -322,7 +322,7 @@ impl Upstream {
         let upstream = self.clone();
         self.backend.closing.tasks.spawn(timeout(limit, async move {
             // Not the health path, which may be costly.
-            let probe = upstream.backend.probe_head(None);
+            let probe = upstream.backend.probe_head(http::Method::OPTIONS, None);
             if !may_keep {
                 probe::wait_until_read(&mut connection, &probe).await;
             } else if upstream.backend.probing.clear(&mut connection, &probe).await {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use larkwire_runtime::tls::{ClientTls, ServerTls};
+use rustls::sign::CertifiedKey;
 use toml::Spanned;
 
 use super::values::Location;
@@ -18,6 +19,8 @@ use super::{
 };
 use crate::purgers::Purgers;
 use crate::users::Users;
+
+const NO_TLS: &str = "no backend of this pool uses TLS (https:// or h2://)";
 
 /// Where settings came from, to resolve their paths and to place their errors.
 pub(super) struct Source<'a> {
@@ -170,9 +173,7 @@ impl Source<'_> {
         let mut roots = None;
         let tls = match &settings.ca {
             Some(ca) if !has_tls && file.is_none() => {
-                return Err(
-                    self.error(Some(ca.span()), "no backend of this pool uses TLS (https:// or h2://)")
-                );
+                return Err(self.error(Some(ca.span()), NO_TLS));
             }
             Some(ca) => {
                 let pem = roots.insert(self.read(ca, |path| fs::read(path))?);
@@ -185,7 +186,28 @@ impl Source<'_> {
             None if file.is_some() => ClientTls::platform().ok(),
             None => None,
         };
-        Ok(PoolConfig { settings, tls, roots, file, is_essential: false, network: None })
+        if let Some(cert) = &settings.cert
+            && !has_tls
+            && file.is_none()
+        {
+            return Err(self.error(Some(cert.span()), NO_TLS));
+        }
+        let identity = self.identity(&settings)?;
+        Ok(PoolConfig { settings, tls, roots, identity, file, is_essential: false, network: None })
+    }
+
+    /// The certificate that the edge shows to a pool's backends.
+    fn identity(&self, pool: &PoolSettings) -> Result<Option<Arc<CertifiedKey>>, ConfigError> {
+        match (&pool.cert, &pool.key) {
+            (None, None) => Ok(None),
+            (Some(cert), Some(key)) => {
+                let roots = super::chain::system_roots();
+                Ok(self.certificate(cert, key, &roots, ServerTls::from_pem)?.newest_key())
+            }
+            (Some(alone), None) | (None, Some(alone)) => {
+                Err(self.error(Some(alone.span()), "mutual TLS needs both `cert` and `key` in this pool"))
+            }
+        }
     }
 
     fn check_canaries(&self, route: &RouteSettings, own_pool: &str, file: &File) -> Result<(), ConfigError> {

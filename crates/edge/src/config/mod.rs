@@ -20,6 +20,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use larkwire_runtime::net::Network;
 use larkwire_runtime::tls::{ClientTls, ServerTls};
+use rustls::sign::CertifiedKey;
 use toml::Spanned;
 
 pub use self::backend_url::BackendUrl;
@@ -28,7 +29,7 @@ use self::check::Source;
 pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
-pub(crate) use self::pools::{CanarySettings, PoolSettings};
+pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
 pub(crate) use self::route::RouteSettings;
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, host_name};
@@ -103,6 +104,8 @@ pub(crate) struct PoolConfig {
     pub(crate) tls: Option<ClientTls>,
     /// The text of `ca`.
     roots: Option<Vec<u8>>,
+    /// The edge's own certificate, for backends that ask for one.
+    pub(crate) identity: Option<Arc<CertifiedKey>>,
     pub(crate) file: Option<BackendsFile>,
     /// Whether it is a route's own pool, and not only a canary.
     pub(crate) is_essential: bool,
@@ -117,8 +120,12 @@ pub(crate) struct BackendsFile {
 }
 
 impl PoolConfig {
+    /// Whether a connection that was opened under one may serve the other.
     pub(crate) fn has_same_trust(&self, other: &Self) -> bool {
-        self.roots == other.roots && self.settings.server_name == other.settings.server_name
+        self.roots == other.roots
+            && self.settings.server_name == other.settings.server_name
+            && self.settings.host == other.settings.host
+            && self.identity.as_ref().map(|it| &it.cert) == other.identity.as_ref().map(|it| &it.cert)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The settings of a pool and of a route's canaries, and which of them go together.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -8,7 +8,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::backend_url::BackendUrl;
-use super::values::{Header, Host, Span, Target};
+use super::values::{Header, Host, HostAndPort, Span, Target};
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,6 +18,14 @@ pub(crate) struct PoolSettings {
     pub(crate) resolvers: Vec<ResolverAddress>,
     pub(crate) ca: Option<Spanned<PathBuf>>,
     pub(crate) server_name: Option<Host>,
+    pub(crate) cert: Option<Spanned<PathBuf>>,
+    pub(crate) key: Option<Spanned<PathBuf>>,
+    /// What backends are given as `host`, in place of the client's.
+    pub(crate) host: Option<HostAndPort>,
+    /// Keeps each client at one backend, for sessions that live in a backend's memory. It is off because requests then
+    /// no longer go to the backend with the fewest waiting. See `journal/sticky-pools.md`.
+    pub(crate) sticky: bool,
+    pub(crate) sticky_by: Option<Header>,
     pub(crate) health_path: Option<Target>,
     pub(crate) grpc_health: Option<String>,
     pub(crate) slow_start: Span,
@@ -56,6 +64,11 @@ impl Default for PoolSettings {
             resolvers: Vec::new(),
             ca: None,
             server_name: None,
+            cert: None,
+            key: None,
+            host: None,
+            sticky: false,
+            sticky_by: None,
             health_path: None,
             grpc_health: None,
             slow_start: Span::secs(10),
@@ -76,7 +89,9 @@ impl PoolSettings {
     }
 
     pub(crate) fn has_same_health_check(&self, other: &Self) -> bool {
-        self.health_path == other.health_path && self.grpc_health == other.grpc_health
+        self.health_path == other.health_path
+            && self.grpc_health == other.grpc_health
+            && self.host == other.host
     }
 
     pub(super) fn check(&self) -> Result<(), String> {
@@ -85,6 +100,9 @@ impl PoolSettings {
         }
         if self.health_path.is_some() && self.grpc_health.is_some() {
             return Err("a pool has one health check: take out `health_path` or `grpc_health`".into());
+        }
+        if self.sticky_by.is_some() && !self.sticky {
+            return Err("`sticky_by` needs `sticky = true`".into());
         }
         self.check_backends(self.backends.as_deref().unwrap_or_default())
     }
@@ -106,14 +124,26 @@ impl PoolSettings {
     }
 }
 
+impl ResolverAddress {
+    /// Reads an address with no port. A link-local one ends with its interface, as in `fe80::1%eth0`.
+    pub(crate) fn on_usual_port(text: &str) -> Option<SocketAddr> {
+        const PORT: u16 = 53;
+        let Some((address, interface)) = text.split_once('%') else {
+            return Some((text.parse::<IpAddr>().ok()?, PORT).into());
+        };
+        let scope = nix::net::if_::if_nametoindex(interface).ok().or(interface.parse().ok())?;
+        Some(SocketAddrV6::new(address.parse().ok()?, PORT, 0, scope).into())
+    }
+}
+
 impl TryFrom<String> for ResolverAddress {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let address = text.parse().or_else(|_| text.parse::<IpAddr>().map(|ip| (ip, 53).into()));
+        let address = text.parse().ok().or_else(|| Self::on_usual_port(&text));
         address
             .map(Self)
-            .map_err(|_| format!("`{text}` is not an address such as \"10.0.0.2\" or \"127.0.0.1:8600\""))
+            .ok_or_else(|| format!("`{text}` is not an address such as \"10.0.0.2\" or \"127.0.0.1:8600\""))
     }
 }
 

@@ -83,6 +83,18 @@ checked! {
 }
 
 checked! {
+    /// The value of a `host` header.
+    HostAndPort(Authority) from "String", |text: String| {
+        let is_plain = |it: &Authority| {
+            let port = it.port_u16().map(|port| format!(":{port}")).unwrap_or_default();
+            !it.host().is_empty() && !text.contains(['*', '$']) && format!("{}{port}", it.host()) == text
+        };
+        (text.parse().ok().filter(is_plain))
+            .ok_or_else(|| format!("`{text}` is not a host such as \"api.internal\" or \"api.internal:8080\""))
+    }
+}
+
+checked! {
     /// A [`Host`], or `*.` and a name, which stands for every name below that.
     Hosts(String) from "String", |text: String| {
         let name = text.strip_prefix("*.").unwrap_or(&text);

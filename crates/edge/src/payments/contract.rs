@@ -90,6 +90,8 @@ impl Asking<'_> {
         }
         // Without this, a backend that insists on TLS would answer with a redirect.
         head.set("x-forwarded-proto", "https");
+        // A pool's `host` would otherwise hide whose key this is.
+        head.set("x-forwarded-host", key.host().to_owned());
         if !self.route.rules.payments.settle_is_grpc {
             return Some((head, Whole::default()));
         }

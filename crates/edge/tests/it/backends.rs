@@ -1,6 +1,6 @@
 use larkwire::payment::Verdict::{Unavailable, Unknown};
 
-use crate::support::{Mock, Site, Vacancy, get, one_route, payment, request};
+use crate::support::{Mock, Site, Vacancy, get, one_route, payment, request, soon};
 
 #[tokio::test]
 async fn a_dead_backend_costs_no_request_and_returns_by_itself() {
@@ -126,5 +126,57 @@ async fn a_requests_urgency_is_read_as_a_structured_field() {
     for (lines, status) in [(&["u=5;x"][..], 503), (&["u=5", "u=1"], 200), (&["x=\"a,u=5,b\""], 200)] {
         let headers: Vec<_> = lines.iter().map(|line| ("priority", *line)).collect();
         assert_eq!(site.ask(request("GET", "/", &headers, ())).await.status, status, "{lines:?}");
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_probe_has_the_forwarding_headers_of_a_request() {
+    use axum::extract::Request;
+    use tokio::sync::mpsc;
+
+    for (scheme, check, probe) in [
+        ("http", "pool.health_path = '/up'", "GET /up"),
+        ("h2c", "pool.health_path = '/up'", "GET /up"),
+        ("h2c", "pool.grpc_health = ''", "POST /grpc.health.v1.Health/Check"),
+        // This one follows a request's body.
+        ("http", "", "OPTIONS /"),
+    ] {
+        let (sender, mut seen) = mpsc::unbounded_channel();
+        let app = axum::Router::new().fallback(async move |request: Request| {
+            let (head, body) = request.into_parts();
+            axum::body::to_bytes(body, 100).await.unwrap();
+            _ = sender.send(head);
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.2:0").await.unwrap();
+        let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, app).into_future());
+        let site = Site::start(&one_route(&[&url], &format!("{check}\npool.host = 'inner.test:8080'"))).await;
+        let _answer = site.open(request("POST", "/note", &[], "7"));
+        let (mut forwarded, mut probed) = (None, None);
+        while forwarded.is_none() || probed.is_none() {
+            let head = soon("a request and a probe", seen.recv()).await.unwrap();
+            let place = if format!("{} {}", head.method, head.uri.path()) == probe {
+                &mut probed
+            } else {
+                &mut forwarded
+            };
+            *place = Some(head);
+        }
+        let [forwarded, probed] = [forwarded.unwrap(), probed.unwrap()];
+        assert_eq!(forwarded.headers["x-forwarded-host"], "api.test");
+        for name in forwarded
+            .headers
+            .keys()
+            .filter(|name| name.as_str().starts_with("x-forwarded-") || *name == "via")
+        {
+            assert!(probed.headers.contains_key(name), "{probe} lacks {name}");
+        }
+        assert_eq!(probed.headers["x-forwarded-proto"], "https");
+        // The edge's end of the connection.
+        assert_eq!(probed.headers["x-forwarded-for"], "127.0.0.1");
+        for head in [forwarded, probed] {
+            let named = head.headers.get("host").map(|host| host.to_str().unwrap());
+            assert_eq!(head.uri.authority().map(|it| it.as_str()).or(named), Some("inner.test:8080"));
+        }
     }
 }

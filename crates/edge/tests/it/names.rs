@@ -36,6 +36,7 @@ fn on_machine(resolv_conf: &str, hosts: &[u8]) -> bool {
         .arg(env::current_exe().unwrap())
         .args(["--ignored", "--exact", std::thread::current().name().unwrap()])
         .env("ON_MACHINE", "")
+        .env("LD_LIBRARY_PATH", folder.path())
         .current_dir(folder.path())
         .status();
     assert!(status.unwrap().success());
@@ -44,6 +45,7 @@ fn on_machine(resolv_conf: &str, hosts: &[u8]) -> bool {
 
 /// A DNS server. Each line of its zone is a name and an address, an alias, `srv:TARGET`, `SERVFAIL`, `SERVFAIL-A` or
 /// `REFUSED`. With a line `DROP-AAAA`, it answers no such question. `SLOW-A` delays those for A, and `REFER` refers to the root.
+/// `LAME` gives an empty answer with no flag, `NO-EDNS` refuses EDNS, and `NO-TCP` closes TCP and honours EDNS.
 #[derive(Clone)]
 struct Dns(Arc<Mutex<String>>);
 
@@ -64,12 +66,13 @@ impl Dns {
     async fn serve_udp(self, socket: Arc<UdpSocket>, delay: Duration) {
         let mut packet = [0; 1500];
         while let Ok((length, client)) = socket.recv_from(&mut packet).await {
-            let kind = Message::from_vec(&packet[..length]).unwrap().queries[0].query_type();
+            let question = Message::from_vec(&packet[..length]).unwrap();
+            let kind = question.queries[0].query_type();
             if kind == RecordType::AAAA && self.0.lock().contains("DROP-AAAA") {
                 continue;
             }
             let mut reply = self.reply(&packet[..length]);
-            if reply.len() > 512 {
+            if reply.len() > 512 && !(question.edns.is_some() && self.0.lock().contains("NO-TCP")) {
                 reply.truncate(512);
                 reply[2] |= 2;
             }
@@ -87,7 +90,9 @@ impl Dns {
         while let Ok((mut tcp, _)) = listener.accept().await {
             let dns = self.clone();
             tokio::spawn(async move {
-                while let Ok(length) = tcp.read_u16().await {
+                while let Ok(length) = tcp.read_u16().await
+                    && !dns.0.lock().contains("NO-TCP")
+                {
                     let mut question = vec![0; length.into()];
                     tcp.read_exact(&mut question).await.unwrap();
                     let reply = dns.reply(&question);
@@ -100,6 +105,13 @@ impl Dns {
     fn reply(&self, packet: &[u8]) -> Vec<u8> {
         let mut reply = Message::from_vec(packet).unwrap().into_response();
         let question = reply.queries[0].clone();
+        if self.0.lock().contains("NO-EDNS") && Message::from_vec(packet).unwrap().edns.is_some() {
+            reply.metadata.response_code = ResponseCode::FormErr;
+            return reply.to_vec().unwrap();
+        }
+        if self.0.lock().contains("LAME") {
+            return reply.to_vec().unwrap();
+        }
         if self.0.lock().contains("REFER") {
             let server = RData::NS(NS("a.root.test.".parse().unwrap()));
             reply.authorities.push(Record::from_rdata(Name::root(), 1, server));
@@ -371,4 +383,76 @@ async fn a_referral_is_no_answer() {
         Dns::start(SPARE, 0, "api.test 127.0.0.11").await;
         assert_finds("http://api.test", "", "127.0.0.11").await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_slow_server_is_waited_for_as_long_as_resolv_conf_says() {
+    if on_machine(&format!("{BOTH}options timeout:20\n"), b"") {
+        Dns::start(FIRST, 2500, "NO-TCP\napi.test 127.0.0.11").await;
+        Dns::start(SPARE, 0, "").await;
+        assert_finds("http://api.test", "", "127.0.0.11").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_server_that_is_lame_or_lacks_edns_or_tcp_costs_no_name() {
+    if on_machine(BOTH, b"") {
+        let addresses: Vec<_> = (10..50).map(|last| format!("127.0.3.{last}")).collect();
+        let zone: String = addresses.iter().map(|address| format!("api.test {address}\n")).collect();
+        let (first, spare) = (Dns::start(FIRST, 0, "").await, Dns::start(SPARE, 0, "").await);
+        for fault in ["LAME", "NO-EDNS", "NO-TCP"] {
+            first.set(&format!("{zone}{fault}"));
+            spare.set(if fault == "LAME" { &zone } else { "" });
+            for rules in ["", STATED] {
+                until_members_are(&Site::start(&one_route(&["http://api.test"], rules)).await, &addresses)
+                    .await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_link_local_server_is_asked_on_its_interface() {
+    if on_machine("nameserver fe80::53%dns.7-a # the router\n", b"") {
+        shell(
+            "ip link add other type veth peer other2 && ip link add dns.7-a type veth peer dns2 \
+             && for it in other other2 dns.7-a dns2; do ip link set $it up; done \
+             && ip addr add fe80::1/64 dev other nodad && ip addr add fe80::53/64 dev dns.7-a nodad",
+        );
+        Dns::start("fe80::53%dns.7-a", 0, "api.test 127.0.0.11").await;
+        for rules in ["", "pool.resolvers = ['fe80::53%dns.7-a']"] {
+            assert_finds("http://api.test", rules, "127.0.0.11").await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn a_name_that_only_another_source_of_the_c_library_has_is_found() {
+    if on_machine(BOTH, b"") {
+        Dns::start(FIRST, 0, "").await;
+        fs::write("corp.c", include_str!("support/nss_corp.c")).unwrap();
+        shell(
+            "cc -shared -fPIC corp.c -o libnss_corp.so.2 && echo 'hosts: files dns corp' >nsswitch.conf \
+             && mount --bind nsswitch.conf /etc/nsswitch.conf",
+        );
+        assert_finds("http://api.corp", "", "127.0.0.11").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, for a machine of its own"]
+async fn aliases_that_loop_are_a_failed_lookup() {
+    if on_machine(BOTH, b"") {
+        Dns::start(FIRST, 0, "api.test b.test\nb.test api.test").await;
+        let site = Site::start(&one_route(&["http://api.test"], "")).await;
+        site.metric("larkwire_pool_lookups_failing{pool=\"main\"} 1").await;
+    }
+}
+
+fn shell(steps: &str) {
+    assert!(Command::new("sh").args(["-c", steps]).status().unwrap().success());
 }

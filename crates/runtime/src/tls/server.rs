@@ -98,6 +98,12 @@ impl ServerTls {
         self.certificates.as_ref().map_or(&[], |certificates| &certificates.newest.cert)
     }
 
+    /// The same with its private key.
+    #[doc(hidden)]
+    pub fn newest_key(&self) -> Option<Arc<CertifiedKey>> {
+        self.certificates.as_ref().map(|certificates| certificates.newest.clone())
+    }
+
     /// The key with which a QUIC-LB load balancer reads the edge ID from a connection ID.
     pub fn load_balancer_key(&self) -> [u8; 16] {
         let key = self.secret.derive("connection id", &[]);

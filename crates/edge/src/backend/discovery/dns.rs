@@ -180,6 +180,9 @@ impl Round<'_> {
         if records.is_empty() {
             records = self.search(name, |full_name| self.ask_families(name, full_name)).await;
         }
+        if records.is_empty() && self.found.lock().trouble.is_none() {
+            return self.servers.known_elsewhere(name).await;
+        }
         records.iter().filter_map(RData::ip_addr).collect()
     }
 

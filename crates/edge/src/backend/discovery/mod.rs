@@ -3,6 +3,7 @@
 //! The file and each name are followed by a task of their own, so no request and no reload waits for one.
 
 mod dns;
+mod exchange;
 mod file;
 mod machine;
 mod servers;

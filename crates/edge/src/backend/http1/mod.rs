@@ -15,6 +15,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use http::uri::Authority;
 use http::{Method, StatusCode};
 use http_body::Frame;
 use larkwire_runtime::net::unacknowledged;
@@ -52,6 +53,10 @@ pub(super) struct Http1 {
     last: bool,
     /// Whether the socket failed before it had taken all of the latest request.
     is_cut: bool,
+    /// It is sent in place of each request's own.
+    host: Option<Authority>,
+    /// Whether nothing has been read from it yet.
+    is_unheard: bool,
     invitation: Invitation,
     /// Whether the latest request's body is more than the kernel sends at once.
     is_large: bool,
@@ -97,12 +102,23 @@ impl Http1 {
             reuse: Reuse::Never,
             last: false,
             is_cut: false,
+            host: None,
+            is_unheard: true,
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
             ack_limit: None,
             next_look: None,
         }
+    }
+
+    pub(super) fn for_host(mut self, host: Option<Authority>) -> Self {
+        self.host = host;
+        self
+    }
+
+    pub(super) fn is_unheard(&self) -> bool {
+        self.is_unheard
     }
 
     /// Sends a request and waits for the final head.
@@ -294,7 +310,7 @@ impl Http1 {
     ) -> Result<(), BoxError> {
         self.reader.expect(head.method == Method::HEAD);
         self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
-        let mut writer = Writer::new(head, body, expect);
+        let mut writer = Writer::new(head, self.host.as_ref(), body, expect);
         self.invitation = match expect {
             Expect::No => Invitation::Unasked,
             Expect::Hold(limit) if writer.is_held() => Invitation::Awaited(Box::pin(sleep(limit))),
@@ -395,6 +411,7 @@ impl Http1 {
         LANDING.with_borrow_mut(|landing| {
             let mut bytes = ReadBuf::new(&mut landing[..room()]);
             ready!(Pin::new(&mut self.io).poll_read(cx, &mut bytes))?;
+            self.is_unheard = false;
             Poll::Ready(self.reader.receive(bytes.filled()))
         })
     }

@@ -68,9 +68,9 @@ impl Framing {
 }
 
 impl Writer {
-    pub(super) fn new(head: &Head, body: Body, expect: Expect) -> Self {
+    pub(super) fn new(head: &Head, host: Option<&Authority>, body: Body, expect: Expect) -> Self {
         let target = head.target();
-        let host = head.uri.authority().map_or("", Authority::as_str);
+        let host = host.or(head.uri.authority()).map_or("", Authority::as_str);
         let whole = body.as_bytes().map(Bytes::len);
         let lines: usize = head.fields().map(|(name, value)| name.len() + value.len() + 4).sum();
         let room = target.len() + host.len() + lines + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
