@@ -61,7 +61,7 @@ pub use prefetch::prefetch;
 pub use recovery::record_bytes;
 pub use release::Release;
 pub use scheduler::Class;
-pub use stream::{Backlog, ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
+pub use stream::{Backlog, ReadError, Receipt, STREAM_STATE_BYTES, StreamEvent, WriteError};
 pub use stream_id::{Dir, Side, StreamId};
 #[cfg(feature = "testing")]
 pub use testing::fuzz_parsers;

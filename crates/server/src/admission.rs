@@ -44,6 +44,7 @@ pub(super) struct Resources {
 }
 
 /// A request that waits for its turn.
+#[expect(clippy::large_enum_variant, reason = "most are of HTTP/3, and a box would cost each an allocation")]
 pub(super) enum Waiter {
     Http3(Exchange),
     /// It is told to start by a message, and that it has been shed by none.

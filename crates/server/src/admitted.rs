@@ -1,5 +1,7 @@
 //! An HTTP/3 request that has been admitted, and waits for its turn.
 
+use std::time::Instant;
+
 use larkwire_runtime::driver::{Head, Receiver, Sender};
 
 use super::memory::Hold;
@@ -9,6 +11,7 @@ use super::{EarlyData, Peer, Software};
 pub(super) struct Exchange {
     pub(super) head: Head,
     pub(super) peer: Peer,
+    pub(super) arrived: Instant,
     /// Absent if the request has no body.
     pub(super) receiver: Option<Receiver>,
     pub(super) responder: Responder,

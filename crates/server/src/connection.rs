@@ -75,6 +75,7 @@ impl Connection {
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
             responder: Responder { sender: Sender::new(&self.session, state, id), hold, early, software },
             head,
+            arrived: now,
         };
         Some((exchange, class))
     }

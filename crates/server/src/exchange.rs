@@ -19,12 +19,13 @@ impl Exchange {
         handler: &H,
         resources: &Arc<Resources>,
     ) -> Option<impl Future<Output = ()> + use<H>> {
-        let Self { head, peer, receiver, responder: admitted } = self;
+        let Self { head, peer, arrived, receiver, responder: admitted } = self;
         let mut responder = Responder {
             sender: admitted.sender,
             hold: admitted.hold,
             resources: resources.clone(),
             answers_head: false,
+            arrived,
         };
         let Ok(ControlData { method, uri, raw_target }) = ControlData::read(&head.fields) else {
             responder.refuse_as_unreadable(peer);
@@ -54,6 +55,7 @@ impl Exchange {
             uri,
             raw_target,
             peer,
+            arrived,
             upload_limit,
         };
         handler.handle(head, body, responder)

@@ -93,6 +93,7 @@ pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
 pub use self::upload_limit::UploadLimit;
+pub use larkwire_h3::quic::Receipt;
 pub use larkwire_runtime::http2::credit as http2_credit;
 pub use larkwire_runtime::http2::receive::{
     Reader as Http2Body, start as receive_http2_body, start_growing as receive_growing_http2_body,

@@ -1,11 +1,13 @@
 //! All that a server knows of a request but its body.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Method, Request, Uri, Version};
 use larkwire_h3::Field;
-use larkwire_runtime::{HeaderList, message};
+use larkwire_runtime::{HeaderList, driver, message};
 
 use super::heads::{Mapped, join_cookies};
 use super::{Allowance, EarlyData, Interim, Peer, RawTarget, Software, Upgrade, UploadLimit, target};
@@ -24,6 +26,8 @@ pub struct RequestHead {
     pub fields: Vec<Field>,
     /// Who sent it.
     pub peer: Peer,
+    /// When the worker read it, which is before it waited for its turn.
+    pub arrived: Instant,
     /// Absent if the method is safe.
     pub software: Option<Software>,
     /// Its connection's memory.
@@ -37,6 +41,10 @@ pub struct RequestHead {
     /// Present if it has a body, and has come over HTTP/3.
     pub upload_limit: Option<UploadLimit>,
 }
+
+/// The extension that holds [`RequestHead::arrived`] over TCP.
+#[derive(Clone, Copy)]
+pub(super) struct Arrived(pub(super) Instant);
 
 /// What a request's pseudo-headers say.
 pub(super) struct ControlData {
@@ -57,6 +65,7 @@ impl RequestHead {
             fields: message::all_fields(&[], &parts.headers),
             raw_target: extensions.remove(),
             peer: extensions.remove().expect("the server adds it to every request"),
+            arrived: extensions.remove().map_or_else(driver::now, |Arrived(at)| at),
             software: extensions.remove(),
             allowance: extensions.remove().expect("the server adds it to every request"),
             interim: extensions.remove(),

@@ -4,9 +4,11 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use bytes::Bytes;
 use http::{Response, StatusCode};
+use larkwire_h3::quic::Receipt;
 use larkwire_h3::{Field, SendError};
 use larkwire_runtime::driver::Sender;
 use larkwire_runtime::{BoxError, semantics};
@@ -21,6 +23,7 @@ pub struct Responder {
     pub(super) hold: Hold,
     pub(super) resources: Arc<Resources>,
     pub(super) answers_head: bool,
+    pub(super) arrived: Instant,
 }
 
 /// What follows a response's head.
@@ -96,6 +99,18 @@ impl Responder {
         let sent = self.sender.poll_body(cx, body);
         self.settle();
         sent
+    }
+
+    /// Tells `receipt` when the client has acknowledged the response's last byte, counted from the request's
+    /// [arrival](super::RequestHead::arrived), or that it never will. That wakes no task. Call it once, before
+    /// [`respond`](Self::respond) or straight after.
+    pub fn on_delivered(&self, receipt: Arc<dyn Receipt>) {
+        let (session, id) = self.sender.session();
+        let mut state = session.lock();
+        if state.wrecked {
+            return receipt.given_up();
+        }
+        state.h3.quic_mut().follow(id, self.arrived, receipt);
     }
 
     /// Vouches that the request was not processed. The client gets `H3_REQUEST_REJECTED`.

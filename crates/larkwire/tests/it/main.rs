@@ -1,5 +1,6 @@
 //! The `Connection` and the `Server`, through their public interfaces.
 
+mod deliveries;
 mod exchange;
 #[cfg(feature = "saved-tickets")]
 mod launches;

@@ -199,6 +199,11 @@ impl Wire {
         builder.serve_on(self.plug(addr), addr, service).unwrap()
     }
 
+    /// The network of a server, whose sockets are at the address that they are opened for.
+    pub(crate) fn for_servers(&self) -> Arc<dyn Network> {
+        Arc::new(Hosting(self.clone()))
+    }
+
     /// While the wire is cut, every packet is lost.
     pub(crate) fn set_cut(&self, cut: bool) {
         self.0.lock().cut = cut;
@@ -238,6 +243,15 @@ impl Network for Wire {
     fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
         self.0.lock().phones += 1;
         Ok(self.plug(self.newest_phone()))
+    }
+}
+
+#[derive(Debug)]
+struct Hosting(Wire);
+
+impl Network for Hosting {
+    fn open(&self, addr: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        Ok(self.0.plug(addr))
     }
 }
 

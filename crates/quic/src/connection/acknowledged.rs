@@ -36,7 +36,11 @@ impl Quic {
             for frame in frames {
                 self.repair.on_acked(frame, packet.sent.at);
                 match frame.content {
-                    Content::Stream(range) => self.streams.on_acked(now, range),
+                    Content::Stream(range) => {
+                        if let Some(follower) = self.streams.on_acked(now, range) {
+                            follower.on_delivered(now, self.path.rtt.smoothed());
+                        }
+                    }
                     Content::StreamControl(control) => self.streams.on_control_acked(control),
                     Content::Crypto { offset, len } => self.crypto.on_acked(offset, len),
                     Content::Control(Control::RetireConnectionId(id, sequence)) if id == self.path.id => {

@@ -1,11 +1,14 @@
 //! The application's calls on streams (RFC 9000 section 2.4).
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use bytes::Bytes;
 
 use super::Quic;
 use crate::coding::VarInt;
 use crate::scheduler::Class;
-use crate::stream::{Backlog, ReadError, WriteError};
+use crate::stream::{Backlog, Follower, ReadError, Receipt, WriteError};
 use crate::stream_id::{Dir, StreamId};
 
 impl Quic {
@@ -105,7 +108,7 @@ impl Quic {
     }
 
     /// When the peer last acknowledged some of an open stream, or else when the connection began.
-    pub fn acknowledged_at(&self, id: StreamId) -> Option<std::time::Instant> {
+    pub fn acknowledged_at(&self, id: StreamId) -> Option<Instant> {
         self.streams.acked_at(id).map(|at| self.clock.instant(at))
     }
 
@@ -127,6 +130,12 @@ impl Quic {
     /// Whether the peer has yet to acknowledge some of a stream, or its end, and neither side has given it up.
     pub fn is_delivering(&self, id: StreamId) -> bool {
         self.streams.is_delivering(id)
+    }
+
+    /// Tells `receipt` how a stream's sending half ends, and how long after `since`. One that has ended already counts
+    /// as given up, and so does an earlier receipt for the same stream.
+    pub fn follow(&mut self, id: StreamId, since: Instant, receipt: Arc<dyn Receipt>) {
+        self.streams.follow(id, Follower::new(receipt, self.clock.time(since)));
     }
 
     /// Changes [`Config::send_buffer`](crate::Config::send_buffer). What is written already stays.

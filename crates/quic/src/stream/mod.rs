@@ -7,6 +7,7 @@ mod assembler;
 mod control;
 mod event;
 mod memory;
+mod receipt;
 mod receive;
 mod room;
 mod send;
@@ -18,6 +19,8 @@ use std::collections::VecDeque;
 
 pub(crate) use self::assembler::{Assembler, TooFragmented};
 pub use self::event::StreamEvent;
+pub(crate) use self::receipt::Follower;
+pub use self::receipt::Receipt;
 pub use self::receive::ReadError;
 use self::receive::RecvStream;
 use self::room::Writers;

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 
-use super::{SendBuffer, StreamEvent, Streams};
+use super::{Follower, SendBuffer, StreamEvent, Streams};
 use crate::coding::VarInt;
 use crate::error::TransportError;
 use crate::frame::{StreamControl, StreamRange};
@@ -62,6 +62,7 @@ pub(super) struct SendStream {
     /// The peer's flow control limit.
     pub(super) limit: u64,
     pub(super) reset_code: Option<VarInt>,
+    follower: Option<Follower>,
 }
 
 impl SendStream {
@@ -82,6 +83,7 @@ impl SendStream {
             series: Series::default(),
             limit,
             reset_code: None,
+            follower: None,
         }
     }
 
@@ -226,6 +228,12 @@ impl Streams {
         self.table.send(id).is_some_and(|stream| stream.reset_code.is_none())
     }
 
+    pub(crate) fn follow(&mut self, id: StreamId, follower: Follower) {
+        if let Some(stream) = self.table.send_mut(id).filter(|stream| stream.reset_code.is_none()) {
+            stream.follower = Some(follower);
+        }
+    }
+
     /// Returns whether the stream was still sending.
     pub(crate) fn reset(&mut self, id: StreamId, code: VarInt) -> bool {
         let Some(stream) = self.table.send_mut(id).filter(|stream| stream.reset_code.is_none()) else {
@@ -236,6 +244,7 @@ impl Streams {
         self.writers.on_abandoned(id, stream);
         stream.buffer.abandon();
         stream.reset_code = Some(code);
+        stream.follower = None;
         self.control.push(StreamControl::ResetStream(id));
         true
     }
@@ -268,18 +277,22 @@ impl Streams {
         Ok(())
     }
 
+    /// Returns the stream's follower, if that was the last of it.
     #[inline]
-    pub(crate) fn on_acked(&mut self, now: Time, range: StreamRange) {
-        let Some(halves) = self.table.get_mut(range.stream) else { return };
-        let Some(stream) = halves.send.as_mut().filter(|it| it.reset_code.is_none()) else { return };
+    pub(crate) fn on_acked(&mut self, now: Time, range: StreamRange) -> Option<Follower> {
+        let halves = self.table.get_mut(range.stream)?;
+        let stream = halves.send.as_mut().filter(|it| it.reset_code.is_none())?;
         let held = stream.buffer.held();
         stream.buffer.on_acked(range.span());
         halves.acked_at = now;
         self.writers.on_released(stream.rank, held - stream.buffer.held());
-        if stream.buffer.is_complete() {
-            stream.leave(range.stream, &mut self.schedule.queue);
-            self.close(range.stream, Half::Sending);
+        if !stream.buffer.is_complete() {
+            return None;
         }
+        let follower = stream.follower.take();
+        stream.leave(range.stream, &mut self.schedule.queue);
+        self.close(range.stream, Half::Sending);
+        follower
     }
 
     /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.

@@ -28,6 +28,7 @@ use crate::admission::Quota;
 use crate::controller::Class;
 use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
+use crate::request_head::Arrived;
 use crate::roster::Member;
 use crate::{Allowance, Peer, Software, heads, own_answers};
 
@@ -137,6 +138,7 @@ impl<S> TcpConnection<S> {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     {
         let alt_svc = alt_svc(&request);
+        request.extensions_mut().insert(Arrived(driver::now()));
         let mut response = if order::asks_for_time(&request) {
             own_answers::time().map(|()| Either::Right(Full::default()))
         } else if let Some(admission) = admission
