@@ -21,6 +21,7 @@ use crate::fields::Fields;
 use crate::headers::{self, Removed};
 use crate::inbound::Inbound;
 use crate::marks::{self, Marks};
+use crate::offer::Offer;
 use crate::trail::Trail;
 
 /// The fields that the edge adds, less the host's name, at the most.
@@ -46,6 +47,8 @@ pub(crate) struct Head {
     /// Present if the request is logged.
     pub(crate) trail: Option<Trail>,
     pub(crate) reservation: Option<Reservation>,
+    /// Present if its response may be compressed.
+    pub(crate) offer: Option<Offer>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
     fields: Vec<Field>,
     /// No field has a mark that is not among them.
@@ -122,11 +125,17 @@ impl Head {
             allowance: Some(request.allowance),
             trail: None,
             reservation: None,
+            offer: None,
             fields,
             marks,
             withheld,
             held_bytes,
         }
+    }
+
+    /// Lets its response be compressed, by what its fields say now.
+    pub(crate) fn take_offer(&mut self, has_credentials: bool) {
+        self.offer = Some(Offer::of(&self.method, &self.fields, has_credentials));
     }
 
     /// Whether it is a declared stream, or asks for an event stream or a WebSocket.
@@ -154,6 +163,7 @@ impl Head {
             allowance: None,
             trail: None,
             reservation: None,
+            offer: None,
             fields: Vec::new(),
             held_bytes: 0,
         }
@@ -272,6 +282,7 @@ impl Head {
             interim: None,
             allowance: None,
             reservation: None,
+            offer: None,
         }
     }
 

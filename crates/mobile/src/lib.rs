@@ -4,9 +4,9 @@
 
 mod blocking;
 mod call;
+mod codings;
 mod error;
 mod forks;
-mod gzip;
 mod handle;
 mod invalid_input;
 mod message;

@@ -7,7 +7,7 @@ use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
 use larkwire::client::{EdgeHost, HandleUnused, Keyed, NoIndexing, SafeToRunLate, Status, Streaming};
 use larkwire::{Body, MaxSilence, Timeouts};
 
-use crate::{BypassProxy, Handle, Metrics, RequestError, gzip, metrics};
+use crate::{BypassProxy, Handle, Metrics, RequestError, codings, metrics};
 
 /// The longest body that is handed over in one piece.
 pub(crate) const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -57,7 +57,7 @@ pub struct Request {
     /// For the bindings' own use, in place of `latest`.
     #[uniffi(default = None)]
     pub place: Option<Arc<Latest>>,
-    /// Asks for gzip, in place of any `accept-encoding`, and unpacks the response.
+    /// Asks for brotli or gzip, in place of any `accept-encoding`, and unpacks the response.
     #[uniffi(default = false)]
     pub gzip: bool,
     /// For a URL or header with text from a stranger. Every value is spelled out, so that the request's size cannot
@@ -178,7 +178,7 @@ impl Request {
                     *request.body_mut() = body;
                 }
                 if unpacks {
-                    gzip::ask(request.headers_mut())?;
+                    codings::ask(request.headers_mut())?;
                 }
                 let slot = extensions.get::<FailureSlot>().cloned();
                 request.extensions_mut().extend(extensions);
@@ -199,7 +199,7 @@ impl Request {
                 {
                     handle.give_use_back();
                 }
-                Ok(if unpacks { gzip::unpack(sent?) } else { sent? })
+                Ok(if unpacks { codings::unpack(sent?) } else { sent? })
             };
             sent.await.map_err(|error| match &handle {
                 Some(handle) if handle.is_used_beyond(1) => handle.in_doubt(error),

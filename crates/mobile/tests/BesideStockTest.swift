@@ -11,10 +11,10 @@ private func direct(_ request: URLRequest) -> URLRequest {
     return request
 }
 
-/// Only Larkwire asks for gzip alone.
+/// Only Larkwire asks for just these codings.
 func carrier(of session: URLSession) async -> String {
     let ending = await session.ending(direct(get("/header/accept-encoding")))
-    return ending == "200 gzip" ? "larkwire" : ending.hasPrefix("200") ? "system" : ending
+    return ending == "200 br, gzip" ? "larkwire" : ending.hasPrefix("200") ? "system" : ending
 }
 
 /// Runs `app` with stock configurations, and then with ones that have Larkwire. Both must give `wanted`.

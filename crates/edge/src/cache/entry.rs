@@ -1,6 +1,6 @@
 //! A stored response, and the answers that are made of it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use larkwire_server::ResponseHead;
 use tokio::time::Instant;
 
 use super::narrow::{narrow, opaque_tag};
+use super::packings::Packings;
 use super::policy::{Arrival, Ground, Policy};
 use super::record::Record;
 use super::room::{Charge, Full, Room};
@@ -33,7 +34,7 @@ pub(super) struct SharedHead {
     charge: Charge,
 }
 
-/// A whole response that may be shared. It never changes.
+/// A whole response that may be shared. What it says never changes.
 pub(super) struct Entry {
     status: StatusCode,
     /// With a length and no `age`. It is encoded already, so a hit reads none of its fields.
@@ -41,6 +42,7 @@ pub(super) struct Entry {
     /// What its backend said of its age.
     ages: Box<[Field]>,
     body: Bytes,
+    packings: OnceLock<Arc<Packings>>,
     policy: Policy,
     arrived: Instant,
     charge: Charge,
@@ -71,7 +73,8 @@ impl SharedHead {
         if head.content_length().unwrap_or(0) != body.len() as u64 {
             return None;
         }
-        Some(Entry { status, head: Arc::new(head), ages, body, policy, arrived, charge })
+        let packings = OnceLock::new();
+        Some(Entry { status, head: Arc::new(head), ages, body, packings, policy, arrived, charge })
     }
 }
 
@@ -108,12 +111,21 @@ impl Entry {
         &self.body
     }
 
+    pub(super) fn packings(&self) -> &Arc<Packings> {
+        self.packings.get_or_init(Arc::default)
+    }
+
+    /// For one whose body is that of `earlier`.
+    pub(super) fn succeeding(self, earlier: &Self) -> Self {
+        Self { packings: earlier.packings.clone(), ..self }
+    }
+
     pub(super) fn policy(&self) -> &Policy {
         &self.policy
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.charge.bytes() + self.body.len()
+        self.charge.bytes() + self.body.len() + self.packings.get().map_or(0, |packings| packings.bytes())
     }
 
     /// Its age, if both its backend and the request let it be used on this ground.

@@ -240,7 +240,8 @@ impl Fetch {
             && let Some(head) =
                 self.shared_head(status, &stale.updated(&shareable_news(&own_fields)), arrival)
         {
-            return Ok(Fetched::Confirmed { entry: self.put(head, stale.body().clone())?, own_fields });
+            let entry = head.with_body(stale.body().clone()).ok_or(Refusal::BACKEND_FAILED)?;
+            return Ok(Fetched::Confirmed { entry: self.put_entry(entry.succeeding(stale)), own_fields });
         }
         Ok(self.pass_unshared(Outgoing::new(ResponseHead::new(status, own), stale.body().clone())))
     }
@@ -301,9 +302,13 @@ impl Fetch {
     }
 
     fn put(&self, head: SharedHead, body: Bytes) -> Result<Arc<Entry>, Refusal> {
-        let entry = Arc::new(head.with_body(body).ok_or(Refusal::BACKEND_FAILED)?);
+        Ok(self.put_entry(head.with_body(body).ok_or(Refusal::BACKEND_FAILED)?))
+    }
+
+    fn put_entry(&self, entry: Entry) -> Arc<Entry> {
+        let entry = Arc::new(entry);
         self.ticket.put(&self.request, entry.clone());
-        Ok(entry)
+        entry
     }
 
     fn pass_unshared(&self, response: Outgoing) -> Fetched {

@@ -19,6 +19,7 @@ mod index;
 mod key;
 mod narrow;
 mod outcome;
+mod packings;
 mod policy;
 mod record;
 mod rights;
@@ -37,6 +38,7 @@ use larkwire_runtime::Body;
 use tokio::time::{Instant, timeout_at};
 
 use self::areas::Writes;
+use self::entry::Entry;
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
@@ -48,6 +50,7 @@ use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
 use self::write::Unsent;
 pub(crate) use self::write::Write;
+use crate::compress::{self, Compressor, Effort};
 use crate::config::RouteSettings;
 use crate::fields;
 use crate::head::Head;
@@ -64,6 +67,7 @@ const WAIT_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) struct Cache {
     store: Arc<Store>,
     writes: Arc<Writes>,
+    compressor: Compressor,
     counts: Arc<[Counts]>,
     worker: usize,
 }
@@ -97,6 +101,7 @@ impl Cache {
         Self {
             store: Store::new(budget),
             writes: Arc::default(),
+            compressor: Compressor::new(workers),
             counts: (0..workers).map(|_| Counts::default()).collect(),
             worker: 0,
         }
@@ -104,6 +109,10 @@ impl Cache {
 
     pub(crate) fn for_worker(&self, worker: usize) -> Self {
         Self { worker, ..self.clone() }
+    }
+
+    pub(crate) fn compressor(&self) -> &Compressor {
+        &self.compressor
     }
 
     /// Whether a request is one for [`Self::look_up`].
@@ -141,9 +150,12 @@ impl Cache {
                 let age = entry.policy().age_after(Duration::ZERO);
                 let mut response = entry.respond(head, Extent::Whole, Some(age));
                 fields::update(response.head.edit(), &own_fields);
-                return Ok(self.label(narrow(head, response), Outcome::Revalidated));
+                let response = self.compressed(asked, &entry, narrow(head, response));
+                return Ok(self.label(response, Outcome::Revalidated));
             }
-            Ok(Fetched::New(entry)) => Ok(entry.respond(head, wish.extent, None)),
+            Ok(Fetched::New(entry)) => {
+                Ok(self.compressed(asked, &entry, entry.respond(head, wish.extent, None)))
+            }
             Ok(Fetched::Passed(response)) => Ok(response),
             // It may never be stored, and then only its backend could say that the client has it already.
             Ok(Fetched::Widened(response)) => Ok(cut(head, response, self.store.most_body_bytes() as u64)),
@@ -155,7 +167,7 @@ impl Cache {
             answer.as_ref().map_or(true, |it| matches!(it.head.status().as_u16(), 500 | 502..=504));
         if has_failed
             && let (_, found) = self.store.find(head, &route.pool.name)
-            && let Some(response) = asked.answer(&found, Ground::Error)
+            && let Some(response) = self.answer(asked, &found, Ground::Error)
         {
             return Ok(self.label(response, Outcome::StaleIfError));
         }
@@ -204,10 +216,12 @@ impl Cache {
     fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Outgoing, (Key, Found)> {
         let Asked { head, route, wish } = asked;
         let (key, found) = self.store.find(head, &route.pool.name);
-        if let Some(response) = asked.answer(&found, Ground::Fresh) {
+        if let Some(response) = self.answer(asked, &found, Ground::Fresh) {
             return Ok(self.label(response, outcome));
         }
-        let Some(response) = asked.answer(&found, Ground::Revalidating) else { return Err((key, found)) };
+        let Some(response) = self.answer(asked, &found, Ground::Revalidating) else {
+            return Err((key, found));
+        };
         if let Turn::Lead(ticket) = self.store.join(&key) {
             errand::run_behind(Fetch::new(ticket, head, wish.extent, route.clone()));
         }
@@ -244,6 +258,38 @@ impl Cache {
         }
     }
 
+    fn answer(&self, asked: Asked<'_>, found: &Found, ground: Ground) -> Option<Outgoing> {
+        let Found::Response(entry) = found else { return None };
+        let age = entry.age_if_usable(&asked.wish, ground)?;
+        Some(self.compressed(asked, entry, entry.respond(asked.head, asked.wish.extent, Some(age))))
+    }
+
+    /// Gives a `response` that was made of `entry` the body's compressed form, if its client is to have one.
+    fn compressed(
+        &self,
+        Asked { head, route, .. }: Asked<'_>,
+        entry: &Entry,
+        mut response: Outgoing,
+    ) -> Outgoing {
+        let Some(offer) = &head.offer else { return response };
+        let length = Some(entry.body().len() as u64);
+        let Some(coding) = compress::choose(offer, &mut response.head, length, Effort::Thorough) else {
+            return response;
+        };
+        debug_assert_eq!(response.body.size_hint().exact(), length, "only a whole body is compressed");
+        let have_grown = || {
+            let store = self.store.clone();
+            let (key, _) = store.find(head, &route.pool.name);
+            move || store.reweigh(key)
+        };
+        let room = self.store.room();
+        if let Some(packed) = entry.packings().get(coding, entry.body(), &self.compressor, room, have_grown) {
+            compress::label(&mut response.head, coding, packed.as_bytes().map(|whole| whole.len()));
+            response.body = packed;
+        }
+        response
+    }
+
     fn forwarded(&self, answer: Told, outcome: Outcome) -> Told {
         answer
             .map(|response| self.label(response, outcome))
@@ -258,12 +304,6 @@ impl Cache {
 }
 
 impl Asked<'_> {
-    fn answer(&self, found: &Found, ground: Ground) -> Option<Outgoing> {
-        let Found::Response(entry) = found else { return None };
-        let age = entry.age_if_usable(&self.wish, ground)?;
-        Some(entry.respond(self.head, self.wish.extent, Some(age)))
-    }
-
     /// Whether the next response is likely to serve it, to judge by the last.
     fn gains_by_waiting(&self, found: &Found) -> bool {
         !self.wish.max_age.is_zero()

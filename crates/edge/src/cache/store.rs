@@ -41,6 +41,8 @@ pub(super) struct Store {
 #[derive(Clone)]
 struct Listed {
     slot: Slot,
+    /// What the slot took when it was last weighed.
+    bytes: usize,
     _listing: Arc<Listing>,
 }
 
@@ -230,6 +232,14 @@ impl Store {
         self.begin_alone(resource).put_variant(entry, |key, vary| key.with_choice(vary, choice));
     }
 
+    /// Takes note that the response under `key` has grown.
+    pub(super) fn reweigh(&self, key: Key) {
+        let _nothing_is_added = self.rights.lock();
+        if let Some(listed) = self.slots.peek(&key) {
+            _ = self.slots.replace(key, Listed { bytes: listed.slot.bytes(), ..listed }, true);
+        }
+    }
+
     fn peek(&self, key: &Key) -> Option<Slot> {
         self.slots.peek(key).map(|listed| listed.slot)
     }
@@ -243,6 +253,16 @@ impl Store {
             id: rights.begin_fetch(resource, name, key),
             found: if self.is_frozen.load(SeqCst) { Found::Unshared } else { Found::in_slot(self.peek(key)) },
             end: watch::Sender::new(()),
+        }
+    }
+}
+
+impl Slot {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Response(entry) => entry.bytes(),
+            Self::Varies(vary) => vary.names.iter().map(|name| NAME_BYTES + name.as_str().len()).sum(),
+            Self::Unshared | Self::Storable => 0,
         }
     }
 }
@@ -332,7 +352,7 @@ impl Ticket {
 
     fn insert(&self, rights: &mut Rights, key: Key, slot: Slot) {
         let listing = self.store.index.list(self.resource, rights.new_id(), key.clone());
-        self.store.slots.insert(key, Listed { slot, _listing: Arc::new(listing) });
+        self.store.slots.insert(key, Listed { bytes: slot.bytes(), slot, _listing: Arc::new(listing) });
     }
 }
 
@@ -363,13 +383,8 @@ struct Scales;
 
 impl Weighter<Key, Listed> for Scales {
     fn weight(&self, key: &Key, listed: &Listed) -> u64 {
-        let bytes = match &listed.slot {
-            Slot::Response(entry) => entry.bytes(),
-            Slot::Varies(vary) => vary.names.iter().map(|name| NAME_BYTES + name.as_str().len()).sum(),
-            Slot::Unshared | Slot::Storable => 0,
-        };
         // The index has the key too.
-        (SLOT_BYTES + 2 * key.bytes() + bytes) as u64
+        (SLOT_BYTES + 2 * key.bytes() + listed.bytes) as u64
     }
 }
 

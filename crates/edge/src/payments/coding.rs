@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderName};
 use ruzstd::decoding::errors::{FrameDecoderError, ReadFrameHeaderError};
 use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 
-use crate::headers;
+use crate::{headers, offer};
 
 /// Each coding has a window of its own, and nobody applies more.
 const MAX_CODINGS: usize = 2;
@@ -41,13 +41,7 @@ pub(crate) fn applied(headers: &HeaderMap) -> Vec<Vec<u8>> {
 
 /// Whether a request says that it can read `coding`. Clients that say nothing decode nothing.
 pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
-    let weight_of = |wanted: &[u8]| {
-        headers::list(request, ACCEPT_ENCODING).find_map(|item| {
-            let mut parts = str::from_utf8(item).ok()?.split([';', '=']).map(str::trim);
-            let is_wanted = parts.next()?.as_bytes().eq_ignore_ascii_case(wanted);
-            is_wanted.then(|| parts.nth(1).map_or(1.0, |weight| weight.parse().unwrap_or(0.0)))
-        })
-    };
+    let weight_of = |name: &[u8]| offer::weight(headers::list(request, ACCEPT_ENCODING), name);
     weight_of(coding).or_else(|| weight_of(b"*")).is_some_and(|weight: f32| weight > 0.0)
 }
 

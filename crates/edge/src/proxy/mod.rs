@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 use self::finish::{Turn, Visit};
 use self::route::Job;
 use crate::cache::{Cache, Lookup, Miss};
+use crate::compress::Compressor;
 use crate::config::Networks;
 use crate::directory::Published;
 use crate::fields::Fields;
@@ -64,6 +65,7 @@ pub(crate) struct Live {
 struct Worker {
     live: Arc<Mutex<Live>>,
     cache: Cache,
+    compressor: Compressor,
     streams: Streams,
     directory: Arc<Published>,
     payments: Arc<Payments>,
@@ -104,7 +106,8 @@ impl Proxy {
         payments: Arc<Payments>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self(Rc::new(Worker { live, cache, streams, directory, payments, metrics }))
+        let compressor = cache.compressor().clone();
+        Self(Rc::new(Worker { live, cache, compressor, streams, directory, payments, metrics }))
     }
 
     fn begin(&self, head: RequestHead, body: Body, turn: Turn) -> Begun {
@@ -211,6 +214,7 @@ impl Worker {
             None => forward().await,
         };
         let visit = visit.take().expect("a read ends once");
+        let told = told.map(|response| self.compressor.apply(head.offer, response));
         self.finish(visit, told.map(|response| self.follow_stream(head, response)))
     }
 
@@ -223,7 +227,9 @@ impl Worker {
     async fn write(&self, head: Head, body: Body, route: Arc<Route>) -> Told {
         let write = self.cache.begin_write(&head, &route)?;
         let upload = body::take(body, &head, &route).await?;
-        write.run(|write| upstream::send_write(head, upload, route, write)).await
+        let offer = head.offer;
+        let response = write.run(|write| upstream::send_write(head, upload, route, write)).await?;
+        Ok(self.compressor.apply(offer, response))
     }
 
     fn stamp(&self) -> Answer {

@@ -15,6 +15,7 @@ use larkwire_server::Peer;
 use super::{body, clients, forwarded};
 use crate::admission::{self, Kind};
 use crate::config::Networks;
+use crate::credentials;
 use crate::fields::Fields;
 use crate::head::{Flow, Head};
 use crate::headers;
@@ -113,7 +114,10 @@ pub(super) fn job(
     let proof = keyed.then(|| Proof::read(&own)).transpose()?;
     let flow = if keyed { Flow::Whole } else { flow(&request, &own, &route) };
     let expects_continue = request.expects_continue();
-    let head = Head::forward(request, peer, flow);
+    let mut head = Head::forward(request, peer, flow);
+    if route.rules.caching.compress && !keyed && !head.is_open_ended() {
+        head.take_offer(credentials::are_in(&head, &route.rules));
+    }
     // From here on the head is as a backend will get it, and no store has been asked. The route's steps run in this
     // order for every job and protocol, and those on a response in `Visit::finish`.
     admission::admit(&route.gates, &head, Kind::of(&head, content, keyed), arrival)?;

@@ -10,6 +10,7 @@ mod cache_ranges;
 mod callers;
 mod canaries;
 mod codings;
+mod compression;
 mod config;
 mod crossings;
 mod discovery;
