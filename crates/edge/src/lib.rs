@@ -48,12 +48,15 @@ mod rate_limit;
 mod refusal;
 mod routes;
 mod running;
+#[expect(dead_code, reason = "its first user is on its way")]
+mod source;
 mod spool;
 mod start_error;
 mod streams;
 mod succession;
 mod trail;
 mod users;
+mod web_client;
 mod whole;
 
 pub use config::{BackendUrl, Config, ConfigError, Flags};

@@ -1,0 +1,148 @@
+//! The edge's own requests to a URL in its settings, over HTTP/1.1. No client's request goes this way.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use http::header::{HOST, USER_AGENT};
+use http::{HeaderValue, Request, Response, Uri};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use larkwire_runtime::BoxError;
+use larkwire_runtime::net::{Network, Stream};
+use larkwire_runtime::tls::ClientTls;
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::net::{TcpStream, lookup_host};
+use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
+
+/// An absolute `http` or `https` URL. It is shown without its query, which may hold a token.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Url(Uri);
+
+/// It keeps one connection between requests.
+pub(crate) struct WebClient {
+    url: Url,
+    tls: OnceLock<ClientTls>,
+    network: Option<Arc<dyn Network>>,
+    idle: Mutex<Option<Connection>>,
+}
+
+struct Connection {
+    sender: SendRequest<Full<Bytes>>,
+    _driver: AbortOnDropHandle<hyper::Result<()>>,
+}
+
+impl FromStr for Url {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let form = "write a URL such as \"https://files.example.com/list.txt\"";
+        let uri: Uri = text.parse().map_err(|error| format!("{error}: {form}"))?;
+        let (Some("http" | "https"), Some(authority)) = (uri.scheme_str(), uri.authority()) else {
+            return Err(form.into());
+        };
+        if authority.as_str().contains('@') {
+            return Err("a URL may not hold a user or a password: put a token in its query".into());
+        }
+        if authority.host().is_empty() || authority.port().is_none() && authority.as_str() != authority.host()
+        {
+            return Err(format!("its host or port is wrong: {form}"));
+        }
+        Ok(Self(uri))
+    }
+}
+
+impl Url {
+    pub(crate) fn is_https(&self) -> bool {
+        self.0.scheme_str() == Some("https")
+    }
+
+    fn authority(&self) -> &str {
+        self.0.authority().map_or("", |authority| authority.as_str())
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}://{}{}", self.0.scheme_str().unwrap_or_default(), self.authority(), self.0.path())
+    }
+}
+
+impl WebClient {
+    /// With no `tls`, an https URL is checked by the system's roots.
+    pub(crate) fn new(url: Url, tls: Option<ClientTls>, network: Option<Arc<dyn Network>>) -> Self {
+        Self { url, tls: tls.map(OnceLock::from).unwrap_or_default(), network, idle: Mutex::default() }
+    }
+
+    /// Sends `request` to the URL, whatever its own, and reads all of the response. It has no time limit.
+    ///
+    /// If a kept connection fails, the request is sent once more on a new one. So it must be safe to repeat.
+    pub(crate) async fn send(
+        &self,
+        mut request: Request<Bytes>,
+        most_bytes: usize,
+    ) -> Result<Response<Bytes>, String> {
+        *request.uri_mut() = self.url.0.path_and_query().cloned().map(Uri::from).unwrap_or_default();
+        let headers = request.headers_mut();
+        headers.insert(HOST, HeaderValue::from_str(self.url.authority()).expect("it is part of a URL"));
+        headers.insert(USER_AGENT, HeaderValue::from_static(concat!("larkwire/", env!("CARGO_PKG_VERSION"))));
+        let idle = self.idle.lock().take();
+        if let Some(connection) = idle
+            && let Ok(response) = self.exchange(connection, request.clone(), most_bytes).await
+        {
+            return Ok(response);
+        }
+        let sent = async { self.exchange(self.connect().await?, request, most_bytes).await };
+        sent.await.map_err(|error| match error.source() {
+            _ if error.is::<LengthLimitError>() => format!("it is longer than {most_bytes} bytes"),
+            Some(cause) => format!("{error}: {cause}"),
+            None => error.to_string(),
+        })
+    }
+
+    async fn exchange(
+        &self,
+        mut connection: Connection,
+        request: Request<Bytes>,
+        most_bytes: usize,
+    ) -> Result<Response<Bytes>, BoxError> {
+        connection.sender.ready().await?;
+        let (head, body) = connection.sender.send_request(request.map(Full::new)).await?.into_parts();
+        let content = Limited::new(body, most_bytes).collect().await?.to_bytes();
+        *self.idle.lock() = Some(connection);
+        Ok(Response::from_parts(head, content))
+    }
+
+    async fn connect(&self) -> Result<Connection, BoxError> {
+        let host = self.url.0.host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = self.url.0.port_u16().unwrap_or(if self.url.is_https() { 443 } else { 80 });
+        let mut stream: Box<dyn Stream> = match &self.network {
+            Some(network) => {
+                let address = lookup_host((host, port)).await?.next();
+                network.connect(address.ok_or("its host has no address")?).await?
+            }
+            None => {
+                let tcp = TcpStream::connect((host, port)).await?;
+                tcp.set_nodelay(true)?;
+                Box::new(tcp)
+            }
+        };
+        if self.url.is_https() {
+            let tls = match self.tls.get() {
+                Some(tls) => tls,
+                None => {
+                    let platform = ClientTls::platform()?;
+                    self.tls.get_or_init(|| platform)
+                }
+            };
+            let connector = TlsConnector::from(tls.config(&[b"http/1.1"]));
+            stream = Box::new(connector.connect(ServerName::try_from(host.to_owned())?, stream).await?);
+        }
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        Ok(Connection { sender, _driver: AbortOnDropHandle::new(tokio::spawn(driver)) })
+    }
+}
