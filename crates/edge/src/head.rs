@@ -47,6 +47,8 @@ pub(crate) struct Head {
     /// Present if the request is logged.
     pub(crate) trail: Option<Trail>,
     pub(crate) reservation: Option<Reservation>,
+    /// It is `false` only if its route minds, and has found none.
+    pub(crate) has_credentials: bool,
     /// Present if its response may be compressed.
     pub(crate) offer: Option<Offer>,
     /// No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see to that.
@@ -125,6 +127,7 @@ impl Head {
             allowance: Some(request.allowance),
             trail: None,
             reservation: None,
+            has_credentials: true,
             offer: None,
             fields,
             marks,
@@ -134,8 +137,8 @@ impl Head {
     }
 
     /// Lets its response be compressed, by what its fields say now.
-    pub(crate) fn take_offer(&mut self, has_credentials: bool) {
-        self.offer = Some(Offer::of(&self.method, &self.fields, has_credentials));
+    pub(crate) fn take_offer(&mut self) {
+        self.offer = Some(Offer::of(&self.method, &self.fields, self.has_credentials));
     }
 
     /// Whether it is a declared stream, or asks for an event stream or a WebSocket.
@@ -163,6 +166,7 @@ impl Head {
             allowance: None,
             trail: None,
             reservation: None,
+            has_credentials: true,
             offer: None,
             fields: Vec::new(),
             held_bytes: 0,
@@ -282,6 +286,7 @@ impl Head {
             interim: None,
             allowance: None,
             reservation: None,
+            has_credentials: self.has_credentials,
             offer: None,
         }
     }

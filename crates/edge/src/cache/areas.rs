@@ -249,7 +249,8 @@ mod tests {
     }
 
     fn key(path: &str) -> Key {
-        Key::new(&Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap()), "main")
+        let head = Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap());
+        Key::in_pool(&head, "main", &RouteSettings::default().caching)
     }
 
     #[test]

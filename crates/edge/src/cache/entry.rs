@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::narrow::{narrow, opaque_tag};
 use super::packings::Packings;
-use super::policy::{Arrival, Ground, Policy};
+use super::policy::{Arrival, Ground, Policy, Terms};
 use super::record::Record;
 use super::room::{Charge, Full, Room};
 use super::wish::{Extent, Wish};
@@ -84,7 +84,9 @@ impl Entry {
         let (status, fields) = record.head()?;
         let arrival =
             Arrival { time: SystemTime::now().checked_sub(record.stored_for())?, delay: Duration::ZERO };
-        let policy = Policy::of(status, &fields, arrival)?
+        let default_lifetime = record.default_lifetime_us.map(Duration::from_micros);
+        let terms = Terms { takes_unmarked: record.takes_unmarked, default_lifetime };
+        let policy = Policy::of(status, &fields, arrival, terms)?
             .at_least_as_old_as(Duration::from_micros(record.initial_age_us));
         let mut head = SharedHead::new(status, &fields, policy, room).ok()?;
         head.arrived = head.arrived.checked_sub(record.stored_for())?;
@@ -93,12 +95,15 @@ impl Entry {
 
     /// All of its record but the key.
     pub(super) fn record(&self) -> Record {
+        let terms = self.policy.terms();
         Record {
             status: self.status.as_u16().into(),
             fields: self.fields()[1..].iter().chain(&self.ages).map(Into::into).collect(),
             stored_for_us: self.arrived.elapsed().as_micros() as u64,
             initial_age_us: self.policy.age_after(Duration::ZERO).as_micros() as u64,
             body_bytes: self.body.len() as u32,
+            takes_unmarked: terms.takes_unmarked,
+            default_lifetime_us: terms.default_lifetime.map(|lifetime| lifetime.as_micros() as u64),
             ..Record::default()
         }
     }
@@ -109,6 +114,12 @@ impl Entry {
 
     pub(super) fn body(&self) -> &Bytes {
         &self.body
+    }
+
+    /// Whether `text` stands as it is in a field or in the body.
+    pub(super) fn contains(&self, text: &[u8]) -> bool {
+        let mut parts = self.fields().iter().map(|field| &field.value).chain([&self.body]);
+        parts.any(|part| memchr::memmem::find(part, text).is_some())
     }
 
     pub(super) fn packings(&self) -> &Arc<Packings> {

@@ -17,8 +17,9 @@ use larkwire_server::{Hold, ResponseHead};
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
 use super::narrow::begins_within;
-use super::policy::{Arrival, Policy, shareable_news};
+use super::policy::{Arrival, Policy, Terms, shareable_news};
 use super::store::{Found, Ticket};
+use super::terms::terms;
 use super::wish::{Extent, narrows};
 use crate::backend::{Call, Delivery, Ending, Reply, ReplyBody, Upload};
 use crate::fields::Fields;
@@ -226,7 +227,7 @@ impl Fetch {
         };
         reply.status == StatusCode::PARTIAL_CONTENT
             && whole_length().is_some_and(|length| length <= self.ticket.store().most_body_bytes())
-            && Policy::of(StatusCode::OK, &reply.fields, arrival).is_some()
+            && Policy::of(StatusCode::OK, &reply.fields, arrival, self.terms()).is_some()
     }
 
     fn confirm(&self, stale: &Entry, confirmation: &[Field], arrival: Arrival) -> Outcome {
@@ -236,9 +237,9 @@ impl Fetch {
         };
         let status = stale.status();
         let own = stale.updated(&own_fields);
-        if Policy::of(status, &own, arrival).is_some()
+        if Policy::of(status, &own, arrival, self.terms()).is_some()
             && let Some(head) =
-                self.shared_head(status, &stale.updated(&shareable_news(&own_fields)), arrival)
+                self.shared_head(status, &stale.updated(&shareable_news(&own_fields, self.terms())), arrival)
         {
             let entry = head.with_body(stale.body().clone()).ok_or(Refusal::BACKEND_FAILED)?;
             return Ok(Fetched::Confirmed { entry: self.put_entry(entry.succeeding(stale)), own_fields });
@@ -296,8 +297,12 @@ impl Fetch {
         }
     }
 
+    fn terms(&self) -> Terms {
+        terms(&self.request, &self.route.rules.caching)
+    }
+
     fn shared_head(&self, status: StatusCode, fields: &[Field], arrival: Arrival) -> Option<SharedHead> {
-        let policy = Policy::of(status, fields, arrival)?;
+        let policy = Policy::of(status, fields, arrival, self.terms())?;
         SharedHead::new(status, fields, policy, self.ticket.store().room()).ok()
     }
 
@@ -307,7 +312,7 @@ impl Fetch {
 
     fn put_entry(&self, entry: Entry) -> Arc<Entry> {
         let entry = Arc::new(entry);
-        self.ticket.put(&self.request, entry.clone());
+        self.ticket.put(&self.request, &self.route, entry.clone());
         entry
     }
 

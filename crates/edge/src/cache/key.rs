@@ -5,15 +5,16 @@
 use http::HeaderName;
 use http::uri::Authority;
 
-use crate::config::host_name;
+use super::terms;
+use crate::config::{CacheSettings, host_name};
 use crate::head::Head;
 use crate::headers::may_be_read_as;
-use crate::routes::{loose_segments, unescape};
+use crate::routes::{Route, loose_segments, unescape};
 
 /// No host, target or field holds it, so keys of different parts never read alike.
 const END: u8 = b'\n';
 
-/// The host and the target exactly as a backend gets them, and its pool. A variant's key goes on with the fields that chose it.
+/// The host, the target less any ignored parameters, the pool and the route's terms. A variant's key goes on with the fields that chose it.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Key {
     text: Vec<u8>,
@@ -44,9 +45,14 @@ pub(crate) struct Scope {
 }
 
 impl Key {
-    pub(super) fn new(head: &Head, pool: &str) -> Self {
+    pub(super) fn new(head: &Head, route: &Route) -> Self {
+        Self::in_pool(head, &route.pool.name, &route.rules.caching)
+    }
+
+    pub(super) fn in_pool(head: &Head, pool: &str, rules: &CacheSettings) -> Self {
         let host = head.uri.authority().map_or("", Authority::as_str);
-        let text = [host.as_bytes(), head.target(), pool.as_bytes()].join(&END);
+        let mut text = [host.as_bytes(), &terms::target(head, rules), pool.as_bytes()].join(&END);
+        terms::spell(head, rules, &mut text);
         Self { resource_bytes: text.len(), text }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Four rules keep one caller's response from another, and a cut or outdated one from all:
 //!
-//! - Nothing is stored without a `Policy`, which only a response that its backend marks as shareable has.
+//! - Nothing is stored without a `Policy`, which a response has only if its backend marks it as shareable, or its
+//!   route's settings say that it need not.
 //! - Nothing is stored before its framed end (`fetch`, `fill`).
 //! - Nothing is stored by a fetch that began before its resource's last change had ended (`rights`).
 //! - A response reaches a second request only through [`Cache::search`], whether or not that request waited for it.
@@ -26,6 +27,7 @@ mod rights;
 mod room;
 mod snapshot;
 mod store;
+mod terms;
 mod wish;
 mod write;
 
@@ -122,7 +124,7 @@ impl Cache {
 
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {
         debug_assert!(Self::covers(head, route));
-        let wish = if body.is_end_stream() { Wish::of(head) } else { None };
+        let wish = if body.is_end_stream() { Wish::of(head, &route.rules.caching) } else { None };
         let Some(wish) = wish else { return Lookup::Missed(Miss(None)) };
         match self.search(Asked { head, route, wish }, Outcome::Hit) {
             Ok(response) => Lookup::Answered(response),
@@ -166,7 +168,7 @@ impl Cache {
         let has_failed =
             answer.as_ref().map_or(true, |it| matches!(it.head.status().as_u16(), 500 | 502..=504));
         if has_failed
-            && let (_, found) = self.store.find(head, &route.pool.name)
+            && let (_, found) = self.store.find(head, route)
             && let Some(response) = self.answer(asked, &found, Ground::Error)
         {
             return Ok(self.label(response, Outcome::StaleIfError));
@@ -180,7 +182,7 @@ impl Cache {
 
     /// To be called as a write's head arrives, so that a take-over lets it finish however long its body takes.
     pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Result<Unsent, Refusal> {
-        let target = Key::new(head, &route.pool.name);
+        let target = Key::new(head, route);
         let permit = self.writes.begin(&target).ok_or(Refusal::EDGE_REPLACED)?;
         Ok(Unsent { store: self.store.clone(), target, permit })
     }
@@ -215,7 +217,7 @@ impl Cache {
     /// Answers from the store, or says what it holds instead. A fresh response counts as `outcome`.
     fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Outgoing, (Key, Found)> {
         let Asked { head, route, wish } = asked;
-        let (key, found) = self.store.find(head, &route.pool.name);
+        let (key, found) = self.store.find(head, route);
         if let Some(response) = self.answer(asked, &found, Ground::Fresh) {
             return Ok(self.label(response, outcome));
         }
@@ -279,7 +281,7 @@ impl Cache {
         debug_assert_eq!(response.body.size_hint().exact(), length, "only a whole body is compressed");
         let have_grown = || {
             let store = self.store.clone();
-            let (key, _) = store.find(head, &route.pool.name);
+            let (key, _) = store.find(head, route);
             move || store.reweigh(key)
         };
         let room = self.store.room();

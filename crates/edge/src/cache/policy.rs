@@ -14,8 +14,18 @@ use crate::fields::Fields;
 /// With no stated lifetime, a response is fresh for this part of the time since it last changed (RFC 9111 section 4.2.2).
 const HEURISTIC_DIVISOR: u64 = 10;
 
-/// On what terms a response is shared. Only [`Policy::of`] makes one, and nothing is stored without it.
+/// What a route's operator has said of the response to one request.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Terms {
+    /// It need not be marked as shareable.
+    pub(super) takes_unmarked: bool,
+    /// For a success that states none.
+    pub(super) default_lifetime: Option<Duration>,
+}
+
+/// For how long a response is shared. Only [`Policy::of`] makes one, and nothing is stored without it.
 pub(super) struct Policy {
+    terms: Terms,
     /// The request's fields that chose it.
     vary: Vec<HeaderName>,
     /// How old it was when it arrived.
@@ -59,9 +69,10 @@ struct Control {
 
 impl Policy {
     /// `None` for a response to a GET that is for its own caller alone, or that could never be used again.
-    pub(super) fn of(status: StatusCode, fields: &[Field], arrival: Arrival) -> Option<Self> {
+    pub(super) fn of(status: StatusCode, fields: &[Field], arrival: Arrival, terms: Terms) -> Option<Self> {
         let control = Control::read(fields);
-        let is_shareable = control.marks_shareable() && !control.withholds_fields && !is_personal(fields);
+        let is_marked = control.marks_shareable() || terms.takes_unmarked;
+        let is_shareable = is_marked && !control.withholds_fields && !is_personal(fields);
         let is_stream = fields.first_value("content-type").is_some_and(semantics::is_stream_type);
         if !is_shareable && Safeguard::Shareable.holds() || is_stream || !is_ever_stored(status) {
             return None;
@@ -72,10 +83,13 @@ impl Policy {
             _ => Duration::ZERO,
         };
         let made = fields.first_value("date").and_then(date).unwrap_or(arrival.time);
+        let default =
+            if status.is_success() && !fields.has("pragma") { terms.default_lifetime } else { None };
         let policy = Self {
+            terms,
             vary: vary(fields)?,
             initial_age: initial_age(fields, made, arrival),
-            lifetime: lifetime(&control, fields, made),
+            lifetime: lifetime(&control, fields, made, default),
             stale_while_revalidate: grace(control.stale_while_revalidate),
             stale_if_error: grace(control.stale_if_error),
         };
@@ -89,6 +103,10 @@ impl Policy {
     /// Another edge knew how long the response had been on its way.
     pub(super) fn at_least_as_old_as(self, age: Duration) -> Self {
         Self { initial_age: self.initial_age.max(age), ..self }
+    }
+
+    pub(super) fn terms(&self) -> Terms {
+        self.terms
     }
 
     pub(super) fn vary(&self) -> &[HeaderName] {
@@ -145,8 +163,8 @@ impl Control {
 }
 
 /// Of a 304's fields, those that other callers may have: all if it is itself marked, and else only those about caching.
-pub(super) fn shareable_news(news: &[Field]) -> Vec<Field> {
-    let is_marked = Control::read(news).marks_shareable();
+pub(super) fn shareable_news(news: &[Field], terms: Terms) -> Vec<Field> {
+    let is_marked = Control::read(news).marks_shareable() || terms.takes_unmarked;
     let is_about_caching =
         |name: &[u8]| matches!(name, b"age" | b"cache-control" | b"date" | b"expires" | b"vary");
     news.iter().filter(|field| is_marked || is_about_caching(&field.name)).cloned().collect()
@@ -209,7 +227,7 @@ fn is_ever_stored(status: StatusCode) -> bool {
 }
 
 /// RFC 9111 section 4.2.1. A date that cannot be read lies in the past (section 5.3).
-fn lifetime(control: &Control, fields: &[Field], made: SystemTime) -> Duration {
+fn lifetime(control: &Control, fields: &[Field], made: SystemTime, default: Option<Duration>) -> Duration {
     if control.has_no_cache {
         return Duration::ZERO;
     }
@@ -218,6 +236,9 @@ fn lifetime(control: &Control, fields: &[Field], made: SystemTime) -> Duration {
     }
     if let Some(expires) = fields.first_value("expires") {
         return date(expires).and_then(|expires| expires.duration_since(made).ok()).unwrap_or_default();
+    }
+    if let Some(default) = default {
+        return default;
     }
     let modified = fields.first_value("last-modified").and_then(date);
     let unchanged = modified.and_then(|modified| made.duration_since(modified).ok()).unwrap_or_default();

@@ -24,6 +24,11 @@ pub(super) struct Record {
     pub(super) initial_age_us: u64,
     #[prost(uint32, tag = "7")]
     pub(super) body_bytes: u32,
+    /// The terms on which it was stored. Its resource's text has them too, so only a route with the same finds it.
+    #[prost(bool, tag = "8")]
+    pub(super) takes_unmarked: bool,
+    #[prost(uint64, optional, tag = "9")]
+    pub(super) default_lifetime_us: Option<u64>,
 }
 
 #[derive(Message)]

@@ -18,7 +18,9 @@ use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
 use super::rights::{Purge, Rights};
 use super::room::Room;
+use super::terms;
 use crate::head::Head;
+use crate::routes::Route;
 
 /// The longest body that is stored, unless the budget is small.
 const MOST_BODY_BYTES: usize = 16 << 20;
@@ -133,8 +135,8 @@ impl Store {
         self.rights.lock().leaders().map(watch::Sender::receiver_count).sum()
     }
 
-    pub(super) fn find(&self, head: &Head, pool: &str) -> (Key, Found) {
-        let mut key = Key::new(head, pool);
+    pub(super) fn find(&self, head: &Head, route: &Route) -> (Key, Found) {
+        let mut key = Key::new(head, route);
         if self.is_frozen.load(SeqCst) {
             return (key, Found::Unshared);
         }
@@ -309,7 +311,12 @@ impl Ticket {
     }
 
     /// Stores the response to `request`, which is the head that the backend was sent.
-    pub(super) fn put(&self, request: &Head, entry: Arc<Entry>) {
+    ///
+    /// One that repeats an ignored parameter, as a map's style does in its tiles' URLs, is that caller's own.
+    pub(super) fn put(&self, request: &Head, route: &Route, entry: Arc<Entry>) {
+        if terms::secrets(request, &route.rules.caching).any(|secret| entry.contains(secret)) {
+            return self.put_unshared();
+        }
         self.put_variant(entry, |key, vary| key.variant(vary, request));
     }
 
@@ -397,7 +404,8 @@ mod tests {
     use super::*;
 
     fn key(path: &str) -> Key {
-        Key::new(&Head::bare(Method::GET, format!("https://a.test{path}").parse().unwrap()), "main")
+        let head = Head::bare(Method::GET, format!("https://a.test{path}").parse().unwrap());
+        Key::in_pool(&head, "main", &crate::config::CacheSettings::default())
     }
 
     fn can_store(store: &Arc<Store>, key: &Key) -> bool {

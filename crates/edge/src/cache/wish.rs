@@ -5,6 +5,7 @@ use std::time::Duration;
 use http::Method;
 
 use super::directives::directives;
+use crate::config::CacheSettings;
 use crate::head::Head;
 
 #[derive(Clone, Copy)]
@@ -28,7 +29,7 @@ pub(super) enum Extent {
 
 impl Wish {
     /// For a GET or HEAD with no body. `None` if only a backend can answer it.
-    pub(super) fn of(head: &Head) -> Option<Self> {
+    pub(super) fn of(head: &Head, rules: &CacheSettings) -> Option<Self> {
         debug_assert!(matches!(head.method, Method::GET | Method::HEAD));
         if !head.profile.is_harmless() || head.is_open_ended() {
             return None;
@@ -43,7 +44,7 @@ impl Wish {
                 b"if-match" | b"if-unmodified-since" => return None,
                 b"if-none-match" | b"if-modified-since" => wish.extent = wish.extent.max(Extent::IfChanged),
                 b"range" => wish.extent = Extent::Range,
-                b"cache-control" => wish = wish.directed(value)?,
+                b"cache-control" if !rules.cache_ignores_client => wish = wish.directed(value)?,
                 _ => {}
             }
         }

@@ -250,6 +250,10 @@ impl Source<'_> {
                 .payments
                 .check_settling(&settings.path)
                 .map_err(|cause| self.error(Some(route.span()), cause))?;
+            settings
+                .caching
+                .check(settings.user.is_some())
+                .map_err(|cause| self.error(Some(route.span()), cause))?;
             if let Some(limit) = &settings.rate_limit {
                 limit
                     .check(settings.user.is_some())

@@ -30,7 +30,7 @@ pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
-pub(crate) use self::route::RouteSettings;
+pub(crate) use self::route::{CacheSettings, RouteSettings};
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, host_name};
 use crate::purgers::Purgers;

@@ -71,6 +71,17 @@ checked! {
 }
 
 checked! {
+    /// The name of a query's parameter.
+    Parameter(String) from "String", |text: String| {
+        if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic() && !b"&=?#;*".contains(&byte)) {
+            Ok(text)
+        } else {
+            Err(format!("`{text}` is not the name of one parameter, such as \"access_token\""))
+        }
+    }
+}
+
+checked! {
     /// A host name in the form that requests are compared in.
     Host(String) from "String", |text: String| {
         match text.parse::<Authority>() {

@@ -115,8 +115,11 @@ pub(super) fn job(
     let flow = if keyed { Flow::Whole } else { flow(&request, &own, &route) };
     let expects_continue = request.expects_continue();
     let mut head = Head::forward(request, peer, flow);
+    if route.rules.caching.minds_credentials() {
+        head.has_credentials = credentials::are_in(&head, &route.rules);
+    }
     if route.rules.caching.compress && !keyed && !head.is_open_ended() {
-        head.take_offer(credentials::are_in(&head, &route.rules));
+        head.take_offer();
     }
     // From here on the head is as a backend will get it, and no store has been asked. The route's steps run in this
     // order for every job and protocol, and those on a response in `Visit::finish`.

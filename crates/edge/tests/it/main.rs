@@ -7,6 +7,7 @@ mod cache_changes;
 mod cache_fetches;
 mod cache_model;
 mod cache_ranges;
+mod cache_terms;
 mod callers;
 mod canaries;
 mod codings;

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use toml::Spanned;
 
-use self::caching::CacheSettings;
+pub(crate) use self::caching::CacheSettings;
 use self::concern::{OneOf, concern};
 use self::payments::PaymentSettings;
 use super::front::RateSettings;
