@@ -128,6 +128,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [http2-windows](http2-windows.md) | How does each stream get a window of its own size? |
 | [cache](cache.md) | What may be shared, and on which libraries? |
 | [front-door](front-door.md) | Whose rate is limited, and who may name a client? |
+| [gateway](gateway.md) | Where does a rewrite take effect, and whose guards must it pass? |
 | [take-over](take-over.md) | Who reads the port while two edges run? |
 | [log-queue](log-queue.md) | What happens when the log takes nothing? |
 | [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |

@@ -80,6 +80,9 @@ pub(crate) struct Args {
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
     check: bool,
+    /// With --check, says which route this URL takes, what its backend gets and which guards it must pass
+    #[arg(long, value_name = "URL", requires = "check")]
+    route: Vec<String>,
     /// Takes the ports of the edge that runs on the same address, which finishes its open work and exits
     #[arg(long)]
     take_over: bool,
@@ -112,6 +115,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
         Edge::check(&config)?;
         process::print("the configuration is valid\n")?;
+        for url in &args.route {
+            process::print(&config.explain(url)?)?;
+        }
         return Ok(ExitCode::SUCCESS);
     }
     if container::is_first_process() {

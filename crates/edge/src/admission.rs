@@ -1,12 +1,15 @@
 //! Whether a request may be served at all. That is decided once, before any job, and every route that it may mean has a say.
 
 use std::borrow::Cow;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use http::Method;
 use http_body::Body as _;
+use larkwire_h3::Field;
 use larkwire_runtime::Body;
 
+use crate::config::{Methods, Networks, Shared};
 use crate::head::Head;
 use crate::rate_limit::{Arrival, RateLimit};
 use crate::refusal::Refusal;
@@ -19,6 +22,9 @@ pub(crate) struct Gate {
     pub(crate) rate_limit: Option<Arc<RateLimit>>,
     /// Whose token a request must have.
     pub(crate) users: Option<Arc<Users>>,
+    pub(crate) allow_from: Option<Shared<Networks>>,
+    pub(crate) deny_from: Option<Shared<Networks>>,
+    pub(crate) methods: Option<Methods>,
 }
 
 /// What a request is, as far as a gate cares.
@@ -53,7 +59,21 @@ impl Kind {
 
 impl Gate {
     pub(crate) fn is_open(&self) -> bool {
-        !self.requires_key && self.rate_limit.is_none() && self.users.is_none()
+        !self.requires_key
+            && self.rate_limit.is_none()
+            && self.users.is_none()
+            && !self.goes_by_address()
+            && self.methods.is_none()
+    }
+
+    /// Whether it believes a client's address, which must then have been proved.
+    pub(crate) fn goes_by_address(&self) -> bool {
+        self.allow_from.is_some() || self.deny_from.is_some()
+    }
+
+    fn takes(&self, address: IpAddr) -> bool {
+        self.allow_from.as_ref().is_none_or(|allowed| allowed.contains(address))
+            && self.deny_from.as_ref().is_none_or(|denied| !denied.contains(address))
     }
 }
 
@@ -61,11 +81,23 @@ fn requires_key(gates: &[Gate]) -> bool {
     gates.iter().any(|gate| gate.requires_key)
 }
 
-/// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass.
-pub(crate) fn admit(gates: &[Gate], head: &Head, kind: Kind, arrival: Arrival) -> Result<(), Refusal> {
+/// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass. Gives the fields that
+/// tell a backend its verified user.
+pub(crate) fn admit(
+    gates: &[Gate],
+    head: &Head,
+    kind: Kind,
+    arrival: Arrival,
+) -> Result<Vec<Field>, Refusal> {
+    // This comes first, so that a stranger learns nothing and uses up nobody's allowance.
+    let address = head.peer.expect("only clients' requests are routed").addr.ip();
+    if !gates.iter().all(|gate| gate.takes(address)) {
+        return Err(Refusal::BAD_ADDRESS);
+    }
     if kind != Kind::Keyed && requires_key(gates) && may_mean(head, &["POST", "PATCH"]) {
         return Err(Refusal::NO_KEY);
     }
+    let mut claims: Vec<Field> = Vec::new();
     for gate in gates {
         let limit = gate.rate_limit.as_ref().filter(|limit| limit.counts_reads() || may_write(head));
         // A limit that needs no user comes first, so that it also bounds the signatures that are checked.
@@ -81,10 +113,36 @@ pub(crate) fn admit(gates: &[Gate], head: &Head, kind: Kind, arrival: Arrival) -
         if let Some(limit) = limit
             && limit.is_by_user()
         {
-            limit.admit(head, user, arrival)?;
+            limit.admit(head, user.as_ref().map(|user| user.hash), arrival)?;
+        }
+        // The route's own gate is the first, and has the last word.
+        if let Some(field) = user.and_then(|user| user.field)
+            && claims.iter().all(|claim| claim.name != field.name)
+        {
+            claims.push(field);
+        }
+    }
+    Ok(claims)
+}
+
+/// Refuses a request unless all of `gates` take its method, and each that a backend may run in its place.
+pub(crate) fn check_method(gates: &[Gate], head: &Head) -> Result<(), Refusal> {
+    for allowed in gates.iter().filter_map(|gate| gate.methods.as_ref()) {
+        let is_allowed = |name: Cow<'_, str>| allowed.has(name.to_ascii_uppercase().as_bytes());
+        let overrides_are_allowed = !head.overrides_method() || head.method_overrides().all(is_allowed);
+        if !allowed.has(head.method.as_str().as_bytes()) || !overrides_are_allowed {
+            return Err(Refusal::WRONG_METHOD);
         }
     }
     Ok(())
+}
+
+/// The `allow` field of that refusal (RFC 9110 section 15.5.6).
+pub(crate) fn allowed_methods(gates: &[Gate]) -> Field {
+    let lists = || gates.iter().filter_map(|gate| gate.methods.as_ref());
+    let names = lists().take(1).flat_map(Methods::names);
+    let common = names.filter(|name| lists().all(|list| list.has(name.as_bytes())));
+    Field::new("allow", Vec::from_iter(common).join(", "))
 }
 
 fn may_write(head: &Head) -> bool {

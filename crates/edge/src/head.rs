@@ -22,6 +22,7 @@ use crate::headers::{self, Removed};
 use crate::inbound::Inbound;
 use crate::marks::{self, Marks};
 use crate::offer::Offer;
+use crate::refusal::Refusal;
 use crate::trail::Trail;
 
 /// The fields that the edge adds, less the host's name, at the most.
@@ -33,6 +34,8 @@ pub(crate) struct Head {
     pub(crate) uri: Uri,
     /// The path and query as they came, where `uri` has had to escape them.
     raw_target: Option<Box<RawTarget>>,
+    /// What backends get in place of those two, if a route has rewritten them. All else goes by the client's own.
+    rewritten: Option<Arc<Rewritten>>,
     /// Present if the client asks for a WebSocket.
     pub(crate) upgrade: Option<Upgrade>,
     /// The length that the client declared. Framing is left out of the fields, as each connection adds its own.
@@ -59,6 +62,11 @@ pub(crate) struct Head {
     withheld: Box<[Field]>,
     /// The memory that `fields` keep. They share it with those that were removed.
     held_bytes: usize,
+}
+
+struct Rewritten {
+    uri: Uri,
+    target: Bytes,
 }
 
 /// How a request crosses the edge.
@@ -118,6 +126,7 @@ impl Head {
             method: request.method,
             uri: request.uri,
             raw_target: request.raw_target.map(Box::new),
+            rewritten: None,
             length,
             takes_trailers,
             profile: request.allowance.profile(),
@@ -156,6 +165,7 @@ impl Head {
             method,
             uri,
             raw_target: None,
+            rewritten: None,
             withheld: Box::default(),
             upgrade: None,
             length: None,
@@ -198,6 +208,31 @@ impl Head {
         self.raw_target.as_ref().map_or_else(escaped, |raw| &raw.0)
     }
 
+    /// The same as a backend gets them.
+    pub(crate) fn backend_target(&self) -> &[u8] {
+        self.rewritten.as_ref().map_or_else(|| self.target(), |rewritten| &rewritten.target)
+    }
+
+    pub(crate) fn backend_uri(&self) -> &Uri {
+        self.rewritten.as_ref().map_or(&self.uri, |rewritten| &rewritten.uri)
+    }
+
+    /// Has backends get the path and query that `change` makes of those that they would get.
+    pub(crate) fn rewrite_target(&mut self, change: impl Fn(&[u8]) -> Vec<u8>) -> Result<(), Refusal> {
+        let target = Bytes::from(change(self.backend_target()));
+        let mut parts = self.backend_uri().clone().into_parts();
+        let escaped = match (&self.raw_target, &parts.path_and_query) {
+            (Some(_), Some(escaped)) => change(escaped.as_str().as_bytes()).into(),
+            _ => target.clone(),
+        };
+        parts.path_and_query =
+            Some(PathAndQuery::from_maybe_shared(escaped).map_err(|_| Refusal::LONG_TARGET)?);
+        let uri = Uri::from_parts(parts).expect("it was absolute");
+        self.held_bytes += size_of::<Rewritten>() + target.len();
+        self.rewritten = Some(Arc::new(Rewritten { uri, target }));
+        Ok(())
+    }
+
     /// Gives the client a backend's cleaned 1xx response, if its protocol can carry one.
     pub(crate) fn pass_on_interim(&self, response: Response<()>) {
         if let Some(interim) = &self.interim {
@@ -217,6 +252,25 @@ impl Head {
     pub(crate) fn set(&mut self, name: &'static str, value: impl Into<Bytes>) {
         self.fields.retain(|field| field.name != name);
         self.push(Field::new(name, value.into()));
+    }
+
+    /// Adds a field, whose name and value must be valid ones.
+    pub(crate) fn push(&mut self, field: Field) {
+        self.marks = self.marks | Marks::of_field(&field);
+        self.held_bytes += bytes_of(std::slice::from_ref(&field));
+        self.fields.push(field);
+    }
+
+    /// Keeps the fields with these names from backends. They still tell who sent it.
+    pub(crate) fn remove(&mut self, is_unwanted: impl Fn(&[u8]) -> bool) {
+        if self.fields.iter().any(|field| is_unwanted(&field.name)) {
+            let removed = self.fields.extract_if(.., |field| is_unwanted(&field.name));
+            self.withheld = std::mem::take(&mut self.withheld).into_iter().chain(removed).collect();
+        }
+    }
+
+    pub(crate) fn as_fields(&self) -> &[Field] {
+        &self.fields
     }
 
     /// Names and values in the order in which they came, less `host` and framing. Names are in lower case.
@@ -270,6 +324,7 @@ impl Head {
         fields.extend(added.map(|(name, value)| Field::new(name, Bytes::copy_from_slice(value))));
         Self {
             raw_target: self.raw_target.clone(),
+            rewritten: self.rewritten.clone(),
             takes_trailers: self.takes_trailers,
             peer: self.peer,
             trail: self.trail.clone(),
@@ -303,11 +358,6 @@ impl Head {
 
     fn marked(&self, marks: Marks) -> &[Field] {
         self.marks.sift(marks, &self.fields)
-    }
-
-    fn push(&mut self, field: Field) {
-        self.marks = self.marks | Marks::of_field(&field);
-        self.fields.push(field);
     }
 }
 

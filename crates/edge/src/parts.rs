@@ -21,6 +21,7 @@ use crate::routes::Routes;
 use crate::spool::{Disk, Spool};
 use crate::start_error::StartError;
 use crate::streams::Streams;
+use crate::users::Users;
 
 pub(crate) struct Parts {
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
@@ -136,16 +137,22 @@ impl Parts {
     /// Gives each worker its own routes and connections, over backends that all of them share.
     pub(crate) fn install_routes(&self, config: &Config) {
         let Self { workers, backends, rate_limits, disk, metrics, .. } = self;
-        self.cache.set_routes(config.routes.iter().map(|route| &route.settings));
+        self.cache.set_routes(config.prefix_routes());
         let backends = config.pools.iter().map(|(name, pool)| {
             (name.as_str(), backends.configure(name, pool, &metrics.backends, workers.len()))
         });
         let backends: BTreeMap<&str, Vec<_>> = backends.collect();
+        let users = Vec::from_iter(
+            config
+                .routes
+                .iter()
+                .map(|route| Some(Arc::new(Users::new(route.keys.clone()?, route.settings.user.as_ref()?)))),
+        );
         for (index, worker) in workers.iter().enumerate() {
             let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
             let spool = Arc::new(Spool(disk.clone()));
             let live = Live {
-                routes: Routes::new(config, &pools, rate_limits, &spool, metrics),
+                routes: Routes::new(config, &pools, &users, rate_limits, &spool, metrics),
                 balancers: config.settings.forwarded_for_from.clone(),
                 access_log: config.settings.access_log,
             };

@@ -46,6 +46,10 @@ refusals! {
     STRAY_HANDLE: Invalid, 400, "stray_handle", "This payment has not passed through Larkwire's client, so it has no key. Send it with a URLSession that has `install`.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
     SETTLE_PATH: Invalid, 404, "settle_path", "Only the edge itself may use this path.";
+    CLOSED_PATH: Invalid, 403, "closed_path", "A backend may take this path for one that a route has closed.";
+    BAD_ADDRESS: Invalid, 403, "bad_address", "This route takes no requests from this address. This attempt was not processed.";
+    WRONG_METHOD: Invalid, 405, "wrong_method", "This route does not take this method, or one that the request names in its place. This attempt was not processed.";
+    BAD_ORIGIN: Invalid, 403, "bad_origin", "This route lets no page of this origin call it.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret, larkwire-stamp or larkwire-reading header is malformed, or came without an idempotency-key.";
@@ -90,6 +94,7 @@ refusals! {
     CLIENT_TOO_OLD: Unknown, 501, "client_too_old", "This app's client is older than 0.5.0, and must be upgraded. Any other client that sends a larkwire-stamp must name itself in larkwire-client. This attempt was not processed, but another may have been.";
     FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
+    KEY_IN_USE: Unknown, 409, "key_in_use", "A request with this key has run here, and this route now answers by itself. Ask for the payment's status, and do not send it elsewhere.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }
 
@@ -107,6 +112,11 @@ impl Refusal {
             },
             _ => Self::COMPLETED,
         }
+    }
+
+    /// For an operator.
+    pub(crate) fn describe(self) -> String {
+        format!("{} {}: {}", self.status, self.reason, self.message)
     }
 
     pub(crate) fn lasting(self, wait: Duration) -> Self {

@@ -3,55 +3,48 @@
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
 use http::HeaderMap;
 use jsonwebtoken::Validation;
-use larkwire_runtime::BoxError;
+use larkwire_h3::Field;
+use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use quick_cache::sync::Cache;
 use ring::digest::{SHA256, digest};
-use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
-use toml::Spanned;
 
+use crate::config::UserSettings;
 use crate::head::Head;
 use crate::headers::bearer_token;
-use crate::key_set::{self, PublicKey};
+use crate::key_set::PublicKey;
 
-const DEFAULT_CLAIM: &str = "sub";
 /// Several for each phone of a full edge.
 const ADMITTED_TOKENS: usize = 100_000;
 /// How long before its `nbf` a token is taken. One that is new would otherwise fail if its issuer's clock is ahead.
 const EARLY_SECONDS: u64 = 60;
 
-#[derive(Clone, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct UserSettings {
-    pub(crate) jwks: Spanned<PathBuf>,
-    pub(crate) claim: Option<String>,
-    pub(crate) issuer: Option<String>,
-    pub(crate) audience: Option<String>,
-}
-
-impl UserSettings {
-    pub(crate) fn claim(&self) -> &str {
-        self.claim.as_deref().unwrap_or(DEFAULT_CLAIM)
-    }
-}
-
 pub(crate) struct Users {
-    keys: Vec<PublicKey>,
+    keys: Arc<[PublicKey]>,
     claim: String,
+    header: Option<Bytes>,
     validation: Validation,
-    /// The SHA-256 of each `authorization` that a request has lately shown, its token's `exp`, and a hash of its user.
-    admitted: Cache<[u8; 32], (u64, UserHash)>,
+    /// The SHA-256 of each `authorization` that a request has lately shown, its token's `exp`, and its user.
+    admitted: Cache<[u8; 32], (u64, Identity)>,
 }
 
 /// The SHA-256 of a user's issuer and ID.
 pub(crate) type UserHash = [u8; 32];
+
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub(crate) hash: UserHash,
+    /// Present if backends are told the claim.
+    pub(crate) field: Option<Field>,
+}
 
 pub(crate) struct User {
     pub(crate) id: String,
@@ -62,9 +55,7 @@ pub(crate) struct User {
 }
 
 impl Users {
-    /// Reads a JWK Set.
-    pub(crate) fn load(jwks: &Path, settings: &UserSettings) -> Result<Self, BoxError> {
-        let keys = key_set::load(jwks)?;
+    pub(crate) fn new(keys: Arc<[PublicKey]>, settings: &UserSettings) -> Self {
         let mut validation = Validation::default();
         validation.validate_nbf = true;
         validation.leeway = EARLY_SECONDS;
@@ -77,15 +68,27 @@ impl Users {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".into());
         }
-        Ok(Self { keys, claim: settings.claim().into(), validation, admitted: Cache::new(ADMITTED_TOKENS) })
+        let header = settings.header.as_ref().map(|name| name.as_str().to_owned().into());
+        Self {
+            keys,
+            claim: settings.claim().into(),
+            header,
+            validation,
+            admitted: Cache::new(ADMITTED_TOKENS),
+        }
     }
 
     pub(crate) fn claim(&self) -> &str {
         &self.claim
     }
 
-    /// A hash of the user of a valid token. A signature costs more than a whole hit, so each is checked once.
-    pub(crate) fn identify(&self, head: &Head) -> Option<UserHash> {
+    /// What tells a backend the user whose claim is [spelt](spell_claim) so, if the route asks for that.
+    pub(crate) fn field(&self, claim: Bytes) -> Option<Field> {
+        Some(Field::new(self.header.clone()?, claim))
+    }
+
+    /// The user of a valid token. A signature costs more than a whole hit, so each is checked once.
+    pub(crate) fn identify(&self, head: &Head) -> Option<Identity> {
         let mut values = head.values(b"authorization");
         let (Some(value), None) = (values.next(), values.next()) else { return None };
         let hash: [u8; 32] = digest(&SHA256, value).as_ref().try_into().expect("SHA-256 has 32 bytes");
@@ -99,7 +102,8 @@ impl Users {
             .as_ref()
             .try_into()
             .expect("it has 32 bytes");
-        self.admitted.insert(hash, (expiry, user));
+        let user = Identity { hash: user, field: self.field(spell_claim(id.as_bytes())) };
+        self.admitted.insert(hash, (expiry, user.clone()));
         Some(user)
     }
 
@@ -134,6 +138,12 @@ impl Users {
             issuer: issuer.unwrap_or_else(|| signer.text.clone()),
         })
     }
+}
+
+/// A token may name its user by any text, which a field cannot hold.
+pub(crate) fn spell_claim(claim: &[u8]) -> Bytes {
+    const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
+    percent_encode(claim, ESCAPED).to_string().into()
 }
 
 fn user_id(claim: &RawValue) -> Option<String> {

@@ -62,6 +62,26 @@ async fn a_route_that_hedges_nothing_holds_the_read_until_the_handshake_ends() {
 }
 
 #[tokio::test]
+async fn so_does_one_that_lists_addresses() {
+    for list in ["allow_from = ['0.0.0.0/0']", "deny_from = ['192.0.2.1']"] {
+        let world = World::start(seconds(0), "", &format!("hedge = true\n{list}")).await;
+        let response = away(&world).await.send(request("GET", "/mark", "")).await;
+        assert_eq!(text(response.unwrap()).await, "none");
+    }
+}
+
+#[tokio::test]
+async fn no_limit_counts_a_read_against_an_address_that_is_yet_to_be_proved() {
+    let rules = "hedge = true\nrate_limit = { requests = 9, per = '1s', by = 'address' }";
+    let world = World::start(seconds(0), "", rules).await;
+    // Its next socket has another address.
+    let phone = world.phone().await;
+    phone.close().await;
+    sleep(seconds(10)).await;
+    assert_eq!(text(phone.send(request("GET", "/mark", "")).await.unwrap()).await, "none");
+}
+
+#[tokio::test]
 async fn the_edge_asks_again_after_a_425_unless_the_mark_was_an_earlier_hops() {
     let world = World::start(seconds(0), "", "hedge = true").await;
     let phone = away(&world).await;

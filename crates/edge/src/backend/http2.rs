@@ -203,12 +203,12 @@ impl Http2 {
     }
 
     pub(super) fn start(&mut self, head: &Head, body: Body) -> Result<Stream, SendError<Refused>> {
-        let mut uri = head.uri.clone().into_parts();
+        let mut uri = head.backend_uri().clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
         if let Some(host) = &self.shared.host {
             uri.authority = Some(host.clone());
         }
-        if let Some(escaped) = escaped_target(&head.uri) {
+        if let Some(escaped) = escaped_target(head.backend_uri()) {
             uri.path_and_query = Some(escaped.map_err(|error| SendError::Failed(Box::new(error)))?);
         }
         let mut request = Request::new(());
@@ -461,7 +461,7 @@ async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, B
 /// Whether a backend might end the connection over this head's size.
 pub(super) fn is_large(head: &Head) -> bool {
     let host = head.uri.authority().map_or("", |host| host.as_str());
-    let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.target()];
+    let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.backend_target()];
     let sizes = head.fields().map(|(name, value)| FIELD_BYTES + coded_size(name) + coded_size(value));
     sizes.sum::<usize>() + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
 }

@@ -9,7 +9,8 @@ use super::terms;
 use crate::config::{CacheSettings, host_name};
 use crate::head::Head;
 use crate::headers::may_be_read_as;
-use crate::routes::{Route, loose_segments, unescape};
+use crate::paths::{loose_segments, unescape};
+use crate::routes::Route;
 
 /// No host, target or field holds it, so keys of different parts never read alike.
 const END: u8 = b'\n';
@@ -46,7 +47,7 @@ pub(crate) struct Scope {
 
 impl Key {
     pub(super) fn new(head: &Head, route: &Route) -> Self {
-        Self::in_pool(head, &route.pool.name, &route.rules.caching)
+        Self::in_pool(head, &route.origin, &route.rules.caching)
     }
 
     pub(super) fn in_pool(head: &Head, pool: &str, rules: &CacheSettings) -> Self {

@@ -17,8 +17,9 @@ use super::{
     BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
     RouteSettings, STATE_REFUSALS,
 };
+use crate::key_set;
+use crate::paths::has_prefix;
 use crate::purgers::Purgers;
-use crate::users::Users;
 
 const NO_TLS: &str = "no backend of this pool uses TLS (https:// or h2://)";
 
@@ -44,7 +45,8 @@ impl Source<'_> {
             .collect::<Result<_, _>>()?;
         let routes = self.routes(&file)?;
         for (name, pool) in &mut pools {
-            pool.is_essential = routes.iter().any(|route| route.pool == *name);
+            pool.is_essential =
+                routes.iter().any(|route| route.pool == *name && route.settings.steps.respond.is_none());
         }
         self.check_memory(&file)?;
         if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
@@ -237,7 +239,8 @@ impl Source<'_> {
         let mut seen = BTreeMap::new();
         let check = |route: &Spanned<RouteSettings>| {
             let settings = route.as_ref().clone();
-            let place = (settings.host.clone().map(|host| host.0), settings.path.to_ascii_lowercase());
+            let place =
+                (settings.name().to_ascii_lowercase(), settings.exact_path.clone().map(|path| path.0));
             if let Some(first) = seen.insert(place, self.line(route.span().start)) {
                 let cause = format!("the route on line {first} has the same host and path");
                 return Err(self.error(Some(route.span()), cause));
@@ -248,23 +251,27 @@ impl Source<'_> {
             }
             settings
                 .payments
-                .check_settling(&settings.path)
+                .check_settling(settings.backend_prefix())
                 .map_err(|cause| self.error(Some(route.span()), cause))?;
             settings
                 .caching
                 .check(settings.user.is_some())
                 .map_err(|cause| self.error(Some(route.span()), cause))?;
+            settings
+                .check_steps()
+                .map_err(|(name, cause)| self.error(Some(self.place_of(name, route)), cause))?;
             if let Some(limit) = &settings.rate_limit {
                 limit
                     .check(settings.user.is_some())
                     .map_err(|cause| self.error(Some(route.span()), cause))?;
             }
-            let users = (settings.user.as_ref())
-                .map(|user| self.read(&user.jwks, |path| Users::load(path, user).map(Arc::new)))
+            let keys = (settings.user.as_ref())
+                .map(|user| self.read(&user.jwks, |path| key_set::load(path).map(Arc::from)))
                 .transpose()?;
             let pool = self.pool_of(route, file)?;
             self.check_canaries(&settings, &pool, file)?;
-            Ok(RouteConfig { pool, settings, users })
+            let line = (!self.name.is_empty()).then(|| self.line(route.span().start));
+            Ok(RouteConfig { pool, settings, keys, line })
         };
         file.route.iter().map(check).collect()
     }
@@ -275,11 +282,32 @@ impl Source<'_> {
             (_, []) => Err(self.missing("[pool.NAME]")),
             (None, [only]) => Ok((*only).to_owned()),
             (Some(name), _) if file.pool.contains_key(name.as_ref()) => Ok(name.as_ref().clone()),
+            (None, [first, ..]) if route.as_ref().steps.respond.is_some() => {
+                let outer = enclosing(route.as_ref(), file);
+                outer.map_or_else(|| Ok((*first).to_owned()), |outer| self.pool_of(outer, file))
+            }
             (name, _) => {
                 let span = name.as_ref().map_or(route.span(), Spanned::span);
                 Err(self.error(Some(span), format!("name one of the pools: {}", names.join(", "))))
             }
         }
+    }
+
+    /// The line of `route` that begins its setting `name`, or else the route's own.
+    fn place_of(&self, name: &str, route: &Spanned<RouteSettings>) -> Range<usize> {
+        let mut at = route.span().start;
+        for (number, line) in self.text.get(at..).unwrap_or_default().split_inclusive('\n').enumerate() {
+            let start = line.trim_start();
+            if number > 0 && start.starts_with("[[route]]") {
+                break;
+            }
+            let rest = start.strip_prefix("[route.").unwrap_or(start).strip_prefix(name);
+            if rest.is_some_and(|rest| rest.trim_start().starts_with(['=', '.', ']'])) {
+                return at..at;
+            }
+            at += line.len();
+        }
+        route.span()
     }
 
     fn read<T, E: Display>(
@@ -316,4 +344,16 @@ impl Source<'_> {
     fn line(&self, offset: usize) -> usize {
         1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
     }
+}
+
+/// The route that would forward the requests of `inner`, which answers by itself. Its pool is the one that `inner` keeps
+/// them from.
+fn enclosing<'a>(inner: &RouteSettings, file: &'a File) -> Option<&'a Spanned<RouteSettings>> {
+    let encloses = |outer: &RouteSettings| {
+        outer.steps.respond.is_none()
+            && outer.takes_host(inner.host.as_ref().map_or("", |host| host.as_str()))
+            && has_prefix(inner.path.as_bytes(), &outer.path, b"/", <[u8]>::eq_ignore_ascii_case)
+    };
+    let outers = file.route.iter().filter(|outer| encloses(outer.as_ref()));
+    outers.max_by_key(|outer| (outer.as_ref().host_rank(), outer.as_ref().path.len()))
 }

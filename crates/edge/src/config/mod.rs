@@ -8,9 +8,10 @@ mod file;
 mod front;
 mod pools;
 mod route;
+mod template;
 mod values;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -30,11 +31,15 @@ pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
-pub(crate) use self::route::{CacheSettings, RouteSettings};
+pub(crate) use self::route::{
+    CacheSettings, CorsSettings, Editable, HeaderEdits, Methods, Origin, RespondSettings, RouteSettings,
+    Shared, Template, UserSettings, Values,
+};
+pub(crate) use self::template::{Piece, Variable};
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
-pub(crate) use self::values::{Header, host_name};
+pub(crate) use self::values::{Header, Hosts, host_name};
+use crate::key_set::PublicKey;
 use crate::purgers::Purgers;
-use crate::users::Users;
 
 /// The choice that only an operator can make.
 pub(crate) const STATE_REFUSALS: &str = "`refused_statuses`: write `refused_statuses = [401]` if the backend gives 401 \
@@ -132,8 +137,11 @@ impl PoolConfig {
 #[derive(Clone)]
 pub(crate) struct RouteConfig {
     pub(crate) settings: RouteSettings,
+    /// Where its file has it.
+    pub(crate) line: Option<usize>,
     pub(crate) pool: String,
-    pub(crate) users: Option<Arc<Users>>,
+    /// Those of its `jwks`.
+    pub(crate) keys: Option<Arc<[PublicKey]>>,
 }
 
 impl Config {
@@ -221,6 +229,17 @@ impl Config {
         }
         self.network = Some(network);
         self
+    }
+
+    /// The headers in which routes tell their backends the verified user.
+    pub(crate) fn claim_headers(&self) -> Vec<Editable> {
+        let names = self.routes.iter().filter_map(|route| route.settings.user.as_ref()?.header.clone());
+        BTreeSet::from_iter(names).into_iter().collect()
+    }
+
+    /// The settings of the routes that take all paths under a prefix.
+    pub(crate) fn prefix_routes(&self) -> impl Iterator<Item = &RouteSettings> {
+        self.routes.iter().map(|route| &route.settings).filter(|route| route.exact_path.is_none())
     }
 
     /// Resets, address tokens and connection IDs keep their keys in a reload. All derive from the secret as this one does.

@@ -152,6 +152,13 @@ checked! {
 }
 
 checked! {
+    /// Plain path segments, with any slash at the end.
+    ExactPath(String) from "String", |text: String| {
+        Prefix::try_from(text.clone()).map(|_| text)
+    }
+}
+
+checked! {
     /// A path to request.
     Target(PathAndQuery) from "String", |text: String| {
         (text.parse().ok())

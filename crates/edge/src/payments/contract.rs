@@ -7,7 +7,6 @@ use bytes::Bytes;
 use http::{HeaderValue, Method, Response, Uri};
 use larkwire_ledger::{AttemptId, Author, Ending, PaymentId, Question, Word};
 use larkwire_runtime::Body;
-use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -19,10 +18,9 @@ use super::turns::Turns;
 use crate::backend::{Delivery, Relayed, Upload};
 use crate::head::Head;
 use crate::routes::{NO_PEER, Route};
+use crate::users::spell_claim;
 use crate::whole::Whole;
 
-/// A token may name its user by any text, which a field cannot hold.
-const ESCAPED_IN_USER: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
 /// A gRPC message with no fields.
 const EMPTY_MESSAGE: &[u8] = &[0; 5];
 
@@ -86,12 +84,20 @@ impl Asking<'_> {
             Bytes::copy_from_slice(HeaderValue::from_bytes(key.text()).ok()?.as_bytes()),
         );
         if let Some(user) = key.user() {
-            head.set("larkwire-user", percent_encode(user, ESCAPED_IN_USER).to_string());
+            head.set("larkwire-user", spell_claim(user));
+            self.route
+                .users
+                .iter()
+                .flat_map(|users| users.field(spell_claim(user)))
+                .for_each(|it| head.push(it));
         }
         // Without this, a backend that insists on TLS would answer with a redirect.
         head.set("x-forwarded-proto", "https");
         // A pool's `host` would otherwise hide whose key this is.
         head.set("x-forwarded-host", key.host().to_owned());
+        if let Some(steps) = &self.route.steps {
+            steps.ask(&mut head);
+        }
         if !self.route.rules.payments.settle_is_grpc {
             return Some((head, Whole::default()));
         }

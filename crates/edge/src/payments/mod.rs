@@ -155,6 +155,15 @@ impl Payments {
         self.answer(status, keyed).await
     }
 
+    /// Fails unless nothing has run under a payment's key.
+    pub(crate) async fn check_unused(&self, keyed: &Keyed) -> Result<(), Refusal> {
+        match self.status(keyed).await {
+            Err(Refusal::ABSENT) => Ok(()),
+            Err(refusal) => Err(refusal),
+            Ok(_) => Err(Refusal::KEY_IN_USE),
+        }
+    }
+
     /// Runs a whole request unless its key has been used.
     pub(crate) async fn pay(
         self: Arc<Self>,

@@ -127,7 +127,7 @@ impl Terms {
 }
 
 fn routes_of(config: &Config) -> Vec<RouteSettings> {
-    config.routes.iter().map(|route| route.settings.clone()).collect()
+    config.prefix_routes().cloned().collect()
 }
 
 /// A route with neither `user` nor `require_key` is one for other traffic, unless none of the host's has a `user`.
@@ -146,7 +146,10 @@ fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
 
 /// Earlier releases freed a key after a 401 by default. To store those unasked would stop their phones from paying.
 fn check_stated(ledger: &Ledger, route: &RouteSettings) -> Result<(), String> {
-    if route.payments.refused_statuses.is_none() && ledger.is_migrated() == Some(true) {
+    if route.payments.refused_statuses.is_none()
+        && route.steps.respond.is_none()
+        && ledger.is_migrated() == Some(true)
+    {
         return Err(format!(
             "the ledger is from an earlier release, so the route {} must state {STATE_REFUSALS}. The flag is \
              --refused-statuses",

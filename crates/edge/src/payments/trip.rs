@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use http::header::{LOCATION, SERVER, VIA};
+use http::uri::PathAndQuery;
 use http::{Response, StatusCode, Uri};
 use larkwire_ledger::{Author, Claim};
 use larkwire_runtime::payment::{VERDICT, Verdict};
@@ -197,7 +198,9 @@ pub(super) async fn send(
     let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;
     match other_slash(head, &first.response) {
         _ if first.is_repeat || first.response.headers().contains_key(RESULT) => return Ok(first),
-        Some(uri) if route.rules.payments.refuses_with(first.response.status()) => head.uri = uri,
+        Some(target) if route.rules.payments.refuses_with(first.response.status()) => {
+            head.rewrite_target(|_| target.as_str().into())?
+        }
         _ => return Ok(first),
     }
     drop(first);
@@ -206,8 +209,8 @@ pub(super) async fn send(
 
 /// Where a redirect leads, if that is the request's own URL but for a final slash, and so on the same route.
 /// A backend may not know the scheme and port that the client used, and may spell escapes otherwise.
-fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<Uri> {
-    let from = Uri::try_from(head.target()).ok()?;
+fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<PathAndQuery> {
+    let from = Uri::try_from(head.backend_target()).ok()?;
     let to = super::target::resolve(redirect.headers().get(LOCATION)?.as_bytes(), from.path())?;
     let mut other = from.path().strip_suffix('/').map_or_else(|| format!("{}/", from.path()), str::to_owned);
     if let Some(query) = from.query() {
@@ -215,15 +218,13 @@ fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<Uri> {
     }
     let other = Uri::try_from(other).ok()?;
     if !redirect.status().is_redirection()
-        || from.path_and_query() != head.uri.path_and_query()
+        || from.path_and_query() != head.backend_uri().path_and_query()
         || !to.host().or(head.uri.host())?.eq_ignore_ascii_case(head.uri.host()?)
         || super::target::target(&to) != super::target::target(&other)
     {
         return None;
     }
-    let mut parts = head.uri.clone().into_parts();
-    parts.path_and_query = other.into_parts().path_and_query;
-    Uri::from_parts(parts).ok()
+    other.into_parts().path_and_query
 }
 
 /// Ends the claim of an attempt that did not run. After a takeover an earlier one may have, and the answer says so.

@@ -20,6 +20,7 @@ use crate::progress::unless_stalled;
 use crate::refusal::Refusal;
 use crate::routes::Route;
 use crate::spool::{NoRoom, Tape};
+use crate::steps::Steps;
 use crate::whole::Whole;
 
 /// How long a stream has to turn out short. Most are gRPC calls of one message, which can then share a connection.
@@ -76,7 +77,7 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
             NoRoom = tape.crowded_out() => return Err(Refusal::NO_ROOM),
         };
         let Some(frame) = next else { break };
-        match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?).into_data() {
+        match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?, route.steps.as_deref()).into_data() {
             Ok(data) if tape.len() + data.len() as u64 > most => return Err(Refusal::TOO_LARGE),
             Ok(data) => tape.push(data).await.map_err(|NoRoom| Refusal::NO_ROOM)?,
             Err(frame) => trailers = frame.into_trailers().ok().filter(|fields| !fields.is_empty()),
@@ -90,7 +91,9 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
 
 async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
     let most = usize::try_from(most_bytes(head, route)).unwrap_or(usize::MAX);
-    let mut start = Buffer::new(Body::new(Limited::new(body, most).map_frame(cleaned)));
+    let steps = route.steps.clone();
+    let frames = Limited::new(body, most).map_frame(move |frame| cleaned(frame, steps.as_deref()));
+    let mut start = Buffer::new(Body::new(frames));
     if head.length.is_none()
         && let Ok(Err(_)) = timeout(SHORT_STREAM_WAIT, start.fill(SMALL_BODY_BYTES)).await
     {
@@ -116,9 +119,12 @@ fn most_bytes(head: &Head, route: &Route) -> u64 {
     }
 }
 
-fn cleaned(mut frame: Frame<Bytes>) -> Frame<Bytes> {
+fn cleaned(mut frame: Frame<Bytes>, steps: Option<&Steps>) -> Frame<Bytes> {
     if let Some(trailers) = frame.trailers_mut() {
         headers::clean_request_trailers(trailers);
+        if let Some(steps) = steps {
+            steps.clean_trailers(trailers);
+        }
     }
     frame
 }

@@ -13,13 +13,14 @@ use larkwire_runtime::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
 use larkwire_server::{Peer, RequestHead};
 
 use super::access::Line;
-use crate::fields;
 use crate::head::{Flow, Head};
 use crate::metrics::Metrics;
 use crate::outgoing::{Outgoing, Told};
 use crate::payments::Payments;
 use crate::refusal::Refusal;
 use crate::routes::Route;
+use crate::steps::{Echo, Maker};
+use crate::{admission, fields};
 
 static WHOLE: (HeaderName, HeaderValue) = (UPLOAD, OVER);
 static STREAMED: (HeaderName, HeaderValue) = (STREAM, FLAG);
@@ -30,6 +31,8 @@ pub(super) struct Visit {
     route: Option<Arc<Route>>,
     /// How a write crossed the edge, which its client is told.
     write: Option<Flow>,
+    /// Present if its route's steps apply, with whatever they need of the request.
+    echo: Option<Option<Box<Echo>>>,
     line: Option<Box<Line>>,
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
@@ -51,7 +54,7 @@ impl Visit {
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self { started: Instant::now(), route, write: None, line: None, shelf }
+        Self { started: Instant::now(), route, write: None, echo: None, line: None, shelf }
     }
 
     /// Notes how the request will cross the edge.
@@ -60,6 +63,17 @@ impl Visit {
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
+    }
+
+    /// Keeps what the steps on its response will need.
+    pub(super) fn prepare_steps(&mut self, request: &RequestHead, peer: &Peer) {
+        let steps = self.route.as_ref().and_then(|route| route.steps.as_ref());
+        self.echo = steps.map(|steps| steps.echo(request, peer.addr.ip()));
+    }
+
+    /// For a query that belongs to no route, whatever its path.
+    pub(super) fn skip_steps(&mut self) {
+        self.echo = None;
     }
 
     /// Gives it a line in the access log.
@@ -87,6 +101,13 @@ impl Visit {
             fields::update(response.head.edit(), &[Field::new(name.as_str(), value.as_bytes())]);
         }
         if let Some(route) = &self.route {
+            if reason == Some(Refusal::WRONG_METHOD.reason) {
+                response.head.push(admission::allowed_methods(&route.gates));
+            }
+            if let (Some(steps), Some(echo)) = (&route.steps, self.echo) {
+                let maker = if reason.is_some() { Maker::Refusal } else { Maker::Other };
+                steps.finish(&mut response.head, echo, maker);
+            }
             route.meter.record(response.head.status(), self.started.elapsed());
             let timeouts =
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };

@@ -116,7 +116,7 @@ impl Proxy {
         let (peer, arrival) = route::client(&request, &live.balancers);
         let route = route::find(&live.routes, &mut request);
         if let Some(early) = request.head.early.take() {
-            let may_run_twice = route.is_ok_and(|route| route.rules.hedge);
+            let may_run_twice = route.is_ok_and(|route| route::may_run_early(&route));
             let proxy = self.clone();
             let serve = move |head, turn| proxy.answer(head, Body::empty(), turn);
             return Begun::later(early::serve(serve, request.head, early, may_run_twice));
@@ -127,7 +127,11 @@ impl Proxy {
             visit.log(peer, &request.head);
         }
         drop(live);
+        visit.prepare_steps(&request.head, &peer);
         let mut job = route::job(request, &body, &peer, arrival, route);
+        if let Ok(Job::Stamp | Job::Padding | Job::Directory(_)) = job {
+            visit.skip_steps();
+        }
         if let Ok(Job::Pay(_, head, _) | Job::Forward(head, _)) = &mut job {
             visit.forward(head);
         }
@@ -141,6 +145,12 @@ impl Proxy {
             Ok(Job::Stamp) => self.0.stamp(),
             Ok(Job::Padding) => Ok(padding()),
             Ok(Job::Directory(question)) => self.0.directory.answer(question),
+            Ok(Job::Answer(response)) => return Begun::Answered(self.0.finish(visit, Ok(response))),
+            Ok(Job::Decline(keyed, response)) => {
+                return self.later(visit, async move |worker| {
+                    worker.payments.check_unused(&keyed).await.map(|()| response)
+                });
+            }
             Ok(Job::Status(keyed)) => {
                 return self.later(visit, async move |worker| worker.payments.status(&keyed).await);
             }

@@ -13,13 +13,14 @@ use larkwire_runtime::{Body, semantics, whole_writes};
 use larkwire_server::Peer;
 
 use super::{body, clients, forwarded};
-use crate::admission::{self, Kind};
+use crate::admission::{self, Gate, Kind};
 use crate::config::Networks;
 use crate::credentials;
 use crate::fields::Fields;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::inbound::Inbound;
+use crate::outgoing::Outgoing;
 use crate::payments::{Keyed, Proof};
 use crate::rate_limit::Arrival;
 use crate::refusal::Refusal;
@@ -37,6 +38,10 @@ pub(super) enum Job {
     Padding,
     /// Nor does the directory.
     Directory(Question),
+    /// A step has answered it.
+    Answer(Outgoing),
+    /// The same for a payment, whose key must first be found unused.
+    Decline(Box<Keyed>, Outgoing),
     Status(Box<Keyed>),
     Pay(Box<Keyed>, Head, Arc<Route>),
     Forward(Head, Arc<Route>),
@@ -54,6 +59,11 @@ pub(super) fn find(routes: &Routes, request: &mut Inbound) -> Result<Arc<Route>,
         limit.lift();
     }
     Ok(route)
+}
+
+/// Whether a read may run before its handshake has ended. A token shows only that its client once had the address.
+pub(super) fn may_run_early(route: &Route) -> bool {
+    route.rules.hedge && !route.gates.iter().any(Gate::goes_by_address)
 }
 
 /// Who sent the request: the connection's peer, or the client that one of the `balancers` names.
@@ -121,16 +131,40 @@ pub(super) fn job(
     if route.rules.caching.compress && !keyed && !head.is_open_ended() {
         head.take_offer();
     }
-    // From here on the head is as a backend will get it, and no store has been asked. The route's steps run in this
-    // order for every job and protocol, and those on a response in `Visit::finish`.
-    admission::admit(&route.gates, &head, Kind::of(&head, content, keyed), arrival)?;
+    // No store has been asked. The route's steps run in this order for every job and protocol, and those on a response
+    // in `Visit::finish`.
+    let kind = Kind::of(&head, content, keyed);
+    let claims = admission::admit(&route.gates, &head, kind, arrival)?;
+    let steps = route.steps.as_deref();
+    if kind == Kind::Preflight
+        && let Some(answer) = steps.and_then(|steps| steps.preflight(&head))
+    {
+        return answer.map(Job::Answer);
+    }
+    if !is_query {
+        admission::check_method(&route.gates, &head)?;
+        if let Some(answer) = steps.and_then(|steps| steps.respond(&head)) {
+            return Ok(match proof {
+                // A redirect would let a payment that has run here run elsewhere too.
+                Some(proof) if answer.head.status().as_u16() < 400 => {
+                    Job::Decline(proof.into_keyed(&head, &route, peer.addr)?, answer)
+                }
+                Some(_) | None => Job::Answer(answer),
+            });
+        }
+    }
     if !is_query && !content.is_end_stream() {
         body::admit(&head, &route)?;
         if expects_continue {
             invite_body(&head);
         }
     }
-    Ok(match proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()? {
+    // A payment is known by what its client sent, so that a retry matches whatever has become of the route's steps.
+    let keyed = proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()?;
+    if let Some(steps) = steps {
+        steps.forward(&mut head, claims)?;
+    }
+    Ok(match keyed {
         Some(keyed) if is_query => Job::Status(keyed),
         Some(keyed) => Job::Pay(keyed, head, route),
         None => Job::Forward(head, route),

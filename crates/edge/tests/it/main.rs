@@ -58,6 +58,7 @@ mod slow_links;
 mod slow_reads;
 mod stalls;
 mod standing;
+mod steps;
 mod sticky;
 mod strangers;
 mod streaming;

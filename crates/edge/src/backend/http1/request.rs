@@ -69,7 +69,7 @@ impl Framing {
 
 impl Writer {
     pub(super) fn new(head: &Head, host: Option<&Authority>, body: Body, expect: Expect) -> Self {
-        let target = head.target();
+        let target = head.backend_target();
         let host = host.or(head.uri.authority()).map_or("", Authority::as_str);
         let whole = body.as_bytes().map(Bytes::len);
         let lines: usize = head.fields().map(|(name, value)| name.len() + value.len() + 4).sum();

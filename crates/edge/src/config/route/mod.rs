@@ -2,7 +2,12 @@
 
 mod caching;
 mod concern;
+mod cors;
+mod header_edits;
+mod methods;
 mod payments;
+mod steps;
+mod user;
 
 use std::fmt;
 use std::time::Duration;
@@ -13,16 +18,23 @@ use toml::Spanned;
 
 pub(crate) use self::caching::CacheSettings;
 use self::concern::{OneOf, concern};
+pub(crate) use self::cors::{CorsSettings, Origin};
+pub(crate) use self::header_edits::{Editable, HeaderEdits, Template, Values};
+pub(crate) use self::methods::Methods;
 use self::payments::PaymentSettings;
+use self::steps::StepSettings;
+pub(crate) use self::steps::{RespondSettings, Shared};
+pub(crate) use self::user::UserSettings;
 use super::front::RateSettings;
 use super::pools::CanarySettings;
-use super::values::{Header, Hosts, Prefix, Span};
-use crate::users::UserSettings;
+use super::values::{ExactPath, Header, Hosts, Prefix, Span};
 
 concern! {
     struct RouteSettings {
         pub(crate) host: Option<Hosts>,
         pub(crate) path: Prefix = Prefix(String::new()),
+        /// In place of `path`, for a route that answers by itself.
+        pub(crate) exact_path: Option<ExactPath>,
         pub(crate) pool: Option<Spanned<String>>,
         pub(crate) canary: Vec<CanarySettings>,
         pub(crate) split_by: Option<Header>,
@@ -47,15 +59,13 @@ concern! {
     parts {
         caching: CacheSettings,
         payments: PaymentSettings,
+        steps: StepSettings,
     }
 }
 
 impl RouteSettings {
     /// For a path that may reach the handler of either route: keeps what one demands, and only what both allow.
     pub(crate) fn restrict(&mut self, other: &Self) {
-        if self.user.is_none() {
-            self.user.clone_from(&other.user);
-        }
         self.hedge &= other.hedge;
         self.streaming &= other.streaming;
         self.max_body = self.max_body.into_iter().chain(other.max_body).min();
@@ -74,7 +84,57 @@ impl RouteSettings {
 
     /// Its host and prefix, for logs and metrics.
     pub(crate) fn name(&self) -> String {
-        format!("{}{}/", self.host.as_ref().map_or("", |host| host.as_str()), *self.path)
+        let host = self.host.as_ref().map_or("", |host| host.as_str());
+        match &self.exact_path {
+            Some(path) => format!("{host}={}", **path),
+            None => format!("{host}{}/", *self.path),
+        }
+    }
+
+    /// The prefix that its backends see.
+    pub(crate) fn backend_prefix(&self) -> &str {
+        self.steps.rewrite_prefix.as_ref().unwrap_or(&self.path)
+    }
+
+    /// The names of the settings by which it may turn a request away.
+    pub(crate) fn guards(&self) -> Vec<&'static str> {
+        let guards = [
+            ("allow_from", self.steps.allow_from.is_some()),
+            ("deny_from", self.steps.deny_from.is_some()),
+            ("require_key", self.payments.require_key),
+            ("rate_limit", self.rate_limit.is_some()),
+            ("user", self.user.is_some()),
+            ("methods", self.steps.methods.is_some()),
+        ];
+        guards.into_iter().filter_map(|(name, is_set)| is_set.then_some(name)).collect()
+    }
+
+    /// Gives the name of the setting that is at fault, and the cause.
+    pub(super) fn check_steps(&self) -> Result<(), (&'static str, &'static str)> {
+        if self.exact_path.is_some() && (self.steps.respond.is_none() || !self.path.is_empty()) {
+            return Err(("exact_path", "it takes the place of `path`, and needs `respond`"));
+        }
+        let claim_header = self.user.as_ref().and_then(|user| user.header.as_ref());
+        let mut changed = self.steps.request_headers.iter().flat_map(|edits| edits.names());
+        if changed.any(|name| Some(name) == claim_header) {
+            return Err((
+                "request_headers",
+                "it names the `header` of `user`, which only a verified claim may fill",
+            ));
+        }
+        let mut replaced = self.steps.response_headers.iter().flat_map(|edits| {
+            edits.names().filter(|name| {
+                name.as_str() == "content-encoding"
+                    || name.as_str() == "vary" && edits.replaced().any(|it| it == *name)
+            })
+        });
+        if self.caching.compress && replaced.next().is_some() {
+            return Err((
+                "response_headers",
+                "`compress` decides `content-encoding`, and `vary` can then only be added to",
+            ));
+        }
+        self.steps.check()
     }
 
     /// The longest body that is taken whole.

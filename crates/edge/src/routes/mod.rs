@@ -1,0 +1,262 @@
+//! The routes as a worker uses them, with their pools and gates. [`table`] chooses among them.
+
+mod explain;
+#[cfg(test)]
+mod properties;
+mod table;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use futures_util::TryFutureExt;
+use http::uri::Authority;
+use http::{HeaderName, Method};
+use larkwire_server::Allowance;
+
+use self::table::{Action, Entry, Fault, Table};
+use crate::admission::Gate;
+use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
+use crate::canary::{Choice, Split};
+use crate::config::{Config, RouteSettings, host_name};
+use crate::head::Head;
+use crate::metrics::{Metrics, RouteMeter};
+use crate::rate_limit::RateLimits;
+use crate::refusal::Refusal;
+use crate::spool::{Share, Spool};
+use crate::steps::Steps;
+use crate::users::Users;
+
+/// Stands for the connection of a request that is the edge's own.
+pub(crate) const NO_PEER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+/// One worker's own copy of the routes, so that no reference count is shared between cores.
+#[derive(Default)]
+pub(crate) struct Routes {
+    table: Table,
+    all: Vec<Arc<Route>>,
+    /// Those that have a `settle_path`.
+    settling: Vec<Arc<Route>>,
+}
+
+#[repr(align(128))]
+pub(crate) struct Route {
+    pub(crate) rules: RouteSettings,
+    pub(crate) pool: Arc<Pool>,
+    /// Its pool, and whatever else decides the response to a URL. Stored responses are kept apart by it.
+    pub(crate) origin: Arc<str>,
+    usage: Arc<Usage>,
+    /// The same route with each canary's pool. Only those in [`Routes`] have any.
+    canaries: Vec<Arc<Route>>,
+    split: Split,
+    /// Its own, and those of the other routes that a request may mean.
+    pub(crate) gates: Vec<Gate>,
+    /// Who names the user of a payment.
+    pub(crate) users: Option<Arc<Users>>,
+    /// Absent if it changes nothing, as most routes do.
+    pub(crate) steps: Option<Arc<Steps>>,
+    pub(crate) meter: Arc<RouteMeter>,
+    spool: Arc<Spool>,
+}
+
+impl Routes {
+    pub(crate) fn new(
+        config: &Config,
+        pools: &BTreeMap<&str, Arc<Pool>>,
+        users: &[Option<Arc<Users>>],
+        rate_limits: &RateLimits,
+        spool: &Arc<Spool>,
+        metrics: &Metrics,
+    ) -> Self {
+        let claim_headers = config.claim_headers();
+        let routes = config.routes.iter().zip(users).map(|(route, users)| {
+            let rules = &route.settings;
+            let meter = Arc::new(metrics.route(&rules.name()));
+            let gate = Gate {
+                requires_key: rules.payments.require_key,
+                rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),
+                users: users.clone(),
+                allow_from: rules.steps.allow_from.clone(),
+                deny_from: rules.steps.deny_from.clone(),
+                methods: rules.steps.methods.clone(),
+            };
+            let steps = Steps::new(rules, &claim_headers).map(Arc::new);
+            let with_pool = |name: &str, canaries| {
+                Arc::new(Route {
+                    rules: rules.clone(),
+                    pool: pools[name].clone(),
+                    origin: format!("{}{}", pools[name].name, rules.steps.digest()).into(),
+                    usage: pools[name].usage(rules.name()),
+                    canaries,
+                    split: Split::default(),
+                    gates: vec![gate.clone()],
+                    users: users.clone(),
+                    steps: steps.clone(),
+                    meter: meter.clone(),
+                    spool: spool.clone(),
+                })
+            };
+            let canaries = rules.canary.iter().map(|canary| with_pool(canary.pool.as_ref(), Vec::new()));
+            with_pool(&route.pool, canaries.collect())
+        });
+        let routes: Vec<_> = routes.collect();
+        let settling =
+            routes.iter().filter(|route| route.rules.payments.settle_path.is_some()).cloned().collect();
+        Self { table: table_of(config), all: routes, settling }
+    }
+
+    /// The route that it gives has the pool for this request, whose headers `field` looks up.
+    pub(crate) fn find<'a>(
+        &self,
+        method: &Method,
+        authority: &Authority,
+        path: &str,
+        field: impl Fn(&HeaderName) -> Option<&'a [u8]>,
+    ) -> Result<Arc<Route>, Refusal> {
+        let choice = self.table.choose(host_name(authority), path, !method.is_safe())?;
+        let chosen = self.all[choice.route].or_canary(field);
+        let is_guarded = |id: &&usize| !self.all[**id].gates.iter().all(Gate::is_open);
+        let mut guards = choice.guards.iter().chain(&choice.owners).filter(is_guarded).peekable();
+        if choice.lookalikes.is_empty() && guards.peek().is_none() {
+            return Ok(chosen.clone());
+        }
+        let mut route = chosen.guarded_by(choice.lookalikes.iter().chain(guards).map(|&id| &*self.all[id]));
+        for &id in &choice.lookalikes {
+            route.rules.restrict(&self.all[id].rules);
+        }
+        let mut others = choice.lookalikes.iter().chain(&choice.owners).map(|&id| &self.all[id]);
+        if route.users.is_none()
+            && let Some(other) = others.find(|other| other.users.is_some())
+        {
+            route.users.clone_from(&other.users);
+            route.rules.user.clone_from(&other.rules.user);
+        }
+        Ok(Arc::new(route))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
+        self.all.iter()
+    }
+
+    pub(crate) fn settling(&self) -> &[Arc<Route>] {
+        &self.settling
+    }
+}
+
+fn table_of(config: &Config) -> Table {
+    let number = |pool: &String| config.pools.keys().position(|name| name == pool).expect("it was checked");
+    Table::new(config.routes.iter().enumerate().map(|(id, route)| {
+        let rules = &route.settings;
+        let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
+            (Some(answer), _) if answer.is_error() => Action::Close,
+            (Some(_), _) => Action::Answer,
+            (None, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
+            (None, None) => Action::Forward,
+        };
+        let canaries = rules.canary.iter().map(|canary| canary.pool.as_ref());
+        Entry {
+            id,
+            host: rules.host.clone(),
+            path: rules.exact_path.as_deref().unwrap_or(&rules.path).clone(),
+            is_exact: rules.exact_path.is_some(),
+            action,
+            pools: canaries.chain([&route.pool]).map(number).collect(),
+            settle_prefix: rules.payments.settle_path.as_ref().map(|path| path.prefix().into()),
+            requires_key: rules.payments.require_key,
+            has_users: rules.user.is_some(),
+        }
+    }))
+}
+
+impl From<Fault> for Refusal {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::NoRoute => Self::NO_ROUTE,
+            Fault::BadPath => Self::BAD_PATH,
+            Fault::SettlePath => Self::SETTLE_PATH,
+            Fault::ClosedPath => Self::CLOSED_PATH,
+        }
+    }
+}
+
+impl Destination for Route {
+    fn pool(&self) -> &Arc<Pool> {
+        &self.pool
+    }
+
+    fn rules(&self) -> &RouteSettings {
+        &self.rules
+    }
+
+    fn usage(&self) -> &Arc<Usage> {
+        &self.usage
+    }
+
+    fn share(&self, head: &Head) -> Share {
+        self.share(head)
+    }
+}
+
+impl Route {
+    /// Sends a request to one of its backends: see [`Call`].
+    pub(crate) fn exchange<'a>(
+        &'a self,
+        head: &'a Head,
+        upload: Upload,
+        delivery: Delivery,
+    ) -> impl Future<Output = Result<Reply, Refusal>> {
+        Call::run(head, self, upload, delivery)
+    }
+
+    /// The same, in the types of the `http` crate.
+    pub(crate) fn send<'a>(
+        &'a self,
+        head: &'a Head,
+        upload: Upload,
+        delivery: Delivery,
+    ) -> impl Future<Output = Result<Relayed, Refusal>> {
+        self.exchange(head, upload, delivery).map_ok(Relayed::from)
+    }
+
+    /// The memory and disk that a client's request may keep bodies in.
+    pub(crate) fn share(&self, head: &Head) -> Share {
+        self.share_of(head.peer.map_or(NO_PEER, |peer| peer.addr), head.allowance.clone())
+    }
+
+    pub(crate) fn share_of(&self, peer: SocketAddr, allowance: Option<Allowance>) -> Share {
+        Share::new(self.spool.clone(), peer, allowance)
+    }
+
+    /// A canary with no healthy backend gets only the requests that ask for it.
+    fn or_canary<'a>(self: &Arc<Self>, field: impl Fn(&HeaderName) -> Option<&'a [u8]>) -> &Arc<Self> {
+        if self.canaries.is_empty() {
+            return self;
+        }
+        match self.split.choose(&self.rules, field) {
+            Some(Choice::ByHeader(index)) => &self.canaries[index],
+            Some(Choice::ByShare(index))
+                if self.canaries[index].pool.has_healthy() || !self.pool.has_healthy() =>
+            {
+                &self.canaries[index]
+            }
+            Some(Choice::ByShare(_)) | None => self,
+        }
+    }
+
+    /// The same route, for a request that `others` must admit too.
+    fn guarded_by<'a>(&'a self, others: impl Iterator<Item = &'a Self>) -> Self {
+        Self {
+            rules: self.rules.clone(),
+            pool: self.pool.clone(),
+            origin: self.origin.clone(),
+            usage: self.usage.clone(),
+            canaries: Vec::new(),
+            split: Split::default(),
+            gates: [self].into_iter().chain(others).flat_map(|route| &route.gates).cloned().collect(),
+            users: self.users.clone(),
+            steps: self.steps.clone(),
+            meter: self.meter.clone(),
+            spool: self.spool.clone(),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What must hold of every choice, whatever a backend makes of the path. The fuzzer's `route_table` runs the same check.
+
+use super::table::{Action, Entry, Table};
+use crate::config::Hosts;
+use crate::paths::rewrite;
+
+const PREFIXES: [&str; 8] = ["", "/a", "/b", "/a/b", "/b/a", "/a/b/c", "/c", "/b/c"];
+const HOSTS: [Option<&str>; 4] = [None, None, Some("one.test"), Some("*.test")];
+const SETTLE_PATH: &str = "/b/settle";
+/// What the highest bytes of a path stand for.
+const WORDS: [&str; 26] = [
+    "/a", "/b", "/c", "/a", "/b", "/c", "/", "/settle", "/..", "..", ".", "%2e", "%2E%2e", "%2f", "%252f",
+    "%252e", "\\", "%5c", ";x", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php",
+];
+
+/// One way of reading a path. Each bit turns a habit on.
+#[derive(Clone, Copy)]
+struct Backend(u8);
+
+impl Backend {
+    fn read(self, path: &[u8]) -> Vec<Vec<u8>> {
+        let has = |bit: u8| self.0 & 1 << bit != 0;
+        let without_parameters = |path: &[u8]| {
+            let segments =
+                path.split(|&byte| byte == b'/').filter_map(|it| it.split(|&byte| byte == b';').next());
+            Vec::from_iter(segments).join(&b'/')
+        };
+        let mut path = if has(0) { without_parameters(path) } else { path.to_vec() };
+        for _ in 0..u8::from(has(1)) + u8::from(has(2)) {
+            path = percent_encoding::percent_decode(&path).collect();
+        }
+        if has(3) {
+            path.make_ascii_lowercase();
+        }
+        let mut segments = Vec::new();
+        for segment in path.split(|&byte| byte == b'/' || has(4) && byte == b'\\') {
+            match if has(5) { segment.trim_ascii() } else { segment } {
+                b"" | b"." => {}
+                b".." => _ = segments.pop(),
+                name => segments.push(name.to_vec()),
+            }
+        }
+        segments
+    }
+}
+
+fn is_under(segments: &[Vec<u8>], prefix: &str) -> bool {
+    segments.starts_with(&Backend(0).read(prefix.as_bytes()))
+}
+
+fn entries(plan: &[[u8; 3]]) -> Vec<Entry> {
+    let mut entries: Vec<Entry> = Vec::new();
+    for &[place, action, pool] in plan.iter().take(8) {
+        let entry = Entry {
+            id: entries.len(),
+            host: HOSTS[usize::from(place / 8 % 4)].map(|name| Hosts(name.into())),
+            path: PREFIXES[usize::from(place % 8)].into(),
+            is_exact: false,
+            action: match action / 8 % 8 {
+                0..=2 => Action::Forward,
+                3..=5 => Action::Rewrite(PREFIXES[usize::from(action % 8)].into()),
+                6 => Action::Answer,
+                _ => Action::Close,
+            },
+            pools: vec![usize::from(pool % 4 == 0)],
+            settle_prefix: (pool / 4 % 4 == 0).then(|| SETTLE_PATH.into()),
+            requires_key: false,
+            has_users: pool / 16 % 2 == 0,
+        };
+        if entries.iter().all(|other| (&other.host, &other.path) != (&entry.host, &entry.path)) {
+            entries.push(entry);
+        }
+    }
+    entries
+}
+
+/// Says whether the path was rewritten and sent.
+pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
+    let word = |byte: &u8| WORDS.get(usize::from(!byte)).map_or(vec![*byte], |word| word.as_bytes().into());
+    let Ok(path) = String::from_utf8(path.iter().flat_map(word).collect()) else { return false };
+    if !path.starts_with('/') || path.contains(['?', '#']) || path.bytes().any(|byte| byte <= b' ') {
+        return false;
+    }
+    let host = "one.test";
+    let routes = entries(plan);
+    let Ok(choice) = Table::new(entries(plan)).choose(host, &path, false) else { return false };
+    let mut asked = [&[choice.route][..], &choice.lookalikes, &choice.guards, &choice.owners].concat();
+    asked.sort_unstable();
+    assert!(asked.is_sorted_by(|a, b| a < b), "a rate limit would count twice: {choice:?}");
+    let route = &routes[choice.route];
+    let Action::Rewrite(prefix) = &route.action else { return false };
+
+    let sent = rewrite(path.as_bytes(), route.path.len(), prefix);
+    let story = || format!("{path} went as {} by {choice:?} of {routes:#?}", String::from_utf8_lossy(&sent));
+    assert!(
+        matches!(sent[..], [b'/'] | [b'/', _, ..]) && !matches!(sent[..], [_, b'/' | b'\\', ..]),
+        "{}",
+        story()
+    );
+    let in_pool = || routes.iter().filter(|other| other.pools == route.pools);
+    let on_host = || in_pool().filter(|other| other.host.as_ref().is_none_or(|hosts| hosts.matches(host)));
+    let rank = |other: &&Entry| (other.host.as_ref().map_or(0, Hosts::rank), other.path.len());
+    for backend in (0..64).map(Backend) {
+        let meant = backend.read(&sent);
+        assert!(is_under(&meant, prefix), "it left its prefix: {}", story());
+        let settles = in_pool().any(|other| other.settle_prefix.is_some());
+        assert!(!(settles && is_under(&meant, SETTLE_PATH)), "it can settle: {}", story());
+        let covering = || on_host().filter(|other| is_under(&meant, &other.path));
+        let owner = covering().filter(|other| other.action == Action::Forward).max_by_key(rank);
+        assert!(owner.is_none_or(|owner| asked.contains(&owner.id)), "it passed its owner by: {}", story());
+        let decider =
+            covering().filter(|it| matches!(it.action, Action::Forward | Action::Close)).max_by_key(rank);
+        let is_closed = decider.is_some_and(|it| it.action == Action::Close && it.path.len() > prefix.len());
+        assert!(!is_closed, "its path is closed: {}", story());
+    }
+    true
+}
+
+#[test]
+fn a_rewritten_path_stays_under_its_prefix_and_meets_its_owner_however_it_is_read() {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    let mut random = StdRng::seed_from_u64(1);
+    let mut sent = 0;
+    for _ in 0..100_000 {
+        let plan: [[u8; 3]; 6] = random.random();
+        let length = random.random_range(1..6);
+        let mut word = || {
+            let most = if random.random() { 6 } else { WORDS.len() as u8 };
+            !random.random_range(0..most)
+        };
+        sent += u32::from(check(&plan, &Vec::from_iter((0..length).map(|_| word()))));
+    }
+    assert!(sent > 10_000, "{sent}");
+}

@@ -1,0 +1,320 @@
+//! Picks a request's route by host and path prefix.
+//!
+//! A path is forwarded as it came, but for its prefix, and backends differ in how they read it: some decode escapes, merge
+//! slashes, drop `;parameters` or ignore case. So the route is chosen by the loosest reading, and the
+//! request is refused unless the strictest reading fits that route too. No backend can then take it
+//! for a path under another route's rules.
+//!
+//! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from within it, as in
+//! `/index.php/pay`. Such paths are common in their own right, so those readings only ever add restrictions.
+//!
+//! And many backends ignore the host. So a request on a route for many hosts must also be admitted by the routes
+//! that it would have had in the same pool under any of them.
+//!
+//! A route that rewrites its prefix is a second way to a path. So the rewritten path must also be admitted by the
+//! routes that own it in the same pool: the one that would forward it unchanged, and those that rewrite to a part of it.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use crate::config::Hosts;
+use crate::paths::{
+    after_authority, after_scripts, has_prefix, loosest_reading, other_readings, rewrite, without_script,
+};
+
+/// Where a prefix may end: with a format dropped, and as it stands.
+const ENDS: [&[u8]; 2] = [b"/.", b"/"];
+
+/// The routes, as far as they bear on each other. Each is known by its place in the list that this was made from.
+#[derive(Default)]
+pub(crate) struct Table {
+    /// In the order in which they are tried.
+    by_prefix: Vec<Entry>,
+    exact: Vec<Entry>,
+    /// The places in `by_prefix` of those that have a `settle_path`.
+    settling: Vec<usize>,
+    has_closed: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub(crate) id: usize,
+    pub(crate) host: Option<Hosts>,
+    /// A prefix with no slash at its end, unless it `is_exact`.
+    pub(crate) path: String,
+    pub(crate) is_exact: bool,
+    pub(crate) action: Action,
+    /// Its own, and its canaries'.
+    pub(crate) pools: Vec<usize>,
+    pub(crate) settle_prefix: Option<String>,
+    pub(crate) requires_key: bool,
+    pub(crate) has_users: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Action {
+    Forward,
+    /// Forwards with this prefix in place of its own.
+    Rewrite(String),
+    Answer,
+    /// Answers with an error, which keeps requests from that path.
+    Close,
+}
+
+/// The routes that have a say in a request. None is named twice.
+#[derive(Debug, Default)]
+pub(crate) struct Choice {
+    pub(crate) route: usize,
+    /// Those whose handlers it may reach. All of their rules restrict it.
+    pub(crate) lookalikes: Vec<usize>,
+    /// Those that must admit it too.
+    pub(crate) guards: Vec<usize>,
+    /// The same for its rewritten path. They also name its user.
+    pub(crate) owners: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Fault {
+    NoRoute,
+    BadPath,
+    SettlePath,
+    ClosedPath,
+}
+
+impl Table {
+    pub(crate) fn new(entries: impl IntoIterator<Item = Entry>) -> Self {
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_key(|entry| Reverse((entry.host_rank(), entry.path.len())));
+        let (exact, by_prefix): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.is_exact);
+        Self {
+            settling: (0..by_prefix.len()).filter(|&at| by_prefix[at].settle_prefix.is_some()).collect(),
+            has_closed: by_prefix.iter().any(|entry| entry.action == Action::Close),
+            by_prefix,
+            exact,
+        }
+    }
+
+    /// The longest prefix among the routes of this host, or else of the narrowest wildcard that has one, or else of no host.
+    pub(crate) fn choose(&self, host: &str, path: &str, is_write: bool) -> Result<Choice, Fault> {
+        let readings = other_readings(path);
+        let found = self.only_route(host, path, &readings, |_| true);
+        if let Some(exact) = self.exact.iter().find(|entry| entry.path == path && entry.takes_host(host))
+            && !matches!(found, Ok(Some(route)) if route.host_rank() > exact.host_rank())
+        {
+            return Ok(Choice { route: exact.id, ..Choice::default() });
+        }
+        let route = found?.ok_or(Fault::NoRoute)?;
+        let mut choice = Choice { route: route.id, ..Choice::default() };
+        if !route.forwards() {
+            return Ok(choice);
+        }
+
+        let mut lookalikes = Vec::new();
+        let mut guards = Vec::new();
+        for_each_meaning(readings.iter().flatten().map(|it| &**it).chain([path]), |meant| {
+            if route.action == Action::Forward {
+                self.check_settling(route, meant)?;
+            }
+            for ends in ENDS {
+                self.check_open(route, &route.path, host, meant, ends)?;
+                let lookalike = self.longest(host, meant, ends, Entry::forwards);
+                add_others(&mut lookalikes, route, lookalike);
+                add_others(&mut guards, route, self.of_narrower_hosts(route, meant, ends, Entry::forwards));
+            }
+            Ok(())
+        })?;
+        for other in lookalikes {
+            // Whatever follows a script fits a route that this one was carved from.
+            let is_carved_out = has_prefix(route.path.as_bytes(), &other.path, b"/", <[u8]>::eq);
+            match (other.shares_pool_with(route), is_carved_out, other.protects_more_than(route)) {
+                (false, true, _) => {}
+                (false, false, true) if is_write => return Err(Fault::BadPath),
+                (true, true, false) => add_others(&mut guards, route, [other]),
+                _ => choice.lookalikes.push(other.id),
+            }
+        }
+        if let Action::Rewrite(prefix) = &route.action {
+            choice.owners = self.owners(route, prefix, host, path)?;
+            choice.owners.retain(|id| !choice.lookalikes.contains(id));
+        }
+        let is_new = |id: &usize| !choice.lookalikes.contains(id) && !choice.owners.contains(id);
+        choice.guards = guards.iter().map(|guard| guard.id).filter(is_new).collect();
+        Ok(choice)
+    }
+
+    /// The routes that own `path` once `route` has given it `prefix`.
+    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &str) -> Result<Vec<usize>, Fault> {
+        let path = rewrite(path.as_bytes(), route.path.len(), prefix);
+        let path = str::from_utf8(&path).expect("text was cut before a slash");
+        if after_authority(path).is_some() {
+            return Err(Fault::BadPath);
+        }
+        let is_direct = |other: &Entry| other.action == Action::Forward && other.shares_pool_with(route);
+        let readings = other_readings(path);
+        self.only_route(host, path, &readings, is_direct)?;
+        let mut owners = Vec::new();
+        for_each_meaning(readings.iter().flatten().map(|it| &**it).chain([path]), |meant| {
+            self.check_settling(route, meant)?;
+            for ends in ENDS {
+                self.check_open(route, prefix, host, meant, ends)?;
+                add_others(&mut owners, route, self.longest(host, meant, ends, is_direct));
+                let is_unchanged = |other: &Entry| other.action == Action::Forward;
+                add_others(&mut owners, route, self.of_narrower_hosts(route, meant, ends, is_unchanged));
+            }
+            let rewrites_to_a_part = |other: &&Entry| {
+                matches!(&other.action, Action::Rewrite(part)
+                    if part.len() > prefix.len() && has_prefix(meant, part, ENDS[0], <[u8]>::eq_ignore_ascii_case))
+                    && other.shares_pool_with(route)
+                    && (other.takes_host(host) || other.is_for_some_hosts_of(route))
+            };
+            add_others(&mut owners, route, self.by_prefix.iter().filter(rewrites_to_a_part));
+            Ok(())
+        })?;
+        Ok(owners.iter().map(|owner| owner.id).collect())
+    }
+
+    /// Fails if a backend of `route` may take `path` for a `settle_path`, under any host.
+    fn check_settling(&self, route: &Entry, path: &[u8]) -> Result<(), Fault> {
+        for other in self.settling.iter().map(|&at| &self.by_prefix[at]) {
+            let prefix = other.settle_prefix.as_deref().expect("it settles");
+            if has_prefix(path, prefix, ENDS[0], <[u8]>::eq_ignore_ascii_case)
+                && other.shares_pool_with(route)
+            {
+                return Err(Fault::SettlePath);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `path` lies in a part of `prefix` that another route has closed. One that closes all of `prefix` only
+    /// catches what no route takes, and the operator has opened that much again.
+    fn check_open(
+        &self,
+        route: &Entry,
+        prefix: &str,
+        host: &str,
+        path: &[u8],
+        ends: &[u8],
+    ) -> Result<(), Fault> {
+        if !self.has_closed {
+            return Ok(());
+        }
+        let decides = |other: &Entry| matches!(other.action, Action::Forward | Action::Close);
+        let mut owners = self.of_narrower_hosts(route, path, ends, decides);
+        owners
+            .extend(self.longest(host, path, ends, |other| decides(other) && other.shares_pool_with(route)));
+        let closes = |other: &&Entry| other.action == Action::Close && other.path.len() > prefix.len();
+        if owners.iter().any(closes) { Err(Fault::ClosedPath) } else { Ok(()) }
+    }
+
+    /// The route of `path`, among those that count. It fails unless all readings agree on that.
+    fn only_route(
+        &self,
+        host: &str,
+        path: &str,
+        readings: &[Option<Cow<'_, str>>],
+        counts: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<&Entry>, Fault> {
+        let find_loosely =
+            |path: &str| Ok(self.longest(host, &loosest_reading(path).ok_or(Fault::BadPath)?, b"/", &counts));
+        let Some(route) = find_loosely(path)? else { return Ok(None) };
+        if !has_prefix(path.as_bytes(), &route.path, b"/", <[u8]>::eq) {
+            return Err(Fault::BadPath);
+        }
+        for reading in readings.iter().flatten() {
+            if find_loosely(reading)?.is_none_or(|other| other.id != route.id) {
+                return Err(Fault::BadPath);
+            }
+        }
+        Ok(Some(route))
+    }
+
+    /// The routes in its pool that take `path` away from `route` for some of its hosts, among those that count.
+    fn of_narrower_hosts(
+        &self,
+        route: &Entry,
+        path: &[u8],
+        ends: &[u8],
+        counts: impl Fn(&Entry) -> bool,
+    ) -> Vec<&Entry> {
+        let mut hosts = BTreeSet::new();
+        let mut found = Vec::new();
+        for other in self.by_prefix.iter().take_while(|other| other.host_rank() > route.host_rank()) {
+            if other.is_for_some_hosts_of(route)
+                && other.covers(path, ends)
+                && counts(other)
+                // A host's longest prefix comes first.
+                && hosts.insert(other.host.as_ref().map(|host| host.as_str()))
+                && other.shares_pool_with(route)
+            {
+                found.push(other);
+            }
+        }
+        found
+    }
+
+    fn longest(
+        &self,
+        host: &str,
+        path: &[u8],
+        ends: &[u8],
+        counts: impl Fn(&Entry) -> bool,
+    ) -> Option<&Entry> {
+        self.by_prefix
+            .iter()
+            .find(|entry| entry.takes_host(host) && entry.covers(path, ends) && counts(entry))
+    }
+}
+
+impl Entry {
+    fn forwards(&self) -> bool {
+        matches!(self.action, Action::Forward | Action::Rewrite(_))
+    }
+
+    fn takes_host(&self, host: &str) -> bool {
+        self.host.as_ref().is_none_or(|hosts| hosts.matches(host))
+    }
+
+    fn host_rank(&self) -> usize {
+        self.host.as_ref().map_or(0, Hosts::rank)
+    }
+
+    fn is_for_some_hosts_of(&self, other: &Self) -> bool {
+        self.host.as_ref().is_some_and(|host| other.takes_host(host))
+    }
+
+    fn covers(&self, path: &[u8], ends: &[u8]) -> bool {
+        has_prefix(path, &self.path, ends, <[u8]>::eq_ignore_ascii_case)
+    }
+
+    fn shares_pool_with(&self, other: &Self) -> bool {
+        self.pools.iter().any(|pool| other.pools.contains(pool))
+    }
+
+    /// Whether it demands something of a payment that `other` does not. No two routes have the same users.
+    fn protects_more_than(&self, other: &Self) -> bool {
+        self.requires_key && !other.requires_key || self.has_users
+    }
+}
+
+/// Calls `visit` with each path that a backend may take one of these `readings` for.
+fn for_each_meaning<'a>(
+    readings: impl Iterator<Item = &'a str>,
+    mut visit: impl FnMut(&[u8]) -> Result<(), Fault>,
+) -> Result<(), Fault> {
+    for reading in readings {
+        let loose = loosest_reading(reading).ok_or(Fault::BadPath)?;
+        let in_folder = without_script(&loose);
+        after_scripts(&loose).chain(in_folder.as_deref()).try_for_each(&mut visit)?;
+    }
+    Ok(())
+}
+
+fn add_others<'a>(list: &mut Vec<&'a Entry>, route: &Entry, found: impl IntoIterator<Item = &'a Entry>) {
+    for other in found {
+        if other.id != route.id && list.iter().all(|listed| listed.id != other.id) {
+            list.push(other);
+        }
+    }
+}

@@ -1,0 +1,489 @@
+//! A route's steps: `methods`, `allow_from`, `cors`, `respond`, `rewrite_prefix`, and headers both ways.
+
+use http::HeaderMap;
+use http_body::Frame;
+use larkwire::payment::Verdict::{Invalid, Replayed, Unavailable, Unknown};
+use larkwire_edge::Config;
+
+use crate::payments::status_query;
+use crate::support::{
+    Answer, Exchange, Mock, PAID, PREAMBLE, SECRET, Site, channel, config, folder, get, one_route, payment,
+    request, with,
+};
+
+const PAGE: (&str, &str) = ("origin", "https://app.example.com");
+const SHAREABLE: &str = "HTTP/1.1 200 OK\r\ncache-control: public, max-age=3600\r\ncontent-length: 4\r\n";
+
+fn values<'a>(answer: &'a Answer, name: &str) -> Vec<&'a str> {
+    answer.headers.get_all(name).iter().map(|value| value.to_str().unwrap()).collect()
+}
+
+fn reason(answer: &Answer) -> (u16, &str) {
+    (answer.status, values(answer, "larkwire-reason").pop().unwrap_or_default())
+}
+
+pub(crate) fn sent(exchange: &Exchange, name: &str) -> Vec<String> {
+    exchange.lines().iter().filter_map(|line| Some(line.strip_prefix(&format!("{name}: "))?.into())).collect()
+}
+
+/// The request line that `target` makes at the backend.
+async fn line_of(site: &Site, backend: &mut Mock, target: &str) -> String {
+    let answer = site.send(get(target));
+    let exchange = backend.next().await;
+    let line = exchange.lines().remove(0);
+    exchange.ok("").await;
+    assert_eq!(answer.await.unwrap().status, 200);
+    line
+}
+
+fn reload(site: &Site, backend: &Mock, rules: &str) {
+    let config = config(site.folder.path(), &one_route(&[&backend.url], rules));
+    assert!(site.edge.reload(&config).unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn methods_refuse_any_other_and_any_override_but_spare_larkwires_queries() {
+    let (site, mut backend) = Site::with_mock("methods = ['get', 'POST']").await;
+    backend.always("");
+    for (method, target, headers, status) in [
+        ("GET", "/", &[][..], 200),
+        ("HEAD", "/", &[], 200),
+        ("POST", "/", &[("x-http-method-override", "get")], 200),
+        ("DELETE", "/", &[], 405),
+        ("post", "/", &[], 405),
+        ("OPTIONS", "/a", &[], 405),
+        ("POST", "/", &[("x-http-method-override", "DELETE")], 405),
+        ("POST", "/?_method=put", &[], 405),
+    ] {
+        let answer = site.ask(request(method, target, headers, ())).await;
+        assert_eq!(answer.status, status, "{method} {target} {headers:?}");
+        if status == 405 {
+            assert_eq!((answer.verdict, values(&answer, "allow")), (Some(Invalid), vec!["GET, HEAD, POST"]));
+        }
+    }
+    assert_eq!(site.ask(with(payment(), &[SECRET])).await.gist(), (200, None));
+    assert_eq!(site.ask(with(status_query(), &[SECRET])).await.gist(), (200, Some(Replayed)));
+    assert_eq!(site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await.status, 204);
+    assert_eq!(backend.requests(), 4);
+}
+
+#[tokio::test]
+async fn addresses_are_judged_before_the_cache_and_only_a_balancer_can_name_one() {
+    let mut backend = Mock::start();
+    let rules = "allow_from = ['10.0.0.0/8', '2001:db8::/32']\ndeny_from = ['10.9.0.0/16']\ncache = true";
+    let settings = one_route(&[&backend.url], rules);
+    let direct = Site::start(&settings).await;
+    let site = Site::start(&format!("forwarded_for_from = ['127.0.0.1']\n{settings}")).await;
+    let from = |address| with(get("/a"), &[("x-forwarded-for", address)]);
+    let first = site.send(from("10.1.2.3"));
+    backend.next().await.respond(format!("{SHAREABLE}\r\ntile")).await;
+    assert_eq!(first.await.unwrap().body, "tile");
+    for address in ["::ffff:10.1.2.3", "2001:db8::7"] {
+        assert_eq!(site.ask(from(address)).await.body, "tile");
+    }
+    for address in ["11.0.0.1", "10.9.0.1", "10.1.2.3, 11.0.0.1"] {
+        assert_eq!(reason(&site.ask(from(address)).await), (403, "bad_address"), "{address}");
+    }
+    assert_eq!(direct.ask(from("10.1.2.3")).await.gist(), (403, Some(Invalid)));
+    assert_eq!(direct.ask(with(status_query(), &[SECRET])).await.gist(), (403, Some(Invalid)));
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn the_edge_answers_preflights_for_listed_origins_only() {
+    let rules =
+        "methods = ['PUT']\ncors = { origins = ['https://APP.example.com:443/', 'https://*.example.org'] }";
+    let (site, backend) = Site::with_mock(rules).await;
+    let asks =
+        [("access-control-request-method", "PUT"), ("access-control-request-headers", "authorization,x-a")];
+    let preflight = |origin| site.ask(with(request("OPTIONS", "/a", &asks, ()), &[("origin", origin)]));
+    for origin in [PAGE.1, "https://a.b.example.org"] {
+        let answer = preflight(origin).await;
+        assert_eq!((answer.status, values(&answer, "access-control-allow-origin")), (204, vec![origin]));
+        assert_eq!(values(&answer, "access-control-allow-methods"), ["PUT"]);
+        assert_eq!(values(&answer, "access-control-allow-headers"), ["authorization,x-a"]);
+        assert!(values(&answer, "access-control-allow-credentials").is_empty());
+    }
+    for origin in [
+        "null",
+        "http://app.example.com",
+        "https://app.example.com:8443",
+        "https://app.example.com.evil.test",
+        "https://example.org",
+        "https://evilexample.org",
+        "https://evil.test/.example.org",
+    ] {
+        let answer = preflight(origin).await;
+        assert_eq!(reason(&answer), (403, "bad_origin"), "{origin}");
+        assert!(values(&answer, "access-control-allow-origin").is_empty());
+    }
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
+async fn one_stored_response_serves_each_origin_with_its_own_grant_and_so_does_a_refusal() {
+    let rules = "cache = true\nmethods = ['GET']\n\
+        cors = { origins = ['https://app.example.com', 'https://b.test'], credentials = true, expose = ['etag'] }";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let first = site.send(with(get("/a"), &[PAGE]));
+    backend.next().await.respond(format!("{SHAREABLE}access-control-allow-origin: *\r\n\r\ntile")).await;
+    assert_eq!(values(&first.await.unwrap(), "access-control-allow-origin"), [PAGE.1]);
+    for (headers, granted) in [
+        (&[("origin", "https://b.test")][..], &["https://b.test"][..]),
+        (&[("origin", "https://c.test")], &[]),
+        (&[], &[]),
+    ] {
+        let hit = site.ask(request("GET", "/a", headers, ())).await;
+        assert_eq!((&*hit.body, &*values(&hit, "access-control-allow-origin")), ("tile", granted));
+        assert_eq!(values(&hit, "vary"), ["origin"]);
+    }
+    let refused = site.ask(request("PUT", "/a", &[PAGE], ())).await;
+    assert_eq!((refused.status, values(&refused, "access-control-allow-credentials")), (405, vec!["true"]));
+    assert!(values(&refused, "access-control-expose-headers")[0].starts_with("etag, larkwire-verdict"));
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_route_answers_by_itself_over_every_protocol_and_needs_no_pool() {
+    let site = Site::start(
+        "[pool.a]\nbackends = ['http://127.0.0.1:1']\n[pool.b]\nbackends = ['http://127.0.0.1:1']\n\
+         [[route]]\nexact_path = '/ping'\nrespond = { status = 200, body = 'pong' }\n\
+         [[route]]\npath = '/old'\nrespond = { status = 308, headers = { location = '${rest}${query}' } }\n\
+         [[route]]\nrespond = { status = 503, body = '{}', headers = { Content-Type = 'application/json' } }\n",
+    )
+    .await;
+    let pong = site.ask(get("/ping?a")).await;
+    assert_eq!((pong.gist(), &*pong.body), ((200, Some(Invalid)), "pong"));
+    assert_eq!(site.client().send(get("/ping")).await.unwrap().status(), 200);
+    assert_eq!(site.client().send(request("POST", "/ping", &[], "a")).await.unwrap().status(), 200);
+    assert_eq!(site.ask(request("HEAD", "/ping", &[], ())).await.body, "");
+    let over_tcp =
+        site.send_http1("GET /ping HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n").await.unwrap();
+    assert!(over_tcp.starts_with("HTTP/1.1 200") && over_tcp.ends_with("\r\n\r\npong"), "{over_tcp}");
+    for path in ["/ping/", "/ping/a"] {
+        let closed = site.ask(get(path)).await;
+        assert_eq!(
+            (closed.gist(), values(&closed, "content-type")),
+            ((503, Some(Unavailable)), vec!["application/json"])
+        );
+    }
+    for (target, location) in [("/old/a?b=${host}", "/a?b=${host}"), ("/old//evil.test", "/evil.test")] {
+        assert_eq!(values(&site.ask(get(target)).await, "location"), [location]);
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_has_run_is_not_redirected_to_run_again_elsewhere() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    assert_eq!(site.ask(with(payment(), &[SECRET])).await.gist(), (200, None));
+    reload(
+        &site,
+        &backend,
+        "respond = { status = 308, headers = { location = 'https://new.test${target}' } }",
+    );
+    assert_eq!(site.ask(with(payment(), &[SECRET])).await.gist(), (409, Some(Unknown)));
+    assert_eq!(site.ask(with(status_query(), &[SECRET])).await.body, "paid");
+    let fresh = site.ask(with(payment(), &[("idempotency-key", "another-key-of-16-bytes")])).await;
+    assert_eq!(
+        (fresh.gist(), values(&fresh, "location")),
+        ((308, Some(Invalid)), vec!["https://new.test/pay"])
+    );
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_rewrite_changes_the_prefix_and_no_other_byte() {
+    let rules = "path = '/api'\nrewrite_prefix = '/v2/'\n[[route]]\npath = '/root'\nrewrite_prefix = '/'\n\
+        [[route]]\nrewrite_prefix = '/site'";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    for (target, sent) in [
+        ("/api", "/v2"),
+        ("/api/", "/v2/"),
+        ("/api?a=/api", "/v2?a=/api"),
+        ("/api/a%2Fb//c;d?e=%20", "/v2/a%2Fb//c;d?e=%20"),
+        ("/root", "/"),
+        ("/root?a", "/?a"),
+        ("/root/a", "/a"),
+        ("/", "/site/"),
+        ("/apis", "/site/apis"),
+    ] {
+        assert_eq!(line_of(&site, &mut backend, target).await, format!("GET {sent} HTTP/1.1"));
+    }
+    let raw = site.send_http1("GET /api/<a>?\" HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n");
+    let exchange = backend.next().await;
+    assert_eq!(exchange.lines()[0], "GET /v2/<a>?\" HTTP/1.1");
+    exchange.ok("").await;
+    raw.await.unwrap();
+    for target in
+        ["/api/../a", "/api/%2e%2e/a", "/api/..;/a", "/api/%252e%252e/a", "/api/..%5ca", "/root//evil.test/a"]
+    {
+        assert_eq!(reason(&site.ask(get(target)).await), (400, "bad_path"), "{target}");
+    }
+}
+
+#[tokio::test]
+async fn a_rewritten_path_meets_the_guards_of_its_owners_in_that_pool() {
+    let (mut backend, mut other) = (Mock::start(), Mock::start());
+    let site = Site::start(&format!(
+        "[pool.a]\nbackends = ['{}']\n[pool.b]\nbackends = ['{}']\n\
+         [[route]]\npath = '/open'\npool = 'a'\nrewrite_prefix = '/'\n\
+         [[route]]\npath = '/elsewhere'\npool = 'b'\nrewrite_prefix = '/'\n\
+         [[route]]\npath = '/admin'\npool = 'a'\nallow_from = ['10.0.0.0/8']\n\
+         [[route]]\npath = '/admin/docs'\npool = 'a'\n\
+         [[route]]\npath = '/staff'\npool = 'a'\nrewrite_prefix = '/hidden'\nmethods = ['PUT']\n\
+         [[route]]\npath = '/pay'\npool = 'a'\nrequire_key = true\nrefused_statuses = []\nsettle_path = '/settle'\n\
+         [[route]]\npath = '/debug'\npool = 'a'\nrespond = {{ status = 404 }}\n\
+         [[route]]\npool = 'a'\nrespond = {{ status = 404 }}\n",
+        backend.url, other.url
+    ))
+    .await;
+    backend.always("a");
+    other.always("b");
+    for (method, path, expected) in [
+        ("GET", "/a", (200, "")),
+        ("GET", "/admin/docs", (200, "")),
+        ("GET", "/admin/a", (403, "bad_address")),
+        ("GET", "/admin.json", (403, "bad_address")),
+        ("GET", "/%61dmin", (400, "bad_path")),
+        ("GET", "/admin/DOCS", (400, "bad_path")),
+        ("GET", "/hidden/a", (405, "wrong_method")),
+        ("POST", "/pay", (400, "no_key")),
+        ("POST", "/settle", (404, "settle_path")),
+        ("GET", "/debug/a", (403, "closed_path")),
+        ("GET", "/Debug.json", (403, "closed_path")),
+    ] {
+        let answer = site.ask(request(method, &format!("/open{path}"), &[], ())).await;
+        assert_eq!(reason(&answer), expected, "{path}");
+        assert_eq!(
+            site.ask(request(method, &format!("/elsewhere{path}"), &[], ())).await.body,
+            "b",
+            "{path}"
+        );
+    }
+    assert_eq!(reason(&site.ask(get("/open/index.php/hidden")).await), (405, "wrong_method"));
+    assert_eq!(backend.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_payments_retry_matches_whatever_has_become_of_the_steps() {
+    let steps = |n: u8| {
+        format!(
+            "rewrite_prefix = '/v{n}'\nresponse_headers = {{ set = {{ x-v = '{n}' }}, remove = ['x-receipt'] }}\n\
+             request_headers = {{ set = {{ x-api-key = 'secret-of-version-{n}' }}, remove = ['authorization'] }}"
+        )
+    };
+    let (site, mut backend) = Site::with_mock(&steps(1)).await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    assert_eq!((&*exchange.lines()[0], sent(&exchange, "authorization")), ("POST /v1/pay HTTP/1.1", vec![]));
+    exchange.respond(PAID).await;
+    assert_eq!(values(&first.await.unwrap(), "x-v"), ["1"]);
+    reload(&site, &backend, &steps(2));
+    let retry = site.ask(payment()).await;
+    assert_eq!((retry.gist(), values(&retry, "x-v")), ((201, Some(Replayed)), vec!["2"]));
+    assert!(values(&retry, "x-receipt").is_empty());
+    // The key that every request is given proves nothing of its sender.
+    assert_eq!(site.ask(with(payment(), &[("authorization", "Bearer bob")])).await.status, 403);
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn the_edges_own_requests_for_a_payment_have_the_routes_steps() {
+    let rules = "rewrite_prefix = '/v2'\nrefused_statuses = [308]\nsettle_path = '/settle'\nrunning_wait = '1h'\n\
+        request_headers.set = { x-api-key = 'k', x-real-ip = '${client_ip}' }";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let answer = site.send(payment());
+    backend.next().await.respond("HTTP/1.1 308 \r\nlocation: /v2/pay/\r\ncontent-length: 0\r\n\r\n").await;
+    let mut second = backend.next().await;
+    assert_eq!(
+        (&*second.lines()[0], sent(&second, "x-api-key")),
+        ("POST /v2/pay/ HTTP/1.1", vec!["k".into()])
+    );
+    let attempt = sent(&second, "larkwire-attempt").remove(0);
+    second.body().await;
+    drop(second);
+    let question = backend.next().await;
+    assert_eq!(question.lines()[0], "POST /settle HTTP/1.1");
+    assert_eq!((sent(&question, "x-api-key"), sent(&question, "x-real-ip")), (vec!["k".into()], vec![]));
+    question
+        .respond(format!("HTTP/1.1 201 \r\nlarkwire-result: {attempt}\r\ncontent-length: 0\r\n\r\n"))
+        .await;
+    assert_eq!(answer.await.unwrap().status, 201);
+}
+
+#[tokio::test]
+async fn the_cache_varies_by_what_the_backend_gets_and_forgets_what_other_steps_fetched() {
+    let rules =
+        |prefix| format!("cache = true\nrewrite_prefix = '{prefix}'\nrequest_headers.set.x-lang = 'en'");
+    let (site, mut backend) = Site::with_mock(&rules("/v1")).await;
+    for (prefix, body) in [("/v1", "old!"), ("/v2", "new!")] {
+        reload(&site, &backend, &rules(prefix));
+        let first = site.send(with(get("/a"), &[("x-lang", "fr")]));
+        let exchange = backend.next().await;
+        assert_eq!(exchange.lines()[0], format!("GET {prefix}/a HTTP/1.1"));
+        exchange.respond(format!("{SHAREABLE}vary: x-lang\r\n\r\n{body}")).await;
+        assert_eq!(first.await.unwrap().body, body);
+        assert_eq!(site.ask(with(get("/a"), &[("x-lang", "de")])).await.body, body);
+    }
+    assert!(site.admin_with("POST", "/purge?prefix=/a").await.starts_with("HTTP/1.1 200"));
+    assert_eq!(line_of(&site, &mut backend, "/a").await, "GET /v2/a HTTP/1.1");
+}
+
+#[tokio::test]
+async fn a_client_can_supply_no_spelling_of_a_header_that_the_route_decides() {
+    let rules = "path = '/a'\n[route.request_headers]\nremove = ['x-debug', 'x-token']\nadd = { x-list = 'edge' }\n\
+        default = { x-lang = 'en', x-zone = 'a' }\n\
+        set = { X-Tenant = 'one', x-moved = 'of ${header.x-token}', x-none = '${header.x-absent}', \
+        x-from = '${client_ip} ${host}:${port} ${path} ${rest} ${target} $${host} $host' }";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let forged = ["x-tenant", "x_tenant", "x.debug", "x-debug", "x-none", "x-list", "x-lang"]
+        .map(|name| (name, "mine"));
+    let answer = site
+        .send(with(request("GET", "https://API.test:8443/a/b?c", &forged, ()), &[("x-token", "${host}")]));
+    let exchange = backend.next().await;
+    let mut lines = exchange.lines();
+    lines.retain(|line| {
+        line.starts_with('x') && !line.starts_with("x-forwarded-") && !line.starts_with("x-request-id")
+    });
+    let from = "x-from: 127.0.0.1 api.test:8443 /a/b /b /a/b?c ${host} $host";
+    assert_eq!(
+        lines,
+        [
+            "x-list: mine",
+            "x-lang: mine",
+            "x-tenant: one",
+            from,
+            "x-moved: of ${host}",
+            "x-list: edge",
+            "x-zone: a"
+        ]
+    );
+    exchange.ok("").await;
+    answer.await.unwrap();
+}
+
+#[tokio::test]
+async fn nor_can_it_in_trailers() {
+    let (site, mut backend) =
+        Site::with_mock("pool.reads_chunks = true\nstreaming = true\nrequest_headers.set.x-tenant = 'one'")
+            .await;
+    let (frames, body) = channel();
+    frames.send(Frame::data(vec![b'.'; 100_000].into())).unwrap();
+    let answer = site.send(request("POST", "/", &[], body));
+    let mut exchange = backend.next().await;
+    let trailers = ["x_tenant", "x-sum"].map(|name| (name.parse().unwrap(), "mine".parse().unwrap()));
+    frames.send(Frame::trailers(HeaderMap::from_iter(trailers))).unwrap();
+    drop(frames);
+    exchange.read_until("\r\n0\r\n").await;
+    assert_eq!(exchange.read_until("\r\n\r\n").await, "x-sum: mine\r\n\r\n");
+    exchange.ok("").await;
+    answer.await.unwrap();
+}
+
+#[tokio::test]
+async fn every_answer_gets_the_response_headers_but_no_error_becomes_cacheable() {
+    let rules = "cache = true\nmethods = ['GET']\n[route.response_headers]\nremove = ['server']\nadd.link = '<b>'\n\
+        set = { x-frame-options = 'DENY', retry-after = '9', x-asked = '${path}' }\n\
+        set_on_success.cache-control = 'max-age=99'\ndefault.content-language = 'en'";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let first = site.send(get("/a"));
+    let own = "server: old\r\nx-frame-options: ALLOW\r\nlink: <a>\r\ncontent-language: fr";
+    backend.next().await.respond(format!("{SHAREABLE}{own}\r\n\r\ntile")).await;
+    for answer in [first.await.unwrap(), site.ask(get("/a")).await] {
+        let names = ["server", "x-frame-options", "link", "content-language", "cache-control", "x-asked"];
+        assert_eq!(
+            names.map(|name| values(&answer, name).join("|")),
+            ["", "DENY", "<a>|<b>", "fr", "max-age=99", "/a"]
+        );
+    }
+    let missing = site.send(get("/b"));
+    backend.next().await.respond("HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n").await;
+    let names = ["x-frame-options", "cache-control", "content-language"];
+    let missing = missing.await.unwrap();
+    assert_eq!(names.map(|name| values(&missing, name).join("|")), ["DENY", "", "en"]);
+    reload(
+        &site,
+        &backend,
+        "methods = ['GET']\nresponse_headers.set = { x-frame-options = 'DENY', cache-control = 'max-age=9' }",
+    );
+    let refused = site.ask(request("PUT", "/a", &[], ())).await;
+    assert_eq!(names.map(|name| values(&refused, name).join("|")), ["DENY", "no-store", ""]);
+}
+
+#[tokio::test]
+async fn a_redirect_below_the_new_prefix_gets_the_public_one() {
+    let (site, mut backend) =
+        Site::with_mock("path = '/api'\nrewrite_prefix = '/v2'\nrewrite_redirects = true").await;
+    for (made, seen) in [
+        ("/v2/a/?b#c", "/api/a/?b#c"),
+        ("/v2#c", "/api#c"),
+        ("http://API.test:8080/v2/a", "/api/a"),
+        ("/v22", "/v22"),
+        ("a/v2", "a/v2"),
+        ("https://other.test/v2/a", "https://other.test/v2/a"),
+    ] {
+        let answer = site.send(get("/api/a"));
+        backend
+            .next()
+            .await
+            .respond(format!("HTTP/1.1 302 \r\nlocation: {made}\r\ncontent-length: 0\r\n\r\n"))
+            .await;
+        assert_eq!(values(&answer.await.unwrap(), "location"), [seen]);
+    }
+}
+
+const BASE: &str = "[pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\nhedge = true\n";
+
+#[test]
+fn a_bad_step_is_refused_with_its_line_and_cause() {
+    let folder = folder();
+    for (setting, cause) in [
+        ("methods = []", "empty"),
+        ("methods = ['GET, POST']", "not one method"),
+        ("allow_from = ['10.0.0.0/33']", "not an address"),
+        ("rewrite_prefix = 'v2'", "not a plain path prefix"),
+        ("rewrite_prefix = '/a/../b'", "not a plain path prefix"),
+        ("rewrite_redirects = true", "needs a `rewrite_prefix`"),
+        ("exact_path = '/a'", "needs `respond`"),
+        ("respond = { status = 101 }", "200 to 599"),
+        ("respond = { status = 308 }", "location"),
+        ("respond = { status = 204, body = 'a' }", "no `body`"),
+        ("respond = { status = 200, headers = { larkwire-verdict = 'replayed' } }", "edge's own"),
+        ("cors = { origins = [] }", "at least one"),
+        ("cors = { origins = ['app.example.com'] }", "not an origin"),
+        ("cors = { origins = ['https://a.test/b'] }", "not an origin"),
+        ("cors = { origins = ['https://*a.test'] }", "not an origin"),
+        ("cors = { origins = ['*'], credentials = true }", "every site"),
+        ("request_headers = { remove = ['Idempotency_Key'] }", "edge's own"),
+        ("request_headers = { set = { larkwire-attempt = '1' } }", "edge's own"),
+        ("request_headers = { set = { content-length = '1' } }", "edge's own"),
+        ("request_headers = { set = { host = 'a' } }", "its pool"),
+        ("request_headers = { set = { a = \"b\\r\\nc: d\" } }", "line break"),
+        ("request_headers = { set = { a = '${remote_addr}' } }", "no variable"),
+        ("request_headers = { set = { a = '1', A = '2' } }", "twice"),
+        ("request_headers = { set_on_success = { a = '1' } }", "only a response"),
+        ("response_headers = { remove = ['larkwire-verdict'] }", "edge's own"),
+        ("response_headers = { set = { vary = 'a' } }\ncompress = true", "only be added to"),
+        ("response_headers = { delete = ['a'] }", "unknown field `delete`"),
+    ] {
+        let error = Config::parse(&format!("{PREAMBLE}{BASE}{setting}"), folder.path())
+            .err()
+            .expect(setting)
+            .to_string();
+        let name = setting.split(' ').next().unwrap();
+        assert!(error.contains(&format!("line 10: `{name}`")) && error.contains(cause), "{setting}: {error}");
+    }
+}
+
+#[test]
+fn the_check_says_where_a_url_goes() {
+    let routes =
+        "allow_from = ['10.0.0.0/8']\n[[route]]\npath = '/a'\nrewrite_prefix = '/v2'\nmethods = ['GET']";
+    let config = config(folder().path(), &format!("{BASE}{routes}"));
+    let expected = "https://x.test/a/b?c takes the route /a/ on line 11\n  the pool `api` gets /v2/b?c\n  \
+        it must pass `methods` of the route /a/ on line 11\n  it must pass `allow_from` of the route / on line 8\n";
+    assert_eq!(config.explain("https://x.test/a/b?c").unwrap(), expected);
+    assert!(config.explain("https://x.test/%61").unwrap_err().to_string().contains("400 bad_path"));
+    assert!(config.explain("/a").unwrap_err().to_string().contains("not a URL"));
+}

@@ -1,0 +1,23 @@
+# A route's steps
+
+## The problem
+
+Three public configurations were ported to 0.5.0 as a new user would port them: 0 of 19 routes of an Envoy gateway, 10 of 22 behaviours of an API's nginx, and 5 of 17 of a tile server's. Every user therefore kept a second proxy, which costs a hop and hides a payment's true result.
+
+## Decisions
+
+**Where a rewrite takes effect.** The first plan changed the head's URI, and kept the old one beside it for the fingerprint. That made four readers of the URI wrong by default: the fingerprint, the cache's key, the take-over's areas, which go by routes' prefixes, and purges. Now the head keeps the client's URI, and only the two writers to backends ask for `backend_target`. A new reader is right by default.
+
+The cache's key then no longer said what the backend had been asked, and a reload from `/v1` to `/v2` would have served the old responses. So the key has a digest of the route's rewrite and request headers. Keying by the backend's path was the other option. It would have shared responses between two routes that set different headers, such as a tenant's.
+
+**Who owns a rewritten path.** The first guess was the existing rule for look-alike paths, which keeps only what both routes allow. It turned the cache off for `/tiles` → `/` whenever `/` had none, and emptied `refused_statuses`. So owners lend their guards and their users, and nothing else. Writing the property showed one more gap. With `/` guarded and `/public` open, `/x/PUBLIC` has the open owner by the loosest reading and the guarded one at a strict backend. A rewritten path must now have one owner under all readings, as a direct path must have one route.
+
+**Whether `respond` guards anything.** Operators write `location /metrics { return 404; }` as a guard, so a rewrite must not lead round it. They also write a catch-all 404 beside `/api` → `/`, which would then close everything. A refusing route closes its path only against shorter prefixes, which serves both.
+
+**A redirect for a payment.** With a plain answer, a payment that had run before a reload would have been told "not processed, go there", and could run under another host's keys. The ledger is now asked first. An error needs no such question, since it sends nobody anywhere.
+
+**Variables.** `{name}` clashes with the JSON of headers such as `nel`, and `$name` with ordinary dollars. `${name}` clashes with neither, and an unknown name fails the check.
+
+**`rewrite_redirects` is off.** nginx maps `location` back by default, and Envoy never does. A backend that is told its public prefix already writes it, and under a rewrite to `/` would get it twice.
+
+**Early data.** HTTP/3 already holds a read whose address has no token. A token only shows that its holder had the address in the last hours, so under `allow_from` or `deny_from` a read always waits for the handshake.
