@@ -84,7 +84,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [url-session](url-session.md) | What does Linux's Foundation do to a protocol? |
 | [binding-wake-ups](binding-wake-ups.md) | Which thread crossings can Python and Swift do without? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
-| [okhttp-sends-or-refuses](okhttp-sends-or-refuses.md) | Why does the interceptor answer nothing from memory? |
+| [okhttp-sends-or-refuses](okhttp-sends-or-refuses.md) | What may the interceptor do in an app's place? |
+| [interceptors-turns](interceptors-turns.md) | Which of an interceptor's requests is the app's, and what does a retry get? |
 | [named-outcomes](named-outcomes.md) | Whose outcome does a failure report? |
 | [task-cookies](task-cookies.md) | Which cookies do a redirect and the fallback send? |
 

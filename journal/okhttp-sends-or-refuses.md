@@ -32,3 +32,5 @@ The first column of choices was built and tested. The second was weighed by read
 
 An app whose interceptor retries every 500 now gets an exception for a write, where it got the 500 again. One that pays behind a logger must reorder them.
 A payment's 303 needs a second call for its receipt.
+
+[interceptors-turns.md](interceptors-turns.md) later changed the choices for a repeat, a token request and a short request.

@@ -4,6 +4,8 @@ The outside test of the JVM bindings showed it. An app that fetched its token th
 
 **Cause.** A payment's call refused every other write.
 
-**Tried in vain.** A `REPEATABLE` write with its own path and body was let through. That charged twice (F1144), and was undone. The bug is open.
+**Tried in vain.** A `REPEATABLE` write with its own path and body was let through. That charged twice (F1144), and was undone.
 
-**Test.** `OkHttpEndingsTest.kt`: "known bug F1003, expected to show".
+**Fix.** An interceptor that has passed the payment on unchanged may then send its own tagged request: [interceptors-turns.md](../interceptors-turns.md).
+
+**Test.** `OkHttpTurnsTest.kt`: "a payment's interceptor fetches a token after a 401".

@@ -6,6 +6,6 @@ The second outside test of the bindings showed it. One interceptor moved, zipped
 
 **Fix.** That fix is undone: a payment's call sends no other write.
 
-**Cost.** F1003 is open again.
+**Cost.** F1003 was open again, until [interceptors-turns.md](../interceptors-turns.md).
 
 **Test.** `OkHttpEndingsTest.kt`: "a payment that is tagged, moved and sealed never leaves".

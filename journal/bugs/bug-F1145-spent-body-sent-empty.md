@@ -6,6 +6,6 @@ The second outside test of the bindings showed it. A PUT stored nothing, and got
 
 **Fix.** That fix is undone: a shorter try of unknown length fails.
 
-**Cost.** F1004 is open again.
+**Cost.** F1004 was open again, until [interceptors-turns.md](../interceptors-turns.md).
 
 **Test.** `OkHttpEndingsTest.kt`: "a retry is not sent empty".

@@ -66,6 +66,7 @@ private val suites = listOf(
     ::paymentsThroughOkHttp,
     ::eventsThroughOkHttp,
     ::repeatsThroughOkHttp,
+    ::turnsThroughOkHttp,
     ::trustThroughOkHttp,
     ::hostsThroughOkHttp,
     ::bodiesThroughOkHttp,

@@ -95,18 +95,18 @@ suspend fun declarationsThroughOkHttp() {
             }
             assertEquals(0, count(name))
         }
-        test("no token request leaves the call of a payment with $mark") { name ->
+        test("no token request that could be the payment leaves the call of one with $mark") { name ->
             val tokens = listOf<(Request) -> Request>(
                 { post("/open/token/valid?of=$name", "refresh").build() },
-                { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
                 { post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).header("Idempotency-Key", name).build() },
-                { post("/guarded/$name?of=$name", "refresh").marked(Kind.REPEATABLE).build() },
                 { get("/open/token/valid?of=$name").post(it.body()!!).marked(Kind.REPEATABLE).build() },
                 { it.rewritten("/open/token/valid?of=$name", "refresh") },
                 { it.saying("refresh") },
                 { post("/").url("https://${System.getenv("NO_LEDGER")}/token/valid?of=$name").build() },
             )
-            for (token in tokens) for (settings in listOf<Settings>(first(token), { addInterceptor(refreshing(token)) })) {
+            val tagged = listOf("/open/token/valid", "/guarded/$name").map { post("$it?of=$name", "refresh").marked(Kind.REPEATABLE).build() }
+            val stacks = tokens.flatMap { listOf<Settings>(first(it), { addInterceptor(refreshing(it)) }) } + tagged.map { token -> first { token } }
+            for (settings in stacks) {
                 val http = ours(LarkwireInterceptor(client) { "https://${it.host()}:${it.port()}" == edge }, settings)
                 assertRefused("in a call of its own") { http.fetch(post("/guarded/$name").declare(name)) }
             }

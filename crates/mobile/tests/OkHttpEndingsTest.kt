@@ -42,11 +42,6 @@ suspend fun endingsThroughOkHttp() {
         }
         assertEquals(2, count(name))
     }
-    test("known bug F1385, expected to show: an interceptor's retry turns a write's 500 into an unknown outcome") { name ->
-        assertEquals("500 failed", plain(again { it }).fetch(post("/open/fail/plain-$name")))
-        assertEquals(500, statusInDoubt { ours(settings = again { it }).fetch(post("/open/fail/$name")) })
-        assertEquals(1, count(name))
-    }
     test("a 408 or 503 that OkHttp would retry reaches the app as it came, whoever has sent the write") { name ->
         for (settings in listOf({}, onlyHttp1)) for ((action, expected) in listOf("pay-and-time-out" to "408 null", "pay-and-stall" to "503 0")) {
             val response = ours(settings = settings).newCall(post("/open/$action/$name").build()).execute()
@@ -72,15 +67,14 @@ suspend fun endingsThroughOkHttp() {
         assertEquals("200 paid 12.50", ours(settings = freshToken).fetch(payment))
         assertNotNull(doubtOf { ours().fetch(payment.build().saying("21.50").newBuilder()) })
     }
-    test("known bug F1003, expected to show: a token request that is REPEATABLE stops a payment") { name ->
-        val token = post("/open/token/valid?of=$name", "refresh").marked(Kind.REPEATABLE).build()
-        assertIs<RequestException.NotProcessed>(outcomeOf { ours { addInterceptor(refreshing { token }) }.fetch(pay("/guarded/$name")) })
-        assertEquals(emptyList(), recordsOf(name))
-    }
     test("a payment that was refused never ends with another request's success") { name ->
-        for (other in listOf(post("/open/token/valid", "refresh").marked(Kind.REPEATABLE), get("/count/$name"))) {
+        for (other in listOf(post("/open/token/valid", "refresh"), get("/count/$name"))) {
             assertIs<RequestException.NotProcessed>(outcomeOf { ours(settings = again { other.build() }).fetch(pay("/guarded/$name")) })
         }
+        // This one runs, so the call can no longer say that nothing has.
+        val token = post("/open/token/valid", "refresh").marked(Kind.REPEATABLE).build()
+        val handle = assertNotNull(doubtOf { ours(settings = again { token }).fetch(pay("/guarded/$name")) })
+        assertEquals("200 paid 12.50" to 1, ours(settings = freshToken).fetch(post("/guarded/$name").resuming(handle)) to count(name))
     }
     test("a payment that is tagged, moved and sealed never leaves, whether one interceptor does that or three") { name ->
         val changes = listOf<(Request) -> Request>(
@@ -96,17 +90,6 @@ suspend fun endingsThroughOkHttp() {
             assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(pay("/pay/$name")) })
         }
         assertEquals(0, count(name))
-    }
-    val unsizing = rewriting { it.newBuilder().post(bodyOf(-1, it.body()!!::writeTo)).build() }
-    val atItsUrl = refreshing { it.saying("refresh").newBuilder().header("Authorization", "fresh").marked(Kind.REPEATABLE).build() }
-    val anyTokenIsFresh = rewriting { if (it.header("Authorization") == null) it else it.newBuilder().header("Authorization", "fresh").build() }
-    for (kind in listOf(null, Kind.REPEATABLE)) {
-        val settings: Settings = { addInterceptor(atItsUrl).addInterceptor(anyTokenIsFresh).addInterceptor(unsizing) }
-        test("known bug F1004, expected to show: a shorter token request at the write's own URL fails (tag: $kind)") { name ->
-            val write = post("/open/guarded-upload/$name", "mutation { rate } ").tag(Kind::class.java, kind)
-            assertEquals("200 18", plain(settings).fetch(write))
-            assertContains("${assertFailsWith<IOException> { ours(settings = settings).fetch(write) }}", "an earlier try")
-        }
     }
     test("a retry is not sent empty because an interceptor's own body is spent") { name ->
         val sealing = rewriting {

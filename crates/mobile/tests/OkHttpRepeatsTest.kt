@@ -191,7 +191,7 @@ suspend fun repeatsThroughOkHttp() {
     }
     test("a PUT is repeated only if it is tagged so") { name ->
         val put = get("/open/fail/$name").put(RequestBody.create(null, "here"))
-        assertEquals(500 to 1, statusInDoubt { ours(settings = again { it }).fetch(put) } to count(name))
+        assertEquals("500 failed" to 1, ours(settings = again { it }).fetch(put) to count(name))
         assertEquals("500 failed" to 3, ours(settings = again { it }).fetch(put.marked(Kind.REPEATABLE)) to count(name))
     }
     for (route in listOf("", "/open")) for (drawsKeys in listOf(false, true)) {
@@ -262,8 +262,8 @@ suspend fun repeatsThroughOkHttp() {
     }
     test("a write that is left to OkHttp for a setting has the call's one place too") { name ->
         val http = ours { again { it }(); protocols(listOf(Protocol.HTTP_1_1)) }
-        doubtOf { http.fetch(post("/open/fail/$name")) }
-        assertEquals(1, count(name))
+        doubtOf { http.fetch(post("/open/pay/$name")) }
+        assertEquals("500 failed" to 2, http.fetch(post("/open/fail/$name")) to count(name))
         assertEquals("200 paid 12.50", ours { freshToken(); protocols(listOf(Protocol.HTTP_1_1)) }.fetch(post("/open/guarded/$name")))
     }
     test("a call that is all for other hosts is as in plain OkHttp") { name ->

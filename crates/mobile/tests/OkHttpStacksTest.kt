@@ -55,6 +55,8 @@ private enum class Flow(override val isSound: Boolean) : Part {
 
 private data class Token(val isFirst: Boolean, val isDerived: Boolean, val isTagged: Boolean, val isEmpty: Boolean, val isAtPayment: Boolean) : Part {
     override val isSound get() = false
+    /** Once the payment has been refused, it may go beside that. */
+    val mayBeAside get() = !isFirst && isTagged
 }
 
 /** It follows a redirect that OkHttp has left alone. */
@@ -197,7 +199,7 @@ private class Purchase(val stack: Stack) {
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.filterIsInstance<LarkwireException>().firstOrNull()?.own
             val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
-            val records = recordsOf(order)
+            val records = recordsOf(order).filterNot { it.kind == "token" && stack.parts.any { part -> part is Token && part.mayBeAside } }
             val earlier = charges
             charges = records.filter { it.kind == "charge" }
             val own = charges.filterIndexed { index, it -> index >= earlier.size || stack.mark != Mark.NONE || it.key == "theirs-$order" }

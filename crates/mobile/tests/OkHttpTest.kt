@@ -197,9 +197,9 @@ suspend fun paymentsThroughOkHttp() {
             }
         }
         for ((action, expected) in listOf("pay" to "200 paid 12.50", "fail" to "500 failed", "see-other" to "303 ")) {
-            test("a retry interceptor gets the ledger's answer to $action, or else a refusal with its status (keyed: $isKeyed)") { name ->
+            test("a retry interceptor gets the ledger's answer to $action, or else the same failure or a refusal with its status (keyed: $isKeyed)") { name ->
                 val retried = { ours(settings = retrying()).fetch(write("/$action/$name")) }
-                if (isKeyed) assertEquals(expected, retried()) else assertEquals(expected.take(3).toInt(), statusInDoubt { retried() })
+                if (isKeyed || action == "fail") assertEquals(expected, retried()) else assertEquals(expected.take(3).toInt(), statusInDoubt { retried() })
                 assertEquals(1, count(name))
             }
         }

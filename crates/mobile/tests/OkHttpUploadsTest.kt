@@ -149,7 +149,7 @@ suspend fun uploadsThroughOkHttp() {
         val body = bodyOf(size * 1_000_000L) { megabytes(size) }
         test("an upload of $size MB is its call's one write") { name ->
             doubtOf { ours(settings = again { it }).fetch(get("/open/crash/$name").post(body)) }
-            assertEquals(500, statusInDoubt { ours(settings = again { it }).fetch(get("/open/fail/$name").post(body)) })
+            assertEquals("500 failed", ours(settings = again { it }).fetch(get("/open/fail/$name").post(body)))
             assertEquals(2, count(name))
         }
         test("an upload of $size MB is sent again after a 401") { name ->

@@ -131,8 +131,10 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"expired", 401)
         elif action == "long-refusal":
             self.answer(bytes(100_000), 401)
-        elif action == "cut-refusal":
-            self.answer(b"half", 401, **{"content-length": "8"})
+        elif action == "long-failure":
+            self.answer(bytes(300_000), 500)
+        elif action in ("cut-refusal", "cut-failure"):
+            self.answer(b"half", 401 if action == "cut-refusal" else 500, **{"content-length": "8"})
             time.sleep(0.2)
         elif action == "pay-and-stall":
             self.answer(b"", 503, **{"retry-after": "0"})

@@ -6,11 +6,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import okhttp3.Headers;
 import okio.Buffer;
-import okio.Source;
 import okio.Timeout;
 
 /** A response's body. Any thread may close it, also during a read. */
-final class BodySource implements Source {
+final class BodySource implements Trailers.Body {
     private final BlockingCall call;
     private final Cancellation cancellation;
     private final Listener listener;
@@ -36,7 +35,8 @@ final class BodySource implements Source {
     }
 
     /** Null until the body has been read to its end. */
-    Headers trailers() throws IOException {
+    @Override
+    public Headers trailers() throws IOException {
         if (trailers == null && failure != null) {
             throw failure;
         }

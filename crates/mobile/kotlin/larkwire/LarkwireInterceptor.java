@@ -28,7 +28,7 @@ public final class LarkwireInterceptor implements Interceptor {
         /**
          * A write that does no harm if it runs twice or late, such as a GraphQL query. The app's interceptors can
          * repeat it, and Larkwire repeats such a PUT or DELETE when its edge fails. It means nothing beside a key, or
-         * on a payment.
+         * on a payment. An interceptor whose payment has got a 4xx may send a token request with it.
          */
         REPEATABLE,
     }

@@ -6,10 +6,11 @@ import okhttp3.HttpUrl;
 import okhttp3.RequestBody;
 import okio.ByteString;
 
-/** The method, URL and body that the app gave a payment. They are the only write that its call may send. */
+/** The method, URL and body that the app gave a payment. No other write of its call may pass for them. */
 final class Payment {
-    private static final String ADVICE = ". Fetch a token, or send any other write, in a call of its own. Give a payment"
-            + " its final URL and body, signed or encrypted if need be, before newCall";
+    private static final String ADVICE = ". Fetch a token, or send any other write, in a call of its own. Or send it once the"
+            + " payment has got a 4xx, as a new request with the tag REPEATABLE and no key. Give a payment its final URL and"
+            + " body, signed or encrypted if need be, before newCall";
 
     private final okhttp3.Request own;
     /** It is not the app's only under a stored handle that has a {@link Handle#location}. */

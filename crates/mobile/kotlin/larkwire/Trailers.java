@@ -8,15 +8,22 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import okhttp3.Headers;
 import okio.Okio;
+import okio.Source;
 
 /** Makes {@code Response.trailers()} work. Each OkHttp asks another object for them. */
 final class Trailers {
     private static final Method SOURCE_SETTER = setter("trailers|initCodec");
     private static final Method EXCHANGE_SETTER = setter("initExchange.*");
 
+    /** A response's body, and what follows it. */
+    interface Body extends Source {
+        /** Null until they have come. */
+        Headers trailers() throws IOException;
+    }
+
     private Trailers() {}
 
-    static void attach(okhttp3.Response.Builder response, okhttp3.Call call, BodySource body) throws IOException {
+    static void attach(okhttp3.Response.Builder response, okhttp3.Call call, Body body) throws IOException {
         try {
             if (SOURCE_SETTER != null) {
                 SOURCE_SETTER.invoke(response, imitate(SOURCE_SETTER.getParameterTypes()[0], body));
@@ -40,7 +47,7 @@ final class Trailers {
     }
 
     /** OkHttp 4 asks an exchange, which asks its codec. The exchange's other parts are the call's own. */
-    private static Object exchange(Class<?> type, okhttp3.Call call, BodySource body) throws ReflectiveOperationException {
+    private static Object exchange(Class<?> type, okhttp3.Call call, Body body) throws ReflectiveOperationException {
         Constructor<?> constructor = type.getConstructors()[0];
         Object[] parts = Arrays.stream(constructor.getParameterTypes()).map(part -> {
             if (part.isInstance(call)) {
@@ -51,7 +58,7 @@ final class Trailers {
         return constructor.newInstance(parts);
     }
 
-    private static Object imitate(Class<?> type, BodySource body) {
+    private static Object imitate(Class<?> type, Body body) {
         InvocationHandler handler = (proxy, method, arguments) -> {
             switch (method.getName()) {
                 case "get":

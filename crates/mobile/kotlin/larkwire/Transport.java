@@ -34,7 +34,11 @@ final class Transport implements Interceptor {
     private final Interceptor connect;
     private final Events events;
     private final Writes writes;
+    private final Turns turns = new Turns();
     private final Cancellation cancellation;
+    /** That of {@link #answered}, while an interceptor may still repeat it. Null if there is none. */
+    private volatile FailedAnswer answer;
+    private Write answered;
     /** The body of the request in hand, from before the network interceptors. */
     private RequestBody body;
     private Upload upload;
@@ -116,7 +120,7 @@ final class Transport implements Interceptor {
                 stages.add(index, transport::afterCache);
                 int first = client.get().interceptors().size();
                 stages.add(first + 1, transport::afterFollowUps);
-                stages.add(first, transport::follow);
+                stages.add(first, passed -> transport.turns.run(transport::follow, passed));
                 for (int apps = 0; apps < first; apps++) {
                     stages.set(apps, transport.watching(stages.get(apps)));
                 }
@@ -130,7 +134,7 @@ final class Transport implements Interceptor {
     private Interceptor watching(Interceptor stage) {
         return chain -> {
             check(chain.request());
-            return stage.intercept(chain);
+            return turns.run(stage, chain);
         };
     }
 
@@ -158,6 +162,9 @@ final class Transport implements Interceptor {
             failure = failed;
         } finally {
             owner.record(chain.call(), writes.handle());
+            if (isOutermost && answer != null) {
+                answer.forget();
+            }
         }
         if (!isOutermost && failure == null) {
             return response;
@@ -219,11 +226,16 @@ final class Transport implements Interceptor {
         turn.lock();
         try {
             events.passBegins();
+            writes.passBegins(turns.aside());
             writes.check(chain.request());
             okhttp3.Response response = byEdgesOrFallback(chain);
             events.passEnds();
-            return undisguised(response);
+            return kept(chain, undisguised(response));
         } catch (Final carrier) {
+            okhttp3.Response again = answerAgain();
+            if (again != null) {
+                return again;
+            }
             IOException failure = (IOException) carrier.getCause();
             IOException concluded = writes.conclude(failure);
             // Any other is the app's own, from a network interceptor or a request's body.
@@ -233,6 +245,25 @@ final class Transport implements Interceptor {
         } finally {
             turn.unlock();
         }
+    }
+
+    /** A write with no key is never sent again, so its failure has to be kept for an interceptor that retries. */
+    private okhttp3.Response kept(Chain chain, okhttp3.Response response) throws IOException {
+        boolean mayBeRepeated = client.interceptors().size() > owners.size() && !Eligibility.isDuplex(body);
+        if (!mayBeRepeated || !writes.isOnlyAnswer(response) || !FailedAnswer.mayBe(response)) {
+            return response;
+        }
+        answer = new FailedAnswer(chain.call(), response);
+        answered = writes.holder();
+        return answer.first();
+    }
+
+    /** The first answer to the request that has just been refused, or null. */
+    private okhttp3.Response answerAgain() throws IOException {
+        if (answer == null || !writes.wasExactRepeat() || answered != writes.holder() || cancellation.isDue()) {
+            return null;
+        }
+        return answer.again();
     }
 
     /** An interceptor may send a response's request again, so that has the app's own URL. */

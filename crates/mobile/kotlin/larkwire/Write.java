@@ -1,13 +1,15 @@
 package larkwire;
 
+import okhttp3.Headers;
 import okhttp3.HttpUrl;
 import okhttp3.RequestBody;
 import okio.ByteString;
 
-/** A write as it is about to leave, less its headers. */
+/** A write as it is about to leave. */
 final class Write {
     private final String method;
     private final HttpUrl url;
+    private final Headers headers;
     /** From before the network interceptors, which often wrap it anew on each pass. */
     private final RequestBody body;
     /** Of the body's bytes. Null until all of them have been seen. */
@@ -17,6 +19,7 @@ final class Write {
     private Write(okhttp3.Request request, RequestBody body, ByteString digest, boolean isByLarkwire) {
         method = request.method();
         url = request.url();
+        headers = request.headers();
         this.body = body;
         this.digest = digest;
         this.isByLarkwire = isByLarkwire;
@@ -57,6 +60,12 @@ final class Write {
         return digest != null && other.digest != null ? digest.equals(other.digest) : body == other.body && Upload.isOneShot(body);
     }
 
+    /** Whether a server could not tell the two apart. */
+    boolean isExactly(Write other) {
+        return repeats(other) && headers.equals(other.headers);
+    }
+
+    /** Whatever its headers say. */
     boolean repeats(Write other) {
         boolean hasItsBody = digest != null && other.digest != null ? digest.equals(other.digest) : body == other.body;
         return hasItsBody && method.equals(other.method) && url.equals(other.url);

@@ -9,7 +9,8 @@ import okhttp3.RequestBody;
  * Decides which writes of one OkHttp call may leave, and what the call's failures then mean.
  *
  * <p>An interceptor's {@code proceed} does not say whether it is a retry or something new. So a call has a place for one
- * write, and requests are only ever compared for equality. In a payment's call the place is the app's own request's.
+ * write, and requests are only ever compared for equality. In a payment's call the place is the app's own request's, and
+ * only what {@link Turns} knows to be an interceptor's own request goes beside it.
  */
 final class Writes implements CallRecord {
     private static final String ADVICE = ". Send another write, such as a token request, in a call of its own, or tag it"
@@ -48,6 +49,8 @@ final class Writes implements CallRecord {
     private Handle handle;
     /** What the app is to store, if a redirect has moved its handle to another host. */
     private Handle moved;
+    /** That of the last attempt that an edge has refused. */
+    private Handle refused;
     /** That of the holder's last attempt, or 0 if none came. */
     private int status;
     /** The same, or that of the refusal with which that attempt has failed. Null if there is neither. */
@@ -73,6 +76,17 @@ final class Writes implements CallRecord {
     private boolean hasStreamed;
     /** The first try of the app's own body, if that is one-shot. An interceptor's wrapper would read its source again. */
     private Write oneShot;
+    /** A write has gone beside the payment. */
+    private boolean hasSentAside;
+    /** One has had the payment's method and URL, so those no longer show whose answer a response is. */
+    private boolean isTargetShared;
+
+    /** What the request in hand is part of, or null. */
+    private Turns.Aside aside;
+    /** The last request of this pass has taken the place, and has been answered. */
+    private boolean isHolderAnswered;
+    /** A request of this pass was refused only because the holder, which has no ledger, is exactly the same. */
+    private boolean wasExactRepeat;
 
     /** One request's leave to go, and where its end is reported. */
     final class Attempt {
@@ -161,6 +175,7 @@ final class Writes implements CallRecord {
                 lastStatus = status;
                 refusals++;
                 moved = handle != null ? sent : null;
+                refused = sent;
                 // A token request must not take the key with the place.
                 if (status == 401 && place != Place.TAKEN) {
                     place = Place.CHALLENGED;
@@ -175,6 +190,7 @@ final class Writes implements CallRecord {
                 if (!takesPlace) {
                     return;
                 }
+                isHolderAnswered = true;
                 Writes.this.status = status;
                 lastStatus = status;
                 Writes.this.handle = handle != null ? handle : sent;
@@ -248,10 +264,36 @@ final class Writes implements CallRecord {
         return payment;
     }
 
-    /** The payment that {@code request} has to be, or null. No tag exempts a write, which may be the payment in another form. */
+    /** The app's interceptors have passed a request on, which is part of {@code aside} unless that is null. */
+    synchronized void passBegins(Turns.Aside aside) {
+        this.aside = aside;
+        isHolderAnswered = false;
+        wasExactRepeat = false;
+    }
+
+    /** Whether the pass's {@code response} is the answer of a write that may not be sent again. */
+    synchronized boolean isOnlyAnswer(okhttp3.Response response) {
+        return isHolderAnswered && isOurs && place == Place.TAKEN && handle == null && response.code() == status;
+    }
+
+    synchronized boolean wasExactRepeat() {
+        return wasExactRepeat;
+    }
+
+    /** Tells one attempt in the place from the next. */
+    synchronized Write holder() {
+        return holder;
+    }
+
+    /** The payment that {@code request} has to be, or null. No tag alone exempts a write, which may be the payment in another form. */
     synchronized Payment paymentIn(okhttp3.Request request) throws LarkwireException {
         Marks marks = check(request);
-        return payment == null || isRead(marks) ? null : payment;
+        return payment == null || isRead(marks) || goesBeside(marks) ? null : payment;
+    }
+
+    /** Whether a write needs no place. */
+    private boolean goesBeside(Marks marks) {
+        return marks.isRepeatable() && (payment == null || aside != null && aside.isVouchedFor);
     }
 
     /** The GET after a POST's redirect has that one's headers, a method override too, so only its URL speaks for it. */
@@ -299,6 +341,7 @@ final class Writes implements CallRecord {
      */
     synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
         Marks marks = check(request);
+        isHolderAnswered = false;
         admitBody(request, write);
         if (isRead(marks)) {
             return new Attempt(null, false, null, null);
@@ -314,7 +357,9 @@ final class Writes implements CallRecord {
         if (wasReplacedUnseen && isOurs && !isAppsRepeatable) {
             throw refusal(request, "an interceptor before Larkwire's has replaced it, and could have dropped a handle" + ORDER_ADVICE);
         }
-        if (payment == null && marks.isRepeatable()) {
+        if (goesBeside(marks)) {
+            hasSentAside |= payment != null;
+            isTargetShared |= payment != null && payment.isTargetOf(request);
             return new Attempt(write, false, null, null);
         }
         if (payment != null && !write.isByLarkwire()) {
@@ -350,6 +395,7 @@ final class Writes implements CallRecord {
                     throw refusal(request, "one just like it has succeeded in its call" + ADVICE);
                 }
                 if (handle == null || !write.isByLarkwire() || Eligibility.isDuplex(request.body())) {
+                    wasExactRepeat = handle == null && write.isExactly(holder);
                     throw refusal(request, "its call has already sent it, and no ledger holds it to one run. Make it a"
                             + " payment before newCall, or tag it as REPEATABLE if it does no harm when it runs twice");
                 }
@@ -367,10 +413,10 @@ final class Writes implements CallRecord {
                 throw refusal(request, "an earlier try has taken the start of its duplex body. Open the stream again in a new call");
             }
             hasStreamed = true;
-        } else if (request.body() != null && Eligibility.isDuplex(own.body()) && !isAside(request) && isOurs) {
+        } else if (request.body() != null && Eligibility.isDuplex(own.body()) && !hasOtherBody(request) && isOurs) {
             throw refusal(request, "an interceptor has replaced its duplex body with one that would end early. Leave a body"
                     + " alone where isDuplex() is true");
-        } else if (request.body() != null && Upload.isOneShot(own.body()) && !isAside(request)) {
+        } else if (request.body() != null && Upload.isOneShot(own.body()) && !hasOtherBody(request)) {
             if (oneShot == null) {
                 oneShot = write;
             } else if (isOurs && !write.hasBytesOf(oneShot)) {
@@ -379,14 +425,18 @@ final class Writes implements CallRecord {
         }
     }
 
-    /** Whether it is beside the app's own request, as a token request is. */
-    private boolean isAside(okhttp3.Request request) {
-        return new Marks(request).kind == Kind.REPEATABLE && !request.url().equals(own.url());
+    /** Whether its body is not that of the app's own request, as a token request's is not. */
+    private boolean hasOtherBody(okhttp3.Request request) {
+        return lengthsOf(request) != lengths;
     }
 
     /** Those of the earlier tries of {@code request}. */
-    Lengths lengthsOf(okhttp3.Request request) {
-        return isAside(request) ? new Lengths() : lengths;
+    synchronized Lengths lengthsOf(okhttp3.Request request) {
+        if (aside != null && aside.lengths != null) {
+            return aside.lengths;
+        }
+        boolean isElsewhere = new Marks(request).kind == Kind.REPEATABLE && !request.url().equals(own.url());
+        return isElsewhere ? new Lengths() : lengths;
     }
 
     /** An interceptor may draw another key on each pass, or drop it. */
@@ -402,6 +452,10 @@ final class Writes implements CallRecord {
     synchronized Handle handle() {
         if (payment == null) {
             return null;
+        }
+        // A write beside the payment puts the call in doubt, and the app then needs a handle to go on with.
+        if (handle == null && hasSentAside) {
+            return refused;
         }
         return moved != null ? moved : handle;
     }
@@ -436,7 +490,7 @@ final class Writes implements CallRecord {
 
     /** Whether {@code response} is another request's, and could mislead about a payment that may have run. A receipt cannot. */
     synchronized boolean isBeliedBy(okhttp3.Response response) {
-        if (payment == null || place != Place.TAKEN || payment.isTargetOf(response.request())) {
+        if (payment == null || place != Place.TAKEN || isPaymentsOwn(response)) {
             return false;
         }
         return status >= 400 || !response.isSuccessful();
@@ -444,8 +498,12 @@ final class Writes implements CallRecord {
 
     /** Whether {@code response} is another request's success, although the payment was refused. */
     synchronized boolean isRefusalHiddenBy(okhttp3.Response response) {
-        return payment != null && place != Place.TAKEN && status >= 400 && response.isSuccessful()
-                && !payment.isTargetOf(response.request());
+        return payment != null && place != Place.TAKEN && (status >= 400 || hasSentAside) && response.isSuccessful()
+                && !isPaymentsOwn(response);
+    }
+
+    private boolean isPaymentsOwn(okhttp3.Response response) {
+        return payment.isTargetOf(response.request()) && (!isTargetShared || response.code() == status);
     }
 
     /** Whether the app's handle may have run, in this call or in another. */

@@ -175,7 +175,7 @@ suspend fun grpcCalls() {
         }
     }
     for (tag in listOf(null, LarkwireInterceptor.Kind.PAYMENT, LarkwireInterceptor.Kind.REPEATABLE)) {
-        step("an interceptor's second try of a unary call has its trailers, or with no tag is refused as unknown (tag: $tag)") { name ->
+        step("an interceptor's second try of a unary call has its trailers, but with no tag a success is refused as unknown (tag: $tag)") { name ->
             for ((order, code) in listOf("count" to Code.OK, "abort" to Code.ABORTED)) {
                 var first: String? = null
                 val retrying = Interceptor { chain ->
@@ -187,8 +187,9 @@ suspend fun grpcCalls() {
                 val status = retried.open(one, options).sendAll("$order $order-$name").end.await().first
                 assertEquals("${code.value()}", first)
                 assertEquals(List(if (tag == LarkwireInterceptor.Kind.REPEATABLE) 2 else 1) { "ran" }, records("$order-$name"))
-                assertEquals(if (tag == null) Code.UNAVAILABLE else code, status.code)
-                if (tag != null) continue
+                val isRefused = tag == null && code == Code.OK
+                assertEquals(if (isRefused) Code.UNAVAILABLE else code, status.code)
+                if (!isRefused) continue
                 assertIs<RequestException.OutcomeUnknown>(assertIs<LarkwireException>(status.cause).let { it.javaClass.getMethod("reported").invoke(it) })
                 assertContains(status.description!!, "REPEATABLE")
             }
