@@ -15,6 +15,7 @@ import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.callbackFlow
 import kotlinx.coroutines.flow.emptyFlow
+import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.flow.retry
 import kotlinx.coroutines.flow.transform
 import kotlinx.coroutines.launch
@@ -23,24 +24,27 @@ import kotlinx.coroutines.sync.withLock
 import larkwire.Client
 import larkwire.Config
 import larkwire.Event
+import larkwire.FileBody
 import larkwire.Handle
 import larkwire.Header
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
+import larkwire.Mode
 import larkwire.Outbox
 import larkwire.OutboxException
 import larkwire.OutboxReport
 import larkwire.Request
 import larkwire.RequestException
+import larkwire.RequestRecord
 import larkwire.UploadListener
 import larkwire.Urgency
+import larkwire.asFlow
 import larkwire.grpc.GrpcChannel
 import larkwire.send
 import larkwire.subscribe
 import okhttp3.MediaType.Companion.toMediaType
 import okhttp3.OkHttpClient
 import okhttp3.RequestBody
-import okhttp3.RequestBody.Companion.asRequestBody
 import okhttp3.ResponseBody
 import retrofit2.HttpException
 import retrofit2.Retrofit
@@ -76,7 +80,7 @@ interface Api {
     suspend fun report(@Path("ride") ride: String, @Body metres: Int)
 
     @PUT("photos/{ride}")
-    suspend fun photo(@Path("ride") ride: String, @Body photo: RequestBody, @Tag progress: UploadListener)
+    suspend fun photo(@Path("ride") ride: String, @Body photo: RequestBody, @Tag again: Kind, @Tag progress: UploadListener)
 
     @POST("payments")
     suspend fun pay(@Tag handle: Handle, @Body fare: Fare): Receipt
@@ -109,6 +113,19 @@ class Phone(config: Config, builder: OkHttpClient.Builder, val storage: Storage)
         .build()
         .create(Api::class.java)
     val rides: RidesGrpc.RidesStub = RidesGrpc.newStub(GrpcChannel(http, "https://$HOST"))
+
+    init {
+        storage["mode"]?.let { larkwire.setMode(Mode.valueOf(it)) }
+    }
+
+    /** Call it when the app's remote flag changes. The client does not keep its mode, so the app does. */
+    fun onFlag(mode: Mode) {
+        larkwire.setMode(mode)
+        storage["mode"] = mode.name
+    }
+
+    /** How each request ends from now on, for the app's telemetry. A query may hold a credential. */
+    fun telemetry(): Flow<RequestRecord> = larkwire.records().asFlow().map { it.copy(url = it.url.substringBefore('?')) }
 
     /** Call it from `registerDefaultNetworkCallback`. */
     fun onNewNetwork() = larkwire.networkChanged()
@@ -194,8 +211,9 @@ class Driver(private val phone: Phone, private val login: Login) {
     /** The rider's positions. */
     fun watch(ride: Ride): Flow<Int> = positions(ride, emptyFlow()) { phone.rides.watch(RideId.newBuilder().setId(ride.id).build(), it) }
 
+    /** If its edge dies, it is read from the file again and sent to another. */
     suspend fun sendPhoto(ride: Ride, photo: File, showPercent: (Int) -> Unit) =
-        phone.api.photo(ride.id, photo.asRequestBody("image/jpeg".toMediaType())) { showPercent((100 * it / photo.length()).toInt()) }
+        phone.api.photo(ride.id, FileBody(photo, "image/jpeg".toMediaType()), Kind.REPEATABLE) { showPercent((100 * it / photo.length()).toInt()) }
 }
 
 /** A stream outlasts tunnels and new networks. It ends with its edge, and is then opened at another. */

@@ -2,11 +2,13 @@
 package ride
 
 import java.io.File
+import java.net.UnknownHostException
 import java.nio.file.Files
 import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.CopyOnWriteArrayList
 import kotlin.random.Random
 import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
 import kotlin.test.assertNotEquals
 import kotlin.test.assertTrue
 import kotlinx.coroutines.Job
@@ -21,8 +23,12 @@ import kotlinx.coroutines.launch
 import kotlinx.coroutines.plus
 import kotlinx.coroutines.yield
 import larkwire.Fate
+import larkwire.Mode
+import larkwire.RequestEnding
+import larkwire.RequestRecord
 import larkwire.offline
 import okhttp3.Call
+import okhttp3.Dns
 import okhttp3.EventListener
 import okhttp3.Response
 import okio.ByteString.Companion.toByteString
@@ -105,6 +111,9 @@ suspend fun wholeRide() = coroutineScope {
         assertEquals((1..metres).toList(), driverSees)
     }
 
+    val telemetry = CopyOnWriteArrayList<RequestRecord>()
+    ridersDevice.phone.telemetry().let { app.launch { it.collect(telemetry::add) } }
+
     step("both apps launch") { devices.forEach { launch { it.phone.larkwire.connect() } } }
     step("the rider pans before the first view has loaded") {
         val first = async { rider.pan(0..39) }
@@ -115,6 +124,13 @@ suspend fun wholeRide() = coroutineScope {
     step("the rider books once") {
         ride = rider.book()
         assertEquals(listOf("booked"), records("rides"))
+    }
+    step("the rider's telemetry has each of those requests") {
+        until { telemetry.size >= 81 }
+        val expected = List(80) { "GET https://$HOST/tiles/$it" } + "POST https://$HOST/rides"
+        assertEquals(expected.sorted(), telemetry.map { "${it.method} ${it.url}" }.sorted())
+        assertEquals(setOf(RequestEnding.COMPLETE to 200), telemetry.map { it.ending to it.status }.toSet())
+        assertEquals(80, telemetry.count { it.responseBodyBytes == 20_000L })
     }
     step("positions go both ways, and offers reach the driver") {
         app.launch { driver.offers().collect { offers += it.data } }
@@ -206,4 +222,27 @@ suspend fun wholeRide() = coroutineScope {
         assertEquals("while-away", again.offers().first().data)
     }
     step("every answer came over HTTP/3") { assertEquals(emptyList(), devices.flatMap { it.answers }.filter { it.second < 0 }) }
+    step("a remote flag turns UDP off, and then Larkwire, and holds after a restart") { switchOff(ride) }
+}
+
+/** This phone has no radio, which carries only UDP. OkHttp's own lookups fail, and so show what has been left to it. */
+private suspend fun switchOff(ride: Ride) {
+    val storage = Device()
+    val noLookups = object : Dns {
+        override fun lookup(hostname: String) = throw UnknownHostException("left to OkHttp")
+    }
+    fun launch() = Phone(configFor(System.getenv("EDGES").split(",")), trustingBuilder().dns(noLookups), storage)
+    suspend fun Phone.versionsOf(path: String, request: suspend Rider.() -> Unit): Set<Int> {
+        val records = telemetry()
+        Rider(this).request()
+        return records.first { it.url.endsWith(path) }.attempts.map { it.httpVersion }.toSet()
+    }
+
+    val phone = launch().apply { onFlag(Mode.TCP_ONLY) }
+    assertEquals(setOf(2), phone.versionsOf("/tiles/1") { pan(1..1) })
+    phone.onFlag(Mode.OFF)
+    val again = launch()
+    assertEquals("left to OkHttp", assertFailsWith<UnknownHostException> { Rider(again).pan(2..2) }.message)
+    assertEquals(setOf(2), again.versionsOf("/payments") { assertEquals(700, pay(ride, Fare(700))?.cents) })
+    assertEquals(listOf("1250", "700"), records("payments"))
 }
