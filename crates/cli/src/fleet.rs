@@ -74,6 +74,9 @@ pub(crate) struct Args {
     /// Send these as payments, under keys that the client draws and can steer to a shard that works
     #[arg(long, value_name = "REQUESTS", num_args = 0..=1, require_equals = true, default_missing_value = "posts")]
     client_keys: Option<ClientKeys>,
+    /// Run light phones, which make the same load for a third of the CPU. They need a link, and use no client library
+    #[arg(long, conflicts_with_all = ["map", "history", "waits", "client_keys", "second_link", "mint_ids", "warm_up_seconds"])]
+    light: bool,
     /// How many threads run the phones [default: one for every 150, up to half of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -101,7 +104,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = process::runtime()?;
     let mut report = runtime.block_on(watch(options, show_progress))?;
 
-    if report.counters.get("requests_started_late").is_some_and(|late| late * 100 > report.requests) {
+    let late =
+        ["requests_started_late", "packets_sent_late"].iter().filter_map(|name| report.counters.get(*name));
+    if late.sum::<u64>() * 100 > report.requests {
         tracing::warn!("{BEHIND}");
         report.notes.push(BEHIND.into());
     }
@@ -139,6 +144,7 @@ impl Args {
             link: link_spec.map(Arc::new),
             second_link,
             bulk_on_both: self.scenario.bulk_on_both,
+            light: self.light,
             standard,
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },

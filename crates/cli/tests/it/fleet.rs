@@ -75,6 +75,33 @@ async fn more_phones_than_open_files_leave_a_history_that_passes_every_rule() {
 }
 
 #[tokio::test]
+async fn light_phones_wait_for_their_links_and_check_each_body() {
+    async fn answer(request: Request<Body>) -> Result<Response<Body>, Infallible> {
+        let response = match request.uri().path() {
+            "/other" => Response::builder().body("/0ther".into()),
+            "/refused" => Response::builder().status(404).body(Body::empty()),
+            path => Response::builder().body(path.to_owned().into()),
+        };
+        Ok(response.unwrap())
+    }
+    let (_folder, stage) = stage();
+    let tls = ServerTls::from_pem_files(stage.certificate(), stage.key()).unwrap();
+    let listener = Server::builder(tls).workers(2).bind(ANY_PORT.parse().unwrap()).unwrap();
+    let server = listener.serve(tower::service_fn(answer)).unwrap();
+    let paths = ["/right", "/right", "/other", "/refused"];
+    write_workload(&stage, (0..200).map(|phone| (phone, "GET", paths[phone as usize % 4])));
+
+    let flags =
+        "--light --link clean --loss-percent 3 --reorder-percent 10 --duplicate-percent 10 --threads 2";
+    let (code, report) = replay(&stage, server.local_addr(), flags).await;
+    let counts = (report.requests, report.failed, report.wrong, report.unfinished);
+    assert_eq!((code, counts), (Some(1), (200, 50, 50, 0)), "{report}");
+    assert_eq!(report.answers.iter().sum::<u64>(), 100, "{report}");
+    // A handshake and a request take two round trips.
+    assert!(report.other_ms.p50 >= 240.0, "the link's delay is missing: {report}");
+}
+
+#[tokio::test]
 async fn any_server_will_do_and_each_wrong_answer_is_counted() {
     async fn answer(request: Request<Body>) -> Result<Response<Body>, Infallible> {
         let (mut head, response) = (request.into_parts().0, Response::builder());

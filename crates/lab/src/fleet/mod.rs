@@ -4,6 +4,7 @@
 //! but the history file.
 
 mod backbone;
+mod light;
 mod options;
 mod phone;
 mod rider;
@@ -54,7 +55,8 @@ impl Fleet {
         }
         let swapper = options.mint_ids.then(|| options.workload.id_swapper());
         let threads = options.threads.clamp(1, phones.len());
-        let warm_up = if options.workload.has_stays() { Duration::ZERO } else { options.warm_up };
+        let warm_up =
+            if options.workload.has_stays() || options.light { Duration::ZERO } else { options.warm_up };
         let options = Arc::new(Options { threads, warm_up, ..options });
 
         let epoch = Instant::now() + warm_up.max(worker::set_up_time(phones.len() / threads));
@@ -72,9 +74,9 @@ impl Fleet {
             let (done, ended) = oneshot::channel();
             fleet.tallies.push(worker.tally.clone());
             fleet.threads.push(ended);
-            std::thread::Builder::new()
-                .name(format!("phones-{thread}"))
-                .spawn(|| done.send(worker.work()))?;
+            std::thread::Builder::new().name(format!("phones-{thread}")).spawn(|| {
+                done.send(if worker.options.light { light::work(&worker) } else { worker.work() })
+            })?;
         }
         Ok(fleet)
     }

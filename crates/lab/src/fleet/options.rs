@@ -67,6 +67,9 @@ pub struct Options {
     pub bulk_on_both: bool,
     /// Puts the phones in cities, whose distance from each edge adds to their links' delay.
     pub map: Option<Arc<Map>>,
+    /// Run light phones, which cost less. They need a link, connect for their first request, stay at one edge and
+    /// repeat no refused request. They ignore the second link, the map, minting, keys, marks, the history, cuts and the observer.
+    pub light: bool,
     /// Keep to standard HTTP/3.
     pub standard: bool,
     /// Swap the workload's request and trace IDs for minted ones.
@@ -101,6 +104,7 @@ impl Options {
             second_link: None,
             bulk_on_both: false,
             map: None,
+            light: false,
             standard: false,
             mint_ids: false,
             warm_up: WARM_UP,

@@ -28,7 +28,7 @@ use crate::map::Map;
 use crate::report::LinkBytes;
 
 /// Asked of the kernel for each socket, so that a busy thread adds no loss of its own.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+pub(super) const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 /// Serves the phones of one thread. Its tasks end with the runtime that it was started in.
 #[derive(Clone)]

@@ -20,6 +20,8 @@ use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::{Moment, Outcome, Purpose};
 use crate::link::{Access, SecondLinkUse, Wakefulness, handovers};
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
+use crate::sim::Totals;
+use crate::sim::app::News;
 use crate::workload::{IdSwapper, Request, Start};
 
 /// Phones dial during this share of the warm-up. The rest is for the last handshakes to finish.
@@ -291,15 +293,38 @@ impl Tally {
         }
     }
 
+    /// Takes the news of light phones.
+    pub(super) fn hear(&mut self, news: impl Iterator<Item = News>) {
+        for news in news {
+            match &news {
+                News::Began { .. } => {}
+                News::Due(request) => self.count_start(request, request.header(payment::KEY.as_str())),
+                News::Ended(ended) => {
+                    self.count_end(ended.request.header(payment::KEY.as_str()), &ended.ending)
+                }
+            }
+            news.record(&mut self.recorder);
+        }
+    }
+
+    pub(super) fn add_totals(&mut self, totals: &Totals) {
+        self.link_bytes += totals.link_bytes;
+        totals.counters.iter().for_each(|(name, count)| self.count(name, *count));
+    }
+
     fn start(&mut self, request: &Request, key: Option<&Bytes>, due: Instant) {
         self.recorder.due(request);
+        self.count_start(request, key);
+        if due.elapsed() > LATE {
+            self.count("requests_started_late", 1);
+        }
+    }
+
+    fn count_start(&mut self, request: &Request, key: Option<&Bytes>) {
         self.progress.sent += 1;
         self.largest_exchange = self.largest_exchange.max(request.request_bytes + request.response_bytes);
         if let Some(key) = key {
             self.keys.entry(key.clone()).or_default();
-        }
-        if due.elapsed() > LATE {
-            self.count("requests_started_late", 1);
         }
     }
 
@@ -310,6 +335,10 @@ impl Tally {
         if matches!(&finished.outcome, Outcome::Response(response) if response.cached) {
             self.count("answers_from_a_cache", 1);
         }
+        self.count_end(key, ending);
+    }
+
+    fn count_end(&mut self, key: Option<&Bytes>, ending: &Ending) {
         match ending {
             Ending::Answered(_) => {
                 self.progress.answered += 1;

@@ -62,6 +62,11 @@ impl Channel {
         if seconds < 0.0 { self.epoch - distance } else { self.epoch + distance }
     }
 
+    /// When the newest packet that was not reordered arrives. It panics before the first that arrives.
+    pub(crate) fn horizon(&self) -> Instant {
+        self.instant_at(self.last_arrival)
+    }
+
     /// The fate of a packet of `bytes` bytes, and how many of it arrive.
     pub(crate) fn send(&mut self, now: Instant, bytes: usize) -> (Fate, usize) {
         if bytes > MAX_PAYLOAD_BYTES {

@@ -4,6 +4,7 @@
 //! state machines by a link, a [`Trip`] replays one phone's requests over a pair, and [`Simulation::run`]
 //! reports on every phone of a workload.
 
+pub(crate) mod app;
 mod edge;
 mod pair;
 mod site;
@@ -18,11 +19,12 @@ use std::thread;
 
 use larkwire_h3::Config;
 
+pub use self::app::Ended;
 pub use self::pair::{Node, Pair};
 pub use self::site::Site;
 pub use self::tls::Tls;
 pub use self::totals::Totals;
-pub use self::trip::{Ended, Trip};
+pub use self::trip::Trip;
 use crate::link::{LinkSpec, SecondLinkUse};
 use crate::report::{Floor, Recorder, Report};
 use crate::workload::{IdSwapper, Workload};

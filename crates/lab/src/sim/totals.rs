@@ -25,7 +25,7 @@ impl Totals {
         other.counters.iter().for_each(|(name, count)| self.count(name, *count));
     }
 
-    pub(super) fn count(&mut self, name: &'static str, count: u64) {
+    pub(crate) fn count(&mut self, name: &'static str, count: u64) {
         *self.counters.entry(name).or_default() += count;
     }
 }

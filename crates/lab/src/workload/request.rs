@@ -99,10 +99,15 @@ impl Request {
 
     /// The header list that a phone sends for this request.
     pub fn fields(&self) -> Vec<Field> {
+        self.fields_for(SERVER_NAME.into())
+    }
+
+    /// The same for another host than [`SERVER_NAME`].
+    pub(crate) fn fields_for(&self, host: Bytes) -> Vec<Field> {
         let mut fields = vec![
             Field::new(":method", self.method.to_string()),
             Field::new(":scheme", "https"),
-            Field::new(":authority", SERVER_NAME),
+            Field::new(":authority", host),
             Field::new(":path", self.path.clone()),
         ];
         fields.extend(self.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone())));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use larkwire_h3::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalId};
+use larkwire_h3::quic::{Endpoint, EndpointOptions};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -18,7 +18,7 @@ use super::options::ConnectOptions;
 use super::uploads::Uploads;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
-use crate::net::{Network, Socket};
+use crate::net::{Network, Socket, TaggedIds};
 use crate::tls::{Dial, Resumption};
 use crate::{BoxError, Error, ErrorKind, Outcome};
 
@@ -210,14 +210,5 @@ impl Announcer {
 impl Drop for Announcer {
     fn drop(&mut self) {
         self.announce();
-    }
-}
-
-/// Connection IDs that start with a [`Socket::tag`].
-struct TaggedIds(u32);
-
-impl ConnectionIdGenerator for TaggedIds {
-    fn generate(&mut self) -> LocalId {
-        (u64::from(self.0) << 32 | u64::from(rand::random::<u32>())).to_be_bytes()
     }
 }

@@ -150,6 +150,17 @@ pub fn tag_of(packet: &[u8]) -> Option<u32> {
     destination_id(packet)?.first_chunk().copied().map(u32::from_be_bytes)
 }
 
+/// Connection IDs that start with a [`Socket::tag`].
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct TaggedIds(pub u32);
+
+impl quic::ConnectionIdGenerator for TaggedIds {
+    fn generate(&mut self) -> quic::LocalId {
+        (u64::from(self.0) << 32 | u64::from(rand::random::<u32>())).to_be_bytes()
+    }
+}
+
 /// The bytes of a packet from the start of its destination connection ID (RFC 8999 section 5).
 #[doc(hidden)]
 pub fn destination_id(packet: &[u8]) -> Option<&[u8]> {
