@@ -71,6 +71,14 @@ groups:
           description: >-
             A certificate in one of its chains has under a week left. Renew it, and reload.
 
+      - alert: LarkwirePurgeListUnread
+        expr: larkwire_purge_list_failing == 1 or larkwire_purge_list_age_seconds > 30
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the purge list, or the list has a bad line"
+          description: The edge goes on serving hits, which may have been purged. Its log has the cause.
+
   - name: larkwire-headers
     rules:
       - alert: LarkwireTablePinned

@@ -12,10 +12,12 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use crate::admin;
+use crate::cache::check_purge_list;
 use crate::config::{Config, ConfigError};
 use crate::metrics::Setup;
 use crate::parts::{Parts, ledger_options};
 use crate::running::Running;
+use crate::source::Source;
 use crate::spool;
 use crate::start_error::StartError;
 use crate::succession::{self, Alarm, Call, Offered, Succession};
@@ -134,13 +136,14 @@ impl Edge {
         let (listener, admin, mut arrival) = match offered {
             None => (builder.bind(config.listen), None, None),
             Some(Offered { ports, admin, snapshot, mut arrival }) => {
-                let cached_responses = parts.cache.read_snapshot(snapshot).await;
+                let cached_responses = parts.cache.read_snapshot(snapshot, &config).await;
                 arrival.prove(&parts).await.map_err(refused)?;
                 tracing::info!(cached_responses, "taking over");
                 (builder.inherit(ports), admin, Some(arrival))
             }
         };
         let listener = listener.map_err(StartError::Serve)?;
+        parts.cache.follow_purges(&config);
         let admin_failed = |error| StartError::Admin(config.settings.admin, error);
         let (admin, narrower_admin) =
             admin::listen(config.settings.admin, admin).await.map_err(admin_failed)?;
@@ -177,6 +180,11 @@ impl Edge {
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
     pub fn check(config: &Config) -> Result<(), StartError> {
         config.clone().placed()?;
+        // An edge starts without it, or one slip in that list would stop the whole fleet's payments at their next restart.
+        if let Some(Source::File(path)) = &config.purge_list {
+            let unusable = |cause| ConfigError(format!("`purge_list`: {}: {cause}", path.display()));
+            check_purge_list(path).map_err(unusable)?;
+        }
         ledger_options(config).check()?;
         spool::check_folder(&config.spool_dir)
             .map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?;
@@ -234,6 +242,7 @@ impl Edge {
         self.running.server.log_unreadable_requests(config.settings.access_log);
         self.running.parts.install_routes(config);
         *self.running.purgers.lock() = config.purgers;
+        self.running.parts.cache.follow_purges(config);
         self.running.parts.directory.follow(config);
         self.running.announce();
         Ok(Vec::new())

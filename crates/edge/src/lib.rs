@@ -49,7 +49,6 @@ mod rate_limit;
 mod refusal;
 mod routes;
 mod running;
-#[expect(dead_code, reason = "its first user is on its way")]
 mod source;
 mod spool;
 mod start_error;

@@ -48,6 +48,8 @@ safeguards! {
     UnnamedError,
     /// The cache stores only what is marked as shareable.
     Shareable,
+    /// A default lifetime stores no unmarked answer to a request with credentials.
+    Credentials,
     /// It serves nothing past its lifetime.
     Lifetime,
     /// A write removes its URL from it.
@@ -56,6 +58,10 @@ safeguards! {
     OvertakenFetch,
     /// A new edge stores nothing on a route that the old one may still be writing to.
     OldEdgesWrites,
+    /// An edge that has been away reads the purge list before it serves a hit.
+    CatchUp,
+    /// If purges have left that list unseen, it empties its cache.
+    PurgeGap,
 }
 
 #[cfg(debug_assertions)]

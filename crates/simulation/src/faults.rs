@@ -12,7 +12,7 @@ use crate::story::{self, WORLD};
 use crate::world::edge::Signal;
 use crate::world::net::Node;
 use crate::world::net::datagrams::{CELLULAR, WIFI};
-use crate::world::{CALM_AT, Scene, backend, is_stormy, ledger, world};
+use crate::world::{CALM_AT, Scene, backend, is_stormy, ledger, purges, world};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -29,6 +29,7 @@ enum Fault {
     OverloadEdge,
     SlowEdgeDisk,
     FullEdgeDisk,
+    LosePurgeList,
     CutEdgeOff,
     /// From one phone, backend or store, and perhaps in one direction alone.
     CutEdgeFromOne,
@@ -72,6 +73,7 @@ const ALL: &[Fault] = &[
     Fault::OverloadEdge,
     Fault::SlowEdgeDisk,
     Fault::FullEdgeDisk,
+    Fault::LosePurgeList,
     Fault::CutEdgeOff,
     Fault::CutEdgeFromOne,
     Fault::KillBackend,
@@ -202,6 +204,7 @@ impl Fault {
             Self::SlowEdgeDisk => {
                 lasts(Node::Edge(e));
                 edge.machine.disk_delay.set(spell(3000));
+                edge.purge_list.trouble_for(length + edge.machine.disk_delay.get());
                 sleep(length).await;
                 edge.machine.disk_delay.set(Duration::ZERO);
             }
@@ -210,6 +213,10 @@ impl Fault {
                 edge.machine.is_disk_full.set(true);
                 sleep(length).await;
                 edge.machine.is_disk_full.set(false);
+            }
+            Self::LosePurgeList => {
+                lasts(Node::Edge(e));
+                purges::remove_copy(e, length);
             }
             Self::SlowPhoneDisk => {
                 lasts(Node::Phone(p));

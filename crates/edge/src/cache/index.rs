@@ -1,27 +1,34 @@
-//! Finds all that is stored for one resource: each spelling, pool and variant.
+//! Finds all that is stored for one resource, or under one prefix: each spelling, pool and variant.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::key::{Key, Name};
+use super::key::{Key, Name, Scope};
 
-/// The hash of a [`Name`]. Two that collide are merely removed together.
+/// How many keys a purge reads while it holds the lock.
+const BATCH: usize = 256;
+
+/// The hash of a [`Name`]. Two that collide merely void each other's fetches.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Resource(u64);
 
 #[derive(Default)]
 pub(super) struct Index {
-    keys: Mutex<BTreeMap<(Resource, u64), Key>>,
+    keys: Mutex<BTreeMap<Place, Key>>,
     hasher: RandomState,
 }
+
+/// With an ID above 0.
+type Place = (Arc<Name>, u64);
 
 /// Keeps a key in the index for as long as its slot lasts.
 pub(super) struct Listing {
     index: Arc<Index>,
-    place: (Resource, u64),
+    place: Place,
 }
 
 impl Index {
@@ -30,15 +37,36 @@ impl Index {
     }
 
     /// No `id` may be used twice.
-    pub(super) fn list(self: &Arc<Self>, resource: Resource, id: u64, key: Key) -> Listing {
-        let place = (resource, id);
-        let replaced = self.keys.lock().insert(place, key);
-        debug_assert!(replaced.is_none());
+    pub(super) fn list(self: &Arc<Self>, name: Arc<Name>, id: u64, key: Key) -> Listing {
+        let place = (name, id);
+        let replaced = self.keys.lock().insert(place.clone(), key);
+        debug_assert!(replaced.is_none() && id > 0);
         Listing { index: self.clone(), place }
     }
 
-    pub(super) fn keys_of(&self, resource: Resource) -> Vec<Key> {
-        self.keys.lock().range((resource, 0)..=(resource, u64::MAX)).map(|(_, key)| key.clone()).collect()
+    pub(super) fn keys_of(&self, name: &Arc<Name>) -> Vec<Key> {
+        let keys = self.keys.lock();
+        keys.range((name.clone(), 0)..=(name.clone(), u64::MAX)).map(|(_, key)| key.clone()).collect()
+    }
+
+    /// Shows each key whose target is in `scope` to `visit`, on any host, and holds no lock meanwhile.
+    pub(super) fn visit(&self, scope: &Scope, mut visit: impl FnMut(&Name, &Key)) {
+        for stretch in scope.stretches() {
+            let mut after = (Arc::new(stretch.first()), 0);
+            loop {
+                let keys = self.keys.lock();
+                let within =
+                    keys.range((Excluded(&after), Unbounded)).take_while(|(place, _)| stretch.has(&place.0));
+                let batch =
+                    Vec::from_iter(within.take(BATCH).map(|(place, key)| (place.clone(), key.clone())));
+                drop(keys);
+                batch.iter().for_each(|((name, _), key)| visit(name, key));
+                match batch.into_iter().nth(BATCH - 1) {
+                    Some((last, _)) => after = last,
+                    None => break,
+                }
+            }
+        }
     }
 }
 

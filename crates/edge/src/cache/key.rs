@@ -30,10 +30,16 @@ pub(super) struct Vary {
 }
 
 /// What all spellings of a resource have in common, in every pool.
-#[derive(Hash)]
+#[derive(Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Name {
-    host: String,
     target: Vec<u8>,
+    host: String,
+}
+
+/// Names that lie side by side in their order: those with this target, or all whose targets begin with it.
+pub(super) enum Stretch {
+    Exactly(Vec<u8>),
+    From(Vec<u8>),
 }
 
 /// The responses that a purge is for.
@@ -110,6 +116,20 @@ impl Key {
 }
 
 impl Scope {
+    pub(super) fn everything() -> Self {
+        Self { host: None, prefix: b"/".into() }
+    }
+
+    /// Where its names lie. `/a/1` does not have `/a/10`, which stands between two of these.
+    pub(super) fn stretches(&self) -> Vec<Stretch> {
+        let prefix = fold(&self.prefix);
+        if prefix.ends_with(b"/") {
+            return vec![Stretch::From(prefix)];
+        }
+        let then = |end: &[u8]| Stretch::From([&prefix, end].concat());
+        vec![then(b"/"), then(b"?"), Stretch::Exactly(prefix)]
+    }
+
     /// Whether a name could be in both, on any host.
     pub(super) fn may_overlap(&self, other: &Self) -> bool {
         let own = fold(&self.prefix);
@@ -125,6 +145,21 @@ impl Scope {
             let Some(rest) = name.target.strip_prefix(&prefix[..]) else { return false };
             (prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..]))
                 && host.as_ref().is_none_or(|host| host.eq_ignore_ascii_case(&name.host))
+        }
+    }
+}
+
+impl Stretch {
+    /// None of its names comes before this.
+    pub(super) fn first(&self) -> Name {
+        let (Self::Exactly(target) | Self::From(target)) = self;
+        Name { target: target.clone(), host: String::new() }
+    }
+
+    pub(super) fn has(&self, name: &Name) -> bool {
+        match self {
+            Self::Exactly(target) => name.target == *target,
+            Self::From(start) => name.target.starts_with(start),
         }
     }
 }

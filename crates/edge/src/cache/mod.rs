@@ -22,6 +22,7 @@ mod narrow;
 mod outcome;
 mod packings;
 mod policy;
+mod purge_list;
 mod record;
 mod rights;
 mod room;
@@ -34,6 +35,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::Method;
 use http_body::Body as _;
 use larkwire_runtime::Body;
@@ -47,13 +49,15 @@ pub(crate) use self::key::Scope;
 use self::narrow::{cut, narrow};
 use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
+use self::purge_list::PurgeList;
+pub(crate) use self::purge_list::check_purge_list;
 pub(crate) use self::snapshot::Bars;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
 use self::write::Unsent;
 pub(crate) use self::write::Write;
 use crate::compress::{self, Compressor, Effort};
-use crate::config::RouteSettings;
+use crate::config::{Config, RouteSettings};
 use crate::fields;
 use crate::head::Head;
 use crate::metrics::Snapshot;
@@ -69,6 +73,7 @@ const WAIT_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) struct Cache {
     store: Arc<Store>,
     writes: Arc<Writes>,
+    purge_list: Arc<PurgeList>,
     compressor: Compressor,
     counts: Arc<[Counts]>,
     worker: usize,
@@ -81,8 +86,15 @@ pub(crate) enum Lookup {
     Missed(Miss),
 }
 
-/// Shows that a request has been looked up. It has no wish if it must bypass the cache.
-pub(crate) struct Miss(Option<Wish>);
+/// Shows that a request has been looked up.
+pub(crate) struct Miss(Next);
+
+enum Next {
+    Bypass,
+    /// The store has not been searched, since it may hold what has been purged.
+    CatchUp(Wish),
+    Fetch(Wish),
+}
 
 /// A request that the cache may answer.
 #[derive(Clone, Copy)]
@@ -100,8 +112,10 @@ enum Waited {
 
 impl Cache {
     pub(crate) fn new(budget: usize, workers: usize) -> Self {
+        let store = Store::new(budget);
         Self {
-            store: Store::new(budget),
+            purge_list: PurgeList::new(store.clone()).into(),
+            store,
             writes: Arc::default(),
             compressor: Compressor::new(workers),
             counts: (0..workers).map(|_| Counts::default()).collect(),
@@ -125,23 +139,35 @@ impl Cache {
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {
         debug_assert!(Self::covers(head, route));
         let wish = if body.is_end_stream() { Wish::of(head, &route.rules.caching) } else { None };
-        let Some(wish) = wish else { return Lookup::Missed(Miss(None)) };
-        match self.search(Asked { head, route, wish }, Outcome::Hit) {
-            Ok(response) => Lookup::Answered(response),
-            Err(_) if head.method == Method::HEAD => Lookup::Missed(Miss(None)),
-            Err(_) => Lookup::Missed(Miss(Some(wish))),
-        }
+        let next = match wish {
+            None => Next::Bypass,
+            Some(wish) if !self.purge_list.allows_hit() => Next::CatchUp(wish),
+            Some(wish) => match self.search(Asked { head, route, wish }, Outcome::Hit) {
+                Ok(response) => return Lookup::Answered(response),
+                Err(_) => Next::Fetch(wish),
+            },
+        };
+        Lookup::Missed(Miss(next))
     }
 
     /// Answers a request that missed. `forward` sends it to a backend as it came, and is run only if that is needed.
     pub(crate) async fn fetch(
         &self,
-        Miss(wish): Miss,
+        Miss(next): Miss,
         head: &Head,
         route: &Arc<Route>,
         forward: impl AsyncFnOnce() -> Told,
     ) -> Told {
-        let Some(wish) = wish else { return self.forwarded(forward().await, Outcome::Bypass) };
+        if let Next::CatchUp(wish) = next {
+            Box::pin(self.purge_list.caught_up()).await;
+            if let Ok(response) = self.search(Asked { head, route, wish }, Outcome::Hit) {
+                return Ok(response);
+            }
+        }
+        let wish = match next {
+            Next::CatchUp(wish) | Next::Fetch(wish) if head.method == Method::GET => wish,
+            _ => return self.forwarded(forward().await, Outcome::Bypass),
+        };
         let asked = Asked { head, route, wish };
         let ticket = match self.wait_for_others(asked).await {
             Waited::Served(response) => return Ok(response),
@@ -180,6 +206,11 @@ impl Cache {
         self.writes.set_routes(routes);
     }
 
+    /// Follows the `purge_list` of `config` from now on, or none.
+    pub(crate) fn follow_purges(&self, config: &Config) {
+        self.purge_list.follow(config, Bytes::new());
+    }
+
     /// To be called as a write's head arrives, so that a take-over lets it finish however long its body takes.
     pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Result<Unsent, Refusal> {
         let target = Key::new(head, route);
@@ -198,6 +229,7 @@ impl Cache {
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {
+        self.purge_list.report(snapshot);
         let room = self.store.room();
         snapshot.gauge("larkwire_cache_bytes", "What the cache's responses take", room.used() as f64);
         snapshot.gauge("larkwire_cache_budget_bytes", "The most that they may take", room.budget() as f64);

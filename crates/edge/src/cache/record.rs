@@ -29,6 +29,17 @@ pub(super) struct Record {
     pub(super) takes_unmarked: bool,
     #[prost(uint64, optional, tag = "9")]
     pub(super) default_lifetime_us: Option<u64>,
+    /// A snapshot's first record has this in place of a response.
+    #[prost(message, optional, tag = "10")]
+    pub(super) preface: Option<Preface>,
+}
+
+/// What held for a cache as its snapshot began.
+#[derive(Message)]
+pub(super) struct Preface {
+    /// The text of the purge list, as far as it had been applied.
+    #[prost(bytes, tag = "1")]
+    pub(super) purge_list: Vec<u8>,
 }
 
 #[derive(Message)]

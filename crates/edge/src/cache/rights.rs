@@ -24,7 +24,7 @@ pub(super) struct Rights {
 
 /// The fetches of one resource that are under way, and began since it was last written or purged.
 struct Generation {
-    name: Name,
+    name: Arc<Name>,
     /// By each fetch's ID, and so by when it began.
     rights: BTreeMap<u64, Right>,
     /// Those that others may wait for.
@@ -44,7 +44,7 @@ impl Rights {
     }
 
     /// Gives a fetch its ID, and its right unless the resource is changing.
-    pub(super) fn begin_fetch(&mut self, resource: Resource, name: Name, key: &Key) -> u64 {
+    pub(super) fn begin_fetch(&mut self, resource: Resource, name: Arc<Name>, key: &Key) -> u64 {
         let id = self.new_id();
         let is_changing =
             self.writes.contains_key(&resource) || self.purges.iter().any(|covers| covers(&name));

@@ -16,8 +16,9 @@ use super::Cache;
 use super::areas::{Areas, Snapshot};
 use super::entry::Entry;
 use super::key::{Key, Name, Scope};
-use super::record::{Handover, Record, ScopeRecord};
+use super::record::{Handover, Preface, Record, ScopeRecord};
 use super::store::{Bar, Store};
+use crate::config::Config;
 
 /// What has not been copied by then is left behind.
 const COPY_LIMIT: Duration = Duration::from_secs(10);
@@ -44,17 +45,20 @@ impl Cache {
     pub(crate) fn write_snapshot(&self, socket: OwnedFd) -> impl Future<Output = ()> + use<> {
         let store = self.store.clone();
         let snapshot = self.writes.begin_snapshot();
+        let preface = Preface { purge_list: self.purge_list.applied().into() };
         async move {
             if let Some(snapshot) = snapshot {
-                _ = timeout(COPY_LIMIT, write_all(&store, &snapshot, socket)).await;
+                _ = timeout(COPY_LIMIT, write_all(&store, preface, &snapshot, socket)).await;
             }
         }
     }
 
     /// Stores a snapshot by this edge's own rules and budget. Returns how many responses it took.
-    pub(crate) async fn read_snapshot(&self, socket: OwnedFd) -> usize {
+    pub(crate) async fn read_snapshot(&self, socket: OwnedFd, config: &Config) -> usize {
         let mut count = 0;
-        _ = timeout(COPY_LIMIT, read_all(&self.store, socket, &mut count)).await;
+        let mut preface = Preface::default();
+        _ = timeout(COPY_LIMIT, read_all(&self.store, socket, &mut preface, &mut count)).await;
+        self.purge_list.follow(config, preface.purge_list.into());
         count
     }
 
@@ -75,7 +79,7 @@ impl Cache {
         let handover = Handover::decode(handover).unwrap_or_default();
         let outdated = match handover.lists_all_outdated {
             true => handover.outdated.into_iter().map(Scope::from).collect(),
-            false => vec![Scope { host: None, prefix: b"/".into() }],
+            false => vec![Scope::everything()],
         };
         if !outdated.is_empty() {
             let store = self.store.clone();
@@ -116,22 +120,32 @@ fn register(socket: OwnedFd) -> io::Result<UnixStream> {
     UnixStream::from_std(socket)
 }
 
-async fn write_all(store: &Store, snapshot: &Snapshot, socket: OwnedFd) -> io::Result<()> {
+async fn write_all(store: &Store, preface: Preface, snapshot: &Snapshot, socket: OwnedFd) -> io::Result<()> {
     let mut socket = BufWriter::with_capacity(BUFFER_BYTES, register(socket)?);
+    write_record(&mut socket, Record { preface: Some(preface), ..Record::default() }).await?;
     for (key, entry) in store.responses() {
         consume_budget().await;
         if snapshot.includes(&key.name()) {
             let (resource, choice) = key.parts();
             let record = Record { resource: resource.into(), choice: choice.into(), ..entry.record() };
-            socket.write_u32(record.encoded_len() as u32).await?;
-            socket.write_all(&record.encode_to_vec()).await?;
+            write_record(&mut socket, record).await?;
             socket.write_all(entry.body()).await?;
         }
     }
     socket.flush().await
 }
 
-async fn read_all(store: &Arc<Store>, socket: OwnedFd, count: &mut usize) -> io::Result<()> {
+async fn write_record(socket: &mut BufWriter<UnixStream>, record: Record) -> io::Result<()> {
+    socket.write_u32(record.encoded_len() as u32).await?;
+    socket.write_all(&record.encode_to_vec()).await
+}
+
+async fn read_all(
+    store: &Arc<Store>,
+    socket: OwnedFd,
+    preface: &mut Preface,
+    count: &mut usize,
+) -> io::Result<()> {
     let mut socket = BufReader::with_capacity(BUFFER_BYTES, register(socket)?);
     let mut bytes = Vec::new();
     loop {
@@ -139,7 +153,9 @@ async fn read_all(store: &Arc<Store>, socket: OwnedFd, count: &mut usize) -> io:
         read_exactly(&mut socket, length, &mut bytes).await?;
         let record = Record::decode(&bytes[..])?;
         read_exactly(&mut socket, record.body_bytes, &mut bytes).await?;
-        if bytes.len() <= store.most_body_bytes()
+        if let Some(first) = record.preface {
+            *preface = first;
+        } else if bytes.len() <= store.most_body_bytes()
             && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
         {
             store.adopt(&Key::of_resource(record.resource), &record.choice, Arc::new(entry));

@@ -28,7 +28,7 @@ const MOST_BODY_BYTES: usize = 16 << 20;
 const LEAST_SHARD_BYTES: usize = 128 << 20;
 const MOST_SHARDS: usize = 64;
 /// What the tables take for each slot, and each name in a [`Vary`], rounded up.
-const SLOT_BYTES: usize = 416;
+const SLOT_BYTES: usize = 512;
 const NAME_BYTES: usize = 64;
 
 pub(super) struct Store {
@@ -84,6 +84,7 @@ pub(super) struct Bar {
 pub(super) struct Ticket {
     store: Arc<Store>,
     key: Key,
+    name: Arc<Name>,
     resource: Resource,
     id: u64,
     /// What was known as the right was given, so that a 304 can confirm nothing that had been removed by then.
@@ -177,22 +178,22 @@ impl Store {
 
     /// Removes all that is stored for a resource that has been written.
     pub(super) fn invalidate(&self, target: &Key) {
-        let resource = self.resource(target);
+        let name = Arc::new(target.name());
+        let resource = self.index.resource(&name);
         let mut rights = self.rights.lock();
         if Safeguard::OvertakenFetch.holds() {
             rights.void(resource);
         }
         if Safeguard::WriteRemoves.holds() {
-            for key in self.index.keys_of(resource) {
+            for key in self.index.keys_of(&name) {
                 self.slots.remove(&key);
             }
         }
     }
 
-    /// Returns how many responses it removed. It reads every key, and holds no lock for long.
+    /// Returns how many responses it removed. It reads only the keys under its prefixes, and holds no lock for long.
     pub(super) fn purge(&self, scopes: &[Scope]) -> usize {
-        let matchers = Vec::from_iter(scopes.iter().map(Scope::matcher));
-        self.remove_all(&(Arc::new(move |name: &Name| matchers.iter().any(|covers| covers(name))) as Purge))
+        scopes.iter().map(|scope| self.remove_all(scope, &(Arc::new(scope.matcher()) as Purge))).sum()
     }
 
     pub(super) fn bar(self: &Arc<Self>, covers: Purge) -> Bar {
@@ -206,11 +207,16 @@ impl Store {
         self.rights.lock().begin_purge(&(Arc::new(|_: &Name| true) as Purge));
     }
 
-    fn remove_all(&self, covers: &Purge) -> usize {
+    fn remove_all(&self, scope: &Scope, covers: &Purge) -> usize {
         self.rights.lock().begin_purge(covers);
-        let in_scope = self.slots.iter().filter(|(key, _)| covers(&key.name()));
-        let removed = in_scope.filter_map(|(key, _)| self.slots.remove(&key));
-        let count = removed.filter(|(_, listed)| matches!(listed.slot, Slot::Response(_))).count();
+        let mut count = 0;
+        self.index.visit(scope, |name, key| {
+            if covers(name)
+                && let Some((_, listed)) = self.slots.remove(key)
+            {
+                count += usize::from(matches!(listed.slot, Slot::Response(_)));
+            }
+        });
         self.rights.lock().end_purge(covers);
         count
     }
@@ -248,11 +254,13 @@ impl Store {
 
     fn ticket(self: &Arc<Self>, rights: &mut Rights, name: Name, key: &Key) -> Ticket {
         let resource = self.index.resource(&name);
+        let name = Arc::new(name);
         Ticket {
             store: self.clone(),
             key: key.clone(),
             resource,
-            id: rights.begin_fetch(resource, name, key),
+            id: rights.begin_fetch(resource, name.clone(), key),
+            name,
             found: if self.is_frozen.load(SeqCst) { Found::Unshared } else { Found::in_slot(self.peek(key)) },
             end: watch::Sender::new(()),
         }
@@ -358,7 +366,7 @@ impl Ticket {
     }
 
     fn insert(&self, rights: &mut Rights, key: Key, slot: Slot) {
-        let listing = self.store.index.list(self.resource, rights.new_id(), key.clone());
+        let listing = self.store.index.list(self.name.clone(), rights.new_id(), key.clone());
         self.store.slots.insert(key, Listed { bytes: slot.bytes(), slot, _listing: Arc::new(listing) });
     }
 }
@@ -390,8 +398,8 @@ struct Scales;
 
 impl Weighter<Key, Listed> for Scales {
     fn weight(&self, key: &Key, listed: &Listed) -> u64 {
-        // The index has the key too.
-        (SLOT_BYTES + 2 * key.bytes() + listed.bytes) as u64
+        // The index has the key too, and its name.
+        (SLOT_BYTES + 3 * key.bytes() + listed.bytes) as u64
     }
 }
 
@@ -428,7 +436,7 @@ mod tests {
                 true
             }
         };
-        store.remove_all(&(Arc::new(fetch_meanwhile) as Purge));
+        store.remove_all(&Scope::everything(), &(Arc::new(fetch_meanwhile) as Purge));
         let ticket = begun.get().unwrap();
         assert!(matches!(ticket.found, Found::Unshared));
         ticket.put_unshared();
@@ -437,11 +445,28 @@ mod tests {
     }
 
     #[test]
+    fn a_purge_by_the_index_removes_just_what_its_scope_has_and_reads_nothing_else() {
+        let parts = ["/1", "/10", "/1.png", "/1-", "//1", "/%31", "?q", "?q/", "?q/1", "?q=1", "?", "/"];
+        let paths = Vec::from_iter(parts.iter().flat_map(|a| parts.map(|b| format!("/t{a}{b}"))));
+        let many = (0..1000).map(|tile| format!("/t/1/{tile}"));
+        let keys = Vec::from_iter(paths.iter().cloned().chain(many).map(|path| key(&path)));
+        for prefix in paths.iter().map(String::as_str).chain(["/", "/t", "/T/1"]) {
+            let store = Store::new(1 << 24);
+            keys.iter().for_each(|key| store.begin_alone(key).put_unshared());
+            let scope = Scope { host: None, prefix: prefix.into() };
+            let covers = scope.matcher();
+            store.index.visit(&scope, |name, _| assert!(covers(name), "{prefix}"));
+            store.purge(&[scope]);
+            assert!(keys.iter().all(|key| store.peek(key).is_none() == covers(&key.name())), "{prefix}");
+        }
+    }
+
+    #[test]
     fn the_index_forgets_what_is_evicted() {
         let store = Store::new(1 << 20);
         let keys: Vec<_> = (0..20_000).map(|tile| key(&format!("/{tile}"))).collect();
         keys.iter().for_each(|key| store.begin_alone(key).put_unshared());
-        let listed: usize = keys.iter().map(|key| store.index.keys_of(store.resource(key)).len()).sum();
+        let listed: usize = keys.iter().map(|key| store.index.keys_of(&key.name().into()).len()).sum();
         assert!(listed == store.slots.len() && listed < 5000, "{listed}");
     }
 }

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use larkwire_runtime::safeguard::Safeguard;
+
 use super::policy::Terms;
 use crate::config::CacheSettings;
 use crate::head::Head;
@@ -11,7 +13,7 @@ const LEAST_SECRET_BYTES: usize = 8;
 
 pub(super) fn terms(head: &Head, rules: &CacheSettings) -> Terms {
     let default_lifetime = rules.cache_default_ttl.as_deref().copied();
-    let is_anonymous = !head.has_credentials;
+    let is_anonymous = !head.has_credentials || !Safeguard::Credentials.holds();
     Terms {
         takes_unmarked: rules.cache_is_public || default_lifetime.is_some() && is_anonymous,
         default_lifetime,

@@ -62,6 +62,10 @@ impl Source<'_> {
             file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
         let listed_as = (file.listed_as.as_ref())
             .map(|text| text.as_ref().parse().map_err(|cause| self.error(Some(text.span()), cause)));
+        let purge_list = file.purge_list.as_ref().map(|text| {
+            crate::source::Source::parse(text.as_ref(), self.folder)
+                .map_err(|it| self.error(Some(text.span()), it))
+        });
         Ok(Config {
             listen,
             network: None,
@@ -80,6 +84,7 @@ impl Source<'_> {
                 Some(path) => self.read(path, Purgers::with_token_in)?,
                 None => Purgers::Loopback,
             },
+            purge_list: purge_list.transpose()?,
             pools,
             routes,
             settings: file,

@@ -60,6 +60,7 @@ pub struct Config {
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
     pub(crate) purgers: Purgers,
+    pub(crate) purge_list: Option<crate::source::Source>,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
     pub(crate) routes: Vec<RouteConfig>,
     /// What stands in for the real network.

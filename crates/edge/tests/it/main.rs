@@ -41,6 +41,7 @@ mod payments;
 mod plain_servers;
 mod pools;
 mod protocols;
+mod purge_list;
 mod redirects;
 mod relays;
 mod resets;

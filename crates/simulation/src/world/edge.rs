@@ -17,7 +17,7 @@ use crate::world::crowd::Crowd;
 use crate::world::net::datagrams::Inbox;
 use crate::world::net::{EdgeNetwork, Node};
 use crate::world::settings::{Build, Rules};
-use crate::world::{is_stormy, world};
+use crate::world::{is_stormy, purges, world};
 
 /// The most by which an edge's clock is wrong.
 pub(crate) const MOST_SKEW: Duration = Duration::from_secs(3);
@@ -29,6 +29,7 @@ pub(crate) struct Edge {
     /// It is open while any process has a socket on it.
     pub(crate) port: RefCell<Weak<Inbox>>,
     pub(crate) crowd: Crowd,
+    pub(crate) purge_list: purges::Copy,
     /// To each process that has started to serve, the newest last.
     signals: RefCell<Vec<mpsc::UnboundedSender<Signal>>>,
     /// The process that the service manager watches: the one that it has started, or the last that has taken over.
@@ -63,6 +64,7 @@ impl Edge {
             machine,
             port: RefCell::default(),
             crowd: Crowd::default(),
+            purge_list: purges::Copy::default(),
             signals: RefCell::default(),
             main: None.into(),
             has_been_left: false.into(),

@@ -4,6 +4,7 @@
 //! scripted [backends](backend). Each [`call`] is checked at both of its ends.
 
 pub(crate) mod backend;
+pub(crate) mod caching;
 pub(crate) mod call;
 pub(crate) mod crowd;
 pub(crate) mod edge;
@@ -11,6 +12,7 @@ pub(crate) mod ledger;
 pub(crate) mod net;
 pub(crate) mod operator;
 pub(crate) mod phone;
+pub(crate) mod purges;
 pub(crate) mod requests;
 pub(crate) mod settings;
 pub(crate) mod users;
@@ -30,6 +32,7 @@ use self::ledger::Ledger;
 use self::net::Cuts;
 use self::operator::Operator;
 use self::phone::Phone;
+use self::purges::PurgeList;
 use self::requests::Kind;
 use self::settings::{PER_USER_HOST, SHARED_HOST, Settings};
 use self::users::Issuer;
@@ -52,6 +55,7 @@ pub(crate) struct World {
     pub(crate) backends: Vec<Backend>,
     pub(crate) ledger: Ledger,
     pub(crate) operator: Operator,
+    pub(crate) purge_list: PurgeList,
     pub(crate) calls: RefCell<Vec<Rc<Call>>>,
     pub(crate) answers: RefCell<Vec<Rc<Answer>>>,
     pub(crate) records: requests::Records,
@@ -111,6 +115,7 @@ impl World {
             backends: (0..settings.backends).map(Backend::new).collect(),
             ledger: Ledger::new(settings.shards),
             operator: Operator::new(),
+            purge_list: PurgeList::default(),
             calls: RefCell::default(),
             answers: RefCell::default(),
             records: requests::Records::default(),

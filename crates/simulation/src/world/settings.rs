@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::draw::{below, one_in, pick, up_to};
+use crate::world::caching::Caching;
 use crate::world::net::Node;
 
 pub(crate) const SHARED_HOST: &str = "api.test";
@@ -25,6 +26,7 @@ pub(crate) struct Settings {
     pub(crate) backend_is_direct: bool,
     pub(crate) backend_deduplicates: bool,
     pub(crate) settling: Settling,
+    pub(crate) caching: Caching,
     /// Its only faults are reloads and take-overs, which must fail nothing.
     pub(crate) is_gentle: bool,
 }
@@ -88,6 +90,7 @@ impl Settings {
                 Settling::Always,
                 Settling::Always,
             ]),
+            caching: Caching::draw(),
             is_gentle: one_in(10),
         }
     }
@@ -127,6 +130,8 @@ impl Settings {
         let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
         let client_silence = line_if(rules.has_client_silence, "client_silence = '4s'");
         let max_waiting = max_waiting.map(|most| format!("max_waiting = {most}")).unwrap_or_default();
+        let purge_list = self.caching.top_lines();
+        let caching = self.caching.route_lines(edge);
         let canary = url(&rules.canary.0);
         let every_route = format!(
             "pool = 'main'
@@ -167,6 +172,7 @@ impl Settings {
             spool_dir = '.'
             spool_budget = '16MiB'
             drain_timeout = '{drain_seconds}s'
+            {purge_list}
             [http3]
             table_bytes = {table_bytes}
             blocked_streams = {blocked_streams}
@@ -184,7 +190,7 @@ impl Settings {
             [[route]]
             host = '{SHARED_HOST}'
             path = '/tiles'
-            cache = true
+            {caching}
             hedge = {hedges}
             {every_route}
             {}

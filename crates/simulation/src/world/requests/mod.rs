@@ -1,5 +1,6 @@
 //! What apps do. Each kind has a file, with the app's half, the backend's half and the checks between the two.
 
+mod codings;
 mod downloads;
 mod events;
 mod latest;
@@ -46,6 +47,7 @@ pub(crate) const ALL: &[Kind] = &[
     |app| strangers::intrude(app).boxed_local(),
     |app| tiles::load(app).boxed_local(),
     |app| tiles::edit(app).boxed_local(),
+    |app| tiles::redraw(app).boxed_local(),
     |app| latest::report(app).boxed_local(),
     |app| events::follow(app).boxed_local(),
     |app| subscription::subscribe(app).boxed_local(),

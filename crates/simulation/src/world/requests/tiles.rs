@@ -1,4 +1,4 @@
-//! Map tiles through the edges' caches, and writes to them.
+//! Map tiles through the edges' caches, writes to them, and purges.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
+use http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH};
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
 
-use super::{perhaps_cancelled, url};
-use crate::draw::{self, pick};
+use super::{codings, perhaps_cancelled, url};
+use crate::draw::{self, one_in, pick};
+use crate::world::caching::{SERVED_BY, Terms};
 use crate::world::call::{Answer, Call, Ending, Visit, number};
 use crate::world::edge::MOST_SKEW;
 use crate::world::phone::App;
-use crate::world::world;
+use crate::world::{CALM_AT, purges, world};
 use crate::{kernel, story};
 
 const TILES: usize = 80;
@@ -31,12 +32,19 @@ struct Tile {
     sharing: Sharing,
     /// The writes that apps have seen succeed: by which edge, the version that each made, and when it ended.
     edits: Vec<(usize, usize, Duration)>,
+    /// The number of each line of the purge list that covers it, and its version by then.
+    purges: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Copy)]
 enum Sharing {
     Private,
-    Public { fresh_seconds: u64, stale_seconds: u64 },
+    /// It has a `max-age` of an hour, and no more.
+    Unmarked,
+    Public {
+        fresh_seconds: u64,
+        stale_seconds: u64,
+    },
 }
 
 /// A screenful.
@@ -44,12 +52,30 @@ pub(super) async fn load(app: App) {
     join_all((0..draw::size(30)).map(|_| load_one(app.clone(), any_tile()))).await;
 }
 
-async fn load_one(app: App, tile: usize) {
+/// Gives the edge that has served it.
+async fn load_one(app: App, tile: usize) -> Option<usize> {
     let app = &app;
     let (subject, url) = names(tile);
     let _open = world().open(&subject);
-    let call = Call::new(app, &subject, Request::get(url), Bytes::new(), serve);
-    let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, call.make(app)).await else { return };
+    let accepted = pick(codings::ACCEPTED);
+    let call =
+        Call::new(app, &subject, Request::get(url).header(ACCEPT_ENCODING, accepted), Bytes::new(), serve);
+    let mut edge = None;
+    let make = async {
+        let mut result = app.client.send(call.to_send()).await;
+        if let Ok(response) = result {
+            edge = number(response.headers(), SERVED_BY);
+            result = codings::undo(&subject, accepted, response).await;
+        }
+        call.end(result).await
+    };
+    let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, make).await else { return None };
+    check_tile(&call, &answer, edge.expect("the route sets it"));
+    edge
+}
+
+fn check_tile(call: &Call, answer: &Answer, served_by: usize) {
+    let subject = &call.subject;
     let is_shared = answer.call.id != call.id;
     let Some(version) = number(answer.response.headers(), VERSION) else {
         return check!(subject, !is_shared, "call {} has got the error of another", call.id);
@@ -61,15 +87,19 @@ async fn load_one(app: App, tile: usize) {
         return;
     }
     story::count("a tile comes from a cache");
-    with_tile(&subject, |tile| {
-        let Sharing::Public { fresh_seconds, stale_seconds } = tile.sharing else {
-            story::fail(&subject, format_args!("call {} has got a private response of another", call.id))
+    with_tile(subject, |tile| {
+        let seconds = match tile.sharing {
+            Sharing::Public { fresh_seconds, stale_seconds } => fresh_seconds + stale_seconds,
+            Sharing::Unmarked if world().settings.caching.terms == Terms::Public => 3600,
+            Sharing::Unmarked | Sharing::Private => {
+                story::fail(subject, format_args!("call {} has got a private response of another", call.id))
+            }
         };
         let age = call.began.saturating_sub(answer.made);
-        let is_in_date = age <= Duration::from_secs(fresh_seconds + stale_seconds + 1) + MOST_SKEW;
+        let is_in_date = age <= Duration::from_secs(seconds + 1) + MOST_SKEW;
         check!(subject, is_in_date, "call {} has got a response that was {age:?} old", call.id);
         for &(edge, edited, at) in &tile.edits {
-            let is_outdated = edge == answer.edge && version < edited && at <= call.began;
+            let is_outdated = edge == served_by && version < edited && at <= call.began;
             check!(
                 subject,
                 !is_outdated,
@@ -77,7 +107,55 @@ async fn load_one(app: App, tile: usize) {
                 call.id
             );
         }
+        for &(number, redrawn) in &tile.purges {
+            let known_since = world().edges[served_by].purge_list.has_since(number);
+            let is_purged =
+                version < redrawn && known_since.is_some_and(|at| at + purges::TAKES <= call.began);
+            check!(
+                subject,
+                !is_purged,
+                "call {} has got version {version} from edge-{served_by}, which has had purge {number} since {known_since:?}",
+                call.id
+            );
+        }
     });
+}
+
+/// The origin changes a tile by itself and has it purged, often while the edge that has just served it is paused.
+pub(super) async fn redraw(app: App) {
+    let world = world();
+    let tile = any_tile();
+    let (subject, _) = names(tile);
+    let _open = world.open(&subject);
+    let Some(edge) = load_one(app.clone(), tile).await else { return };
+    if !world.settings.caching.has_purge_list {
+        return;
+    }
+    let pause = purges::TAKES + draw::up_to(700);
+    if !world.settings.is_gentle && kernel::elapsed() + pause < CALM_AT && one_in(4) {
+        note!(subject, "edge-{edge} is paused for {pause:.3?}");
+        world.edges[edge].machine.processes().iter().for_each(|process| process.pause(pause));
+    }
+    let prefix = if one_in(8) { "/tiles".into() } else { format!("/tiles/{tile}.png") };
+    let number = world.purge_list.add(prefix);
+    with_tile(&subject, |tile| {
+        tile.version += 1;
+        tile.image = image();
+        tile.purges.push((number, tile.version));
+        note!(subject, "is redrawn as version {}, with purge {number}", tile.version);
+    });
+    if one_in(3) {
+        world.purge_list.add("/fonts".into());
+    }
+    for wait in [draw::up_to(1500), draw::up_to(1500), purges::TAKES + Duration::from_millis(10)] {
+        let app = app.clone();
+        let open = world.open(&subject);
+        tokio::task::spawn_local(async move {
+            tokio::time::sleep(wait).await;
+            load_one(app, tile).await;
+            drop(open);
+        });
+    }
 }
 
 /// Writes a tile, and reads it meanwhile and afterwards.
@@ -120,6 +198,7 @@ async fn serve(visit: Visit) -> Response<Body> {
         with_tile(&visit.call.subject, |tile| (tile.version, tile.image.clone(), tile.sharing));
     let control = match sharing {
         Sharing::Private => "private, max-age=60".into(),
+        Sharing::Unmarked => "max-age=3600".into(),
         Sharing::Public { fresh_seconds, stale_seconds } => format!(
             "public, max-age={fresh_seconds}, stale-while-revalidate={stale_seconds}, stale-if-error={stale_seconds}"
         ),
@@ -128,7 +207,7 @@ async fn serve(visit: Visit) -> Response<Body> {
     tokio::time::sleep(draw::spell(400)).await;
     let tag = format!("\"{version}\"");
     let head = Response::builder().header(CACHE_CONTROL, control).header(ETAG, &tag).header(VERSION, version);
-    let answer = Answer::new(&visit, head, image);
+    let answer = Answer::new(&visit, head.header(CONTENT_TYPE, "application/x-protobuf"), image);
     if visit.headers.get(IF_NONE_MATCH).is_some_and(|known| known == &tag) {
         let mut unchanged = answer.response.clone().map(|_| Body::empty());
         *unchanged.status_mut() = StatusCode::NOT_MODIFIED;
@@ -155,16 +234,25 @@ fn any_tile() -> usize {
 
 /// Its subject and its URL.
 fn names(tile: usize) -> (Rc<str>, String) {
-    (format!("tile {tile}").into(), url(format_args!("/tiles/{tile}.png")))
+    let has_token = world().settings.caching.terms == Terms::Public;
+    let query = if has_token { format!("?token={}", draw::text(20)) } else { String::new() };
+    (format!("tile {tile}").into(), url(format_args!("/tiles/{tile}.png{query}")))
+}
+
+/// Most can be compressed.
+fn image() -> Bytes {
+    let length = draw::size(30_000);
+    if one_in(3) { draw::bytes(length) } else { draw::text(length).into() }
 }
 
 fn with_tile<T>(subject: &Rc<str>, work: impl FnOnce(&mut Tile) -> T) -> T {
     let public = || Sharing::Public { fresh_seconds: pick(&[2, 10, 3600]), stale_seconds: pick(&[0, 0, 10]) };
     let new = || Tile {
         version: 0,
-        image: draw::bytes(draw::size(30_000)),
-        sharing: if draw::one_in(8) { Sharing::Private } else { public() },
+        image: image(),
+        sharing: if one_in(5) { pick(&[Sharing::Private, Sharing::Unmarked]) } else { public() },
         edits: Vec::new(),
+        purges: Vec::new(),
     };
     work(world().records.tiles.0.borrow_mut().entry(subject.clone()).or_insert_with(new))
 }
