@@ -190,6 +190,7 @@ async fn metrics(edge: &Running) -> String {
     );
     edge.parts.payments.terms.report_settling(&snapshot);
     edge.parts.cache.report(&snapshot);
+    edge.parts.key_rings.report(&snapshot);
     edge.parts.directory.report(&snapshot);
     snapshot.add_setup(&edge.setup.lock());
     snapshot.add_transport(&edge.server.stats());

@@ -9,7 +9,7 @@ use http_body::Body as _;
 use larkwire_h3::Field;
 use larkwire_runtime::Body;
 
-use crate::config::{Methods, Networks, Shared};
+use crate::config::{Methods, Networks, Secrets, Shared};
 use crate::head::Head;
 use crate::rate_limit::{Arrival, RateLimit};
 use crate::refusal::Refusal;
@@ -22,6 +22,7 @@ pub(crate) struct Gate {
     pub(crate) rate_limit: Option<Arc<RateLimit>>,
     /// Whose token a request must have.
     pub(crate) users: Option<Arc<Users>>,
+    pub(crate) secrets: Secrets,
     pub(crate) allow_from: Option<Shared<Networks>>,
     pub(crate) deny_from: Option<Shared<Networks>>,
     pub(crate) methods: Option<Methods>,
@@ -64,11 +65,24 @@ impl Gate {
             && self.users.is_none()
             && !self.goes_by_address()
             && self.methods.is_none()
+            && self.secrets.api_keys.is_none()
+            && self.secrets.passwords.is_none()
     }
 
     /// Whether it believes a client's address, which must then have been proved.
     pub(crate) fn goes_by_address(&self) -> bool {
         self.allow_from.is_some() || self.deny_from.is_some()
+    }
+
+    fn check_secrets(&self, head: &Head) -> Result<(), Refusal> {
+        let Secrets { api_keys, passwords } = &self.secrets;
+        if api_keys.as_ref().is_some_and(|keys| !keys.admit(head.as_fields(), &head.uri)) {
+            return Err(Refusal::BAD_API_KEY);
+        }
+        if passwords.as_ref().is_some_and(|passwords| !passwords.admit(head.as_fields())) {
+            return Err(Refusal::BAD_PASSWORD);
+        }
+        Ok(())
     }
 
     fn takes(&self, address: IpAddr) -> bool {
@@ -79,6 +93,11 @@ impl Gate {
 
 fn requires_key(gates: &[Gate]) -> bool {
     gates.iter().any(|gate| gate.requires_key)
+}
+
+/// What a request with these fields should wait for before it is judged, if a gate lacks its token's key.
+pub(crate) fn awaited_key(gates: &[Gate], fields: &[Field]) -> Option<impl Future<Output = ()> + use<>> {
+    gates.iter().find_map(|gate| gate.users.as_ref()?.awaited_key(fields))
 }
 
 /// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass. Gives the fields that
@@ -106,8 +125,11 @@ pub(crate) fn admit(
         {
             limit.admit(head, None, arrival)?;
         }
+        if kind != Kind::Preflight {
+            gate.check_secrets(head)?;
+        }
         let user = match &gate.users {
-            Some(users) if kind != Kind::Preflight => Some(users.identify(head).ok_or(Refusal::BAD_TOKEN)?),
+            Some(users) if kind != Kind::Preflight => Some(users.identify(head.as_fields())?),
             Some(_) | None => None,
         };
         if let Some(limit) = limit

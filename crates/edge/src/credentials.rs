@@ -37,7 +37,7 @@ pub(crate) fn are_in(head: &Head, rules: &RouteSettings) -> bool {
     let is_listed = |name: &[u8]| listed().any(|listed| listed.as_str().as_bytes() == name);
     let parameters = head.uri.query().unwrap_or_default().split('&');
     let mut parameters = parameters.filter_map(|pair| pair.split_once('=')).map(|(name, _)| name.as_bytes());
-    rules.user.is_some()
+    rules.checks_callers()
         || head.fields().any(|(name, _)| sounds_like_one(name) || is_listed(name))
         || parameters.any(sounds_like_one)
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, DATE};
+use http::header::{CONNECTION, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, HeaderName, HeaderValue};
 
 /// In a backend's response: the attempt that made it.
@@ -118,10 +118,10 @@ pub(crate) fn only(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue
     values.next().filter(|_| values.next().is_none())
 }
 
-/// RFC 6750 section 2.1.
-pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim_start_matches(' '))
+/// What follows `scheme` in the value of an `authorization` (RFC 9110 section 11.4).
+pub(crate) fn credentials_of<'a>(value: &'a [u8], scheme: &str) -> Option<&'a str> {
+    let (name, credentials) = str::from_utf8(value.trim_ascii()).ok()?.split_once(' ')?;
+    name.eq_ignore_ascii_case(scheme).then_some(credentials.trim_start_matches(' '))
 }
 
 /// The length that the head declares for the body, if it is one plain number, however often it is repeated.

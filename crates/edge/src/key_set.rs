@@ -2,10 +2,11 @@
 //!
 //! The library takes any bytes for a key, and would fail each token instead. So each key is checked here.
 
-use std::path::Path;
+use std::collections::BTreeSet;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bytes::Bytes;
 use jsonwebtoken::Algorithm::{self, ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
 use jsonwebtoken::DecodingKey;
 use larkwire_runtime::BoxError;
@@ -14,6 +15,15 @@ use ring::rand::SystemRandom;
 use ring::signature::ED25519_PUBLIC_KEY_LEN;
 use serde::Deserialize;
 use serde_json::Value;
+
+pub(crate) const MOST_BYTES: usize = 1 << 20;
+
+pub(crate) struct KeySet {
+    pub(crate) keys: Vec<PublicKey>,
+    /// Why the others cannot be used.
+    pub(crate) skipped: Vec<String>,
+    pub(crate) text: Bytes,
+}
 
 pub(crate) struct PublicKey {
     pub(crate) id: Option<String>,
@@ -25,35 +35,48 @@ pub(crate) struct PublicKey {
 }
 
 #[derive(Deserialize)]
-struct KeySet {
+struct Written {
     keys: Vec<Value>,
 }
 
-/// Skips the keys that cannot be used (section 5), and fails if none is left.
-pub(crate) fn load(path: &Path) -> Result<Vec<PublicKey>, BoxError> {
-    let text = std::fs::read_to_string(path)?;
-    let set: KeySet = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-    let mut keys = Vec::new();
-    let mut skipped = Vec::new();
-    for (number, jwk) in (1..).zip(&set.keys) {
-        if jwk["kty"] == "oct" {
-            return Err("it must hold public keys, and no shared secret".into());
-        }
-        if is_for_signatures(jwk) {
-            match read(jwk) {
-                Ok(key) => keys.push(key),
-                Err(cause) => skipped.push(format!("key {number} cannot be used: {cause}")),
+impl KeySet {
+    /// Skips the keys that cannot be used (section 5), and fails if none is left.
+    pub(crate) fn parse(text: Bytes) -> Result<Self, BoxError> {
+        let set: Written = serde_json::from_str(str::from_utf8(&text)?.trim_start_matches('\u{feff}'))?;
+        let mut keys = Vec::new();
+        let mut skipped = Vec::new();
+        for (number, jwk) in (1..).zip(&set.keys) {
+            if jwk["kty"] == "oct" {
+                return Err("it must hold public keys, and no shared secret".into());
+            }
+            if is_for_signatures(jwk) {
+                match read(jwk) {
+                    Ok(key) => keys.push(key),
+                    Err(cause) => skipped.push(format!("key {number} cannot be used: {cause}")),
+                }
             }
         }
+        if keys.is_empty() {
+            skipped.push("it must hold public keys that are meant for signatures".into());
+            return Err(skipped.join("; ").into());
+        }
+        Ok(Self { keys, skipped, text })
     }
-    if keys.is_empty() {
-        skipped.push("it must hold public keys that are meant for signatures".into());
-        return Err(skipped.join("; ").into());
+
+    pub(crate) fn has(&self, id: &str) -> bool {
+        self.keys.iter().any(|key| key.id.as_deref() == Some(id))
     }
-    for cause in skipped {
-        tracing::warn!(jwks = %path.display(), "{cause}");
+
+    pub(crate) fn has_same_keys(&self, other: &Self) -> bool {
+        let [own, others] =
+            [self, other].map(|set| BTreeSet::from_iter(set.keys.iter().map(|key| &key.text)));
+        own == others
     }
-    Ok(keys)
+}
+
+/// RFC 9864 gives `EdDSA` over the one curve that the edge takes a name of its own.
+pub(crate) fn algorithm(name: &str) -> Option<Algorithm> {
+    if name == "Ed25519" { Some(EdDSA) } else { name.parse().ok() }
 }
 
 /// Sections 4.2 and 4.3.
@@ -71,7 +94,7 @@ fn read(jwk: &Value) -> Result<PublicKey, BoxError> {
         _ => return Err("it is not RSA, P-256, P-384 or Ed25519".into()),
     };
     if !jwk["alg"].is_null() {
-        let stated = Algorithm::deserialize(&jwk["alg"]).ok();
+        let stated = jwk["alg"].as_str().and_then(algorithm);
         algorithms.retain(|&it| Some(it) == stated);
     }
     if algorithms.is_empty() {

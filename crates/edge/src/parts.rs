@@ -12,6 +12,7 @@ use crate::backend::Backends;
 use crate::cache::Cache;
 use crate::config::Config;
 use crate::directory::Served;
+use crate::key_ring::KeyRings;
 use crate::listed_name::ListedName;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
@@ -29,6 +30,7 @@ pub(crate) struct Parts {
     pub(crate) runtimes: Arc<Mutex<Vec<Handle>>>,
     pub(crate) backends: Backends,
     rate_limits: RateLimits,
+    pub(crate) key_rings: KeyRings,
     pub(crate) cache: Cache,
     pub(crate) streams: Streams,
     pub(crate) directory: Served,
@@ -57,6 +59,7 @@ impl Parts {
             runtimes: Arc::default(),
             backends: Backends::default(),
             rate_limits: RateLimits::default(),
+            key_rings: KeyRings::default(),
             cache: Cache::new(settings.cache_budget(), settings.worker_count()),
             streams: Streams::default(),
             directory: Served::new(),
@@ -67,6 +70,7 @@ impl Parts {
         parts.install_routes(config);
         parts.directory.adopt_names(names);
         parts.directory.follow(config);
+        parts.key_rings.first_reads().await;
         Ok(parts)
     }
 
@@ -142,12 +146,12 @@ impl Parts {
             (name.as_str(), backends.configure(name, pool, &metrics.backends, workers.len()))
         });
         let backends: BTreeMap<&str, Vec<_>> = backends.collect();
-        let users = Vec::from_iter(
-            config
-                .routes
-                .iter()
-                .map(|route| Some(Arc::new(Users::new(route.keys.clone()?, route.settings.user.as_ref()?)))),
-        );
+        let users = Vec::from_iter(config.routes.iter().map(|route| {
+            Some(Arc::new(Users::new(
+                self.key_rings.of(route.jwks.as_ref()?, config),
+                route.settings.user.as_ref()?,
+            )))
+        }));
         for (index, worker) in workers.iter().enumerate() {
             let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
             let spool = Arc::new(Spool(disk.clone()));

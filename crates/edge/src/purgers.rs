@@ -34,7 +34,8 @@ impl Purgers {
         match self {
             Self::Loopback => peer.to_canonical().is_loopback(),
             // The time that hashes take to compare says nothing of the token.
-            Self::Bearers(hash) => headers::bearer_token(fields)
+            Self::Bearers(hash) => headers::only(fields, http::header::AUTHORIZATION)
+                .and_then(|value| headers::credentials_of(value.as_bytes(), "bearer"))
                 .is_some_and(|token| digest(&SHA256, token.as_bytes()).as_ref() == hash.as_ref()),
         }
     }

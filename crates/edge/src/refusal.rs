@@ -54,6 +54,8 @@ refusals! {
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret, larkwire-stamp or larkwire-reading header is malformed, or came without an idempotency-key.";
     BAD_TOKEN: Invalid, 401, "bad_token", "This route needs a valid bearer token. This attempt was not processed, but an earlier one may have been: renew the token, and keep any idempotency-key.";
+    BAD_API_KEY: Invalid, 401, "bad_api_key", "This route needs one of its API keys, and no other. This attempt was not processed.";
+    BAD_PASSWORD: Invalid, 401, "bad_password", "This route needs a user and a password. This attempt was not processed.";
     TOO_LARGE: Invalid, 413, "too_large", "The request body is longer than this route's max_body, or than half of spool_budget. It was not processed.";
     NO_LENGTH: Invalid, 411, "no_length", "This stream has no length and has not ended, so it was not processed. Send a content-length, or set the pool's `reads_chunks` if its backends read chunked bodies.";
     BAD_TRAILERS: Invalid, 501, "bad_trailers", "These trailers cannot reach the backend, so the request was not processed. Send them as headers.";
@@ -63,6 +65,7 @@ refusals! {
     RATE_LIMITED: Unavailable, 429, "rate_limited", "This client has passed the route's rate limit. This attempt was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
     EDGE_REPLACED: Unavailable, 503, "edge_replaced", "Another edge has taken over, so send this write on a new connection. This attempt was not processed.";
+    NO_KEYS: Unavailable, 503, "no_keys", "The edge has yet to read the keys that verify this route's tokens. This attempt was not processed.";
     NO_ROOM: Unavailable, 503, "no_room", "The edge has no room for the request body now. This attempt was not processed.";
     BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";
     ROUTE_BUSY: Unavailable, 503, "route_busy", "This route has used up its share of the backends. This attempt was not processed.";
@@ -138,6 +141,13 @@ impl From<Refusal> for Response<Body> {
             headers.insert(RETRY_AFTER, refusal.retry_after.into());
         } else if refusal == Refusal::BAD_TOKEN {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"Bearer realm="larkwire""#));
+        } else if refusal == Refusal::BAD_PASSWORD {
+            headers.insert(
+                WWW_AUTHENTICATE,
+                HeaderValue::from_static(r#"Basic realm="larkwire", charset="UTF-8""#),
+            );
+        } else if refusal == Refusal::BAD_API_KEY {
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"ApiKey realm="larkwire""#));
         }
         response
     }

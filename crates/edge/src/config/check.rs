@@ -17,7 +17,6 @@ use super::{
     BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
     RouteSettings, STATE_REFUSALS,
 };
-use crate::key_set;
 use crate::paths::has_prefix;
 use crate::purgers::Purgers;
 
@@ -260,7 +259,7 @@ impl Source<'_> {
                 .map_err(|cause| self.error(Some(route.span()), cause))?;
             settings
                 .caching
-                .check(settings.user.is_some())
+                .check(settings.checks_callers())
                 .map_err(|cause| self.error(Some(route.span()), cause))?;
             settings
                 .check_steps()
@@ -270,13 +269,12 @@ impl Source<'_> {
                     .check(settings.user.is_some())
                     .map_err(|cause| self.error(Some(route.span()), cause))?;
             }
-            let keys = (settings.user.as_ref())
-                .map(|user| self.read(&user.jwks, |path| key_set::load(path).map(Arc::from)))
-                .transpose()?;
+            let jwks = settings.user.as_ref().map(|user| self.jwks(user)).transpose()?;
+            let secrets = self.secrets(&settings)?;
             let pool = self.pool_of(route, file)?;
             self.check_canaries(&settings, &pool, file)?;
             let line = (!self.name.is_empty()).then(|| self.line(route.span().start));
-            Ok(RouteConfig { pool, settings, keys, line })
+            Ok(RouteConfig { pool, settings, jwks, secrets, line })
         };
         file.route.iter().map(check).collect()
     }
@@ -315,7 +313,7 @@ impl Source<'_> {
         route.span()
     }
 
-    fn read<T, E: Display>(
+    pub(super) fn read<T, E: Display>(
         &self,
         setting: &Spanned<PathBuf>,
         read: impl FnOnce(&Path) -> Result<T, E>,
@@ -331,7 +329,7 @@ impl Source<'_> {
     }
 
     /// Names the setting but never quotes its line, which may hold the ledger's password.
-    fn error(&self, span: Option<Range<usize>>, cause: impl Display) -> ConfigError {
+    pub(super) fn error(&self, span: Option<Range<usize>>, cause: impl Display) -> ConfigError {
         ConfigError(match span {
             _ if self.name.is_empty() => cause.to_string(),
             None => format!("{}: {cause}", self.name),

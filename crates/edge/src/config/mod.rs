@@ -6,6 +6,7 @@ mod check;
 mod directory;
 mod file;
 mod front;
+mod guards;
 mod pools;
 mod route;
 mod template;
@@ -38,8 +39,9 @@ pub(crate) use self::route::{
 pub(crate) use self::template::{Piece, Variable};
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, Hosts, host_name};
-use crate::key_set::PublicKey;
+use crate::key_set::KeySet;
 use crate::purgers::Purgers;
+use crate::secrets::{ApiKeys, Passwords};
 
 /// The choice that only an operator can make.
 pub(crate) const STATE_REFUSALS: &str = "`refused_statuses`: write `refused_statuses = [401]` if the backend gives 401 \
@@ -141,8 +143,25 @@ pub(crate) struct RouteConfig {
     /// Where its file has it.
     pub(crate) line: Option<usize>,
     pub(crate) pool: String,
-    /// Those of its `jwks`.
-    pub(crate) keys: Option<Arc<[PublicKey]>>,
+    pub(crate) jwks: Option<Jwks>,
+    pub(crate) secrets: Secrets,
+}
+
+/// Where a route's `user` has its keys.
+#[derive(Clone)]
+pub(crate) struct Jwks {
+    /// The same wherever the source and its roots are. It shows nothing of a URL's query.
+    pub(crate) id: String,
+    pub(crate) source: crate::source::Source,
+    pub(crate) tls: Option<ClientTls>,
+    /// A file's, as it was when the config was read.
+    pub(crate) loaded: Option<Arc<KeySet>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Secrets {
+    pub(crate) api_keys: Option<Arc<ApiKeys>>,
+    pub(crate) passwords: Option<Arc<Passwords>>,
 }
 
 impl Config {

@@ -80,7 +80,7 @@ impl Proof {
         let key = match &route.users {
             None => Key::new(host, None, text.as_bytes()),
             Some(users) => {
-                let user = users.verify(&headers).ok_or(Refusal::BAD_TOKEN)?;
+                let user = users.verify(head.as_fields())?;
                 let key = Key::new(host, Some(user.id.as_bytes()), text.as_bytes());
                 key.map(|key| key.named_by(users.claim()).issued_by(user.issuer.as_bytes()))
             }

@@ -4,7 +4,6 @@
 //! disagreement into a refusal that names its cause.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -188,13 +187,13 @@ fn check_scope(
 #[derive(PartialEq)]
 enum Issuer<'a> {
     Named(&'a str),
-    /// Whoever signs with the keys in this file.
-    Signer(&'a PathBuf),
+    /// Whoever signs with the keys in this file, or at this URL.
+    Signer(&'a str),
 }
 
 fn issuer(route: &RouteSettings) -> Option<Issuer<'_>> {
     let user = route.user.as_ref()?;
-    Some(user.issuer.as_deref().map_or(Issuer::Signer(user.jwks.as_ref()), Issuer::Named))
+    Some(user.issuer.as_deref().map_or(Issuer::Signer(user.jwks.get_ref()), Issuer::Named))
 }
 
 /// The routes that a request for `host` can take: those that no route for a narrower set of hosts covers.

@@ -27,6 +27,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use http::{Response, StatusCode};
 use larkwire_runtime::{Body, semantics};
 use larkwire_server::RequestHead;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 
 use self::finish::{Turn, Visit};
 use self::route::Job;
+use crate::admission;
 use crate::cache::{Cache, Lookup, Miss};
 use crate::compress::Compressor;
 use crate::config::Networks;
@@ -120,6 +122,12 @@ impl Proxy {
             let proxy = self.clone();
             let serve = move |head, turn| proxy.answer(head, Body::empty(), turn);
             return Begun::later(early::serve(serve, request.head, early, may_run_twice));
+        }
+        if let Ok(route) = &route
+            && let Some(key) = admission::awaited_key(&route.gates, &request.head.fields)
+        {
+            let proxy = self.clone();
+            return Begun::later(key.then(move |()| proxy.answer(request.head, body, turn)));
         }
         let arrival = if matches!(turn, Turn::Repeat(_)) { Arrival::Counted } else { arrival };
         let mut visit = Visit::begin(route.as_ref().ok().cloned(), turn);

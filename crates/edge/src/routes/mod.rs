@@ -76,6 +76,7 @@ impl Routes {
                 requires_key: rules.payments.require_key,
                 rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),
                 users: users.clone(),
+                secrets: route.secrets.clone(),
                 allow_from: rules.steps.allow_from.clone(),
                 deny_from: rules.steps.deny_from.clone(),
                 methods: rules.steps.methods.clone(),

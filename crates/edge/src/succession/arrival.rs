@@ -203,6 +203,9 @@ fn lack(old: &Service, parts: &Parts) -> io::Result<Option<String>> {
     if old.pulse.is_paying && !parts.payments.terms.is_paying() {
         return Ok(Some("it takes payments that this edge would refuse, as the warning above says".into()));
     }
+    if let Some(jwks) = parts.key_rings.adopt(&old.key_sets) {
+        return Ok(Some(format!("this edge has no keys from {jwks}, and would take no token")));
+    }
     let pools = parts.backends.rosters();
     let empty = pools.iter().find(|pool| pool.members().is_empty() && old.staffed_pools.contains(&pool.name));
     Ok(empty.map(|pool| format!("it has backends in the pool `{}`, and this edge finds none", pool.name)))

@@ -327,6 +327,7 @@ impl Succession {
                 pulse: pulse(parts),
                 is_unnamed: parts.payments.ledger.is_unnamed(),
                 listed_names: parts.directory.found_names(),
+                key_sets: parts.key_rings.hand_over(),
                 failing_backends: parts.backends.failing(),
             });
         }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use prost::{Message, Oneof};
 
 use crate::failed_probe::FailedProbe;
@@ -94,6 +95,9 @@ pub(crate) struct Service {
     /// By pool and URL.
     #[prost(btree_map = "string, message", tag = "6")]
     pub(crate) failing_backends: BTreeMap<String, FailedProbe>,
+    /// What each `jwks` URL has given, by its ID.
+    #[prost(btree_map = "string, bytes", tag = "9")]
+    pub(crate) key_sets: BTreeMap<String, Bytes>,
 }
 
 #[derive(Clone, PartialEq, Message)]

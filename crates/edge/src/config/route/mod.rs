@@ -96,6 +96,11 @@ impl RouteSettings {
         self.steps.rewrite_prefix.as_ref().unwrap_or(&self.path)
     }
 
+    /// Whether only some callers may use it.
+    pub(crate) fn checks_callers(&self) -> bool {
+        self.user.is_some() || self.steps.api_keys.is_some() || self.steps.passwords.is_some()
+    }
+
     /// The names of the settings by which it may turn a request away.
     pub(crate) fn guards(&self) -> Vec<&'static str> {
         let guards = [
@@ -103,6 +108,8 @@ impl RouteSettings {
             ("deny_from", self.steps.deny_from.is_some()),
             ("require_key", self.payments.require_key),
             ("rate_limit", self.rate_limit.is_some()),
+            ("api_keys", self.steps.api_keys.is_some()),
+            ("passwords", self.steps.passwords.is_some()),
             ("user", self.user.is_some()),
             ("methods", self.steps.methods.is_some()),
         ];
@@ -113,6 +120,12 @@ impl RouteSettings {
     pub(super) fn check_steps(&self) -> Result<(), (&'static str, &'static str)> {
         if self.exact_path.is_some() && (self.steps.respond.is_none() || !self.path.is_empty()) {
             return Err(("exact_path", "it takes the place of `path`, and needs `respond`"));
+        }
+        if self.user.is_some() && self.steps.passwords.is_some() {
+            return Err((
+                "passwords",
+                "it and `user` both need the `authorization` header, so keep one of them",
+            ));
         }
         let claim_header = self.user.as_ref().and_then(|user| user.header.as_ref());
         let mut changed = self.steps.request_headers.iter().flat_map(|edits| edits.names());

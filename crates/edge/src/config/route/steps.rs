@@ -1,22 +1,26 @@
 //! A route's settings as a gateway. `docs/gateway.md` describes them.
 
 use std::ops::Deref;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use http::StatusCode;
 use serde::{Deserialize, Deserializer};
+use toml::Spanned;
 
 use super::concern::concern;
 use super::cors::CorsSettings;
 use super::header_edits::{HeaderEdits, Values};
 use super::methods::Methods;
 use crate::config::front::Networks;
-use crate::config::values::Prefix;
+use crate::config::values::{Header, Prefix};
 
 concern! {
     struct StepSettings {
         pub(crate) allow_from: Option<Shared<Networks>>,
         pub(crate) deny_from: Option<Shared<Networks>>,
+        pub(crate) api_keys: Option<Shared<ApiKeySettings>>,
+        pub(crate) passwords: Option<Shared<Spanned<PathBuf>>>,
         pub(crate) methods: Option<Methods>,
         pub(crate) cors: Option<Shared<CorsSettings>>,
         pub(crate) respond: Option<Shared<RespondSettings>>,
@@ -41,6 +45,15 @@ pub(crate) struct RespondSettings {
     pub(crate) body: String,
     #[serde(default)]
     pub(crate) headers: Values,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ApiKeySettings {
+    pub(crate) file: Spanned<PathBuf>,
+    pub(crate) header: Option<Header>,
+    /// A parameter that may hold the key instead.
+    pub(crate) query: Option<String>,
 }
 
 #[derive(Clone, Copy, Deserialize)]

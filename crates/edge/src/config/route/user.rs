@@ -12,7 +12,10 @@ const DEFAULT_CLAIM: &str = "sub";
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct UserSettings {
-    pub(crate) jwks: Spanned<PathBuf>,
+    /// A file or a URL.
+    pub(crate) jwks: Spanned<String>,
+    /// The roots for that URL.
+    pub(crate) ca: Option<Spanned<PathBuf>>,
     pub(crate) claim: Option<String>,
     pub(crate) issuer: Option<String>,
     pub(crate) audience: Option<String>,
