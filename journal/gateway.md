@@ -21,3 +21,11 @@ The cache's key then no longer said what the backend had been asked, and a reloa
 **`rewrite_redirects` is off.** nginx maps `location` back by default, and Envoy never does. A backend that is told its public prefix already writes it, and under a rewrite to `/` would get it twice.
 
 **Early data.** HTTP/3 already holds a read whose address has no token. A token only shows that its holder had the address in the last hours, so under `allow_from` or `deny_from` a read always waits for the handshake.
+
+**Guards in both directions.** At first only a rewritten path had owners. A test from outside showed two gaps. `/v2/secret` on a catch-all route skipped the guards of `/secret` → `/v2/secret`. And `/public/h` carried a client's `x-tenant` to a handler whose own route always sets it. Both now fail closed, as the rule for narrower hosts does, and a route of its own opens the path again.
+
+**An unknown `kid`.** Three designs were weighed. Refusing at once and reading behind fails the first request after each rotation. Holding every such request until the next allowed read lets junk tokens sit for 5 s each. The edge holds only those that cause a read or find one under way, and refuses the rest at once. The wait comes before admission and starts the request afresh, so no rate limit counts it twice.
+
+**Verifying tokens.** jsonwebtoken 9 cannot parse a header whose `alg` is `Ed25519`. Giving it a substitute header with its signature check off would have hidden the real check. It now checks only signatures, and the four registered claims are checked here. Half of those checks were ours already, to correct the library's leeway and its reading of `nbf`.
+
+**The plain port in a take-over.** Handing its socket over would have added one to the offer, which a 0.5.0 successor would not read. The successor binds beside the old edge with `SO_REUSEPORT` instead, and the old one empties its queue before it closes.

@@ -9,7 +9,7 @@ use http_body::Body as _;
 use larkwire_h3::Field;
 use larkwire_runtime::Body;
 
-use crate::config::{Methods, Networks, Secrets, Shared};
+use crate::config::{Editable, HeaderEdits, Methods, Networks, Secrets, Shared};
 use crate::head::Head;
 use crate::rate_limit::{Arrival, RateLimit};
 use crate::refusal::Refusal;
@@ -26,6 +26,8 @@ pub(crate) struct Gate {
     pub(crate) allow_from: Option<Shared<Networks>>,
     pub(crate) deny_from: Option<Shared<Networks>>,
     pub(crate) methods: Option<Methods>,
+    /// Its backends trust the headers that these replace, so no other route may pass on a client's.
+    pub(crate) request_headers: Option<Shared<HeaderEdits>>,
 }
 
 /// What a request is, as far as a gate cares.
@@ -65,6 +67,7 @@ impl Gate {
             && self.users.is_none()
             && !self.goes_by_address()
             && self.methods.is_none()
+            && self.request_headers.is_none()
             && self.secrets.api_keys.is_none()
             && self.secrets.passwords.is_none()
     }
@@ -93,6 +96,11 @@ impl Gate {
 
 fn requires_key(gates: &[Gate]) -> bool {
     gates.iter().any(|gate| gate.requires_key)
+}
+
+/// The headers that a client may not supply.
+pub(crate) fn barred_headers(gates: &[Gate]) -> impl Iterator<Item = &Editable> {
+    gates.iter().filter_map(|gate| gate.request_headers.as_deref()).flat_map(HeaderEdits::replaced)
 }
 
 /// What a request with these fields should wait for before it is judged, if a gate lacks its token's key.

@@ -16,6 +16,7 @@ use crate::cache::check_purge_list;
 use crate::config::{Config, ConfigError};
 use crate::metrics::Setup;
 use crate::parts::{Parts, ledger_options};
+use crate::plain_http::PlainHttp;
 use crate::running::Running;
 use crate::source::Source;
 use crate::spool;
@@ -35,6 +36,7 @@ const LEDGER_WAIT: Duration = Duration::from_secs(60);
 pub struct Edge {
     running: Arc<Running>,
     admin_addr: SocketAddr,
+    http_addr: Option<SocketAddr>,
     started_with: Config,
     reloading: Mutex<()>,
     succession: AbortHandle,
@@ -149,6 +151,15 @@ impl Edge {
             admin::listen(config.settings.admin, admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
         let server = listener.serve_handlers(parts.proxies(prepare)).map_err(StartError::Serve)?;
+        let plain = config.http_listen().map(|address| {
+            if config.settings.tcp && collide(address, config.listen) {
+                return Err(StartError::Http(address, io::Error::other("`listen` has that port")));
+            }
+            PlainHttp::bind(address, &config, server.local_addr().port(), arrival.is_some())
+                .map_err(|error| StartError::Http(address, error))
+        });
+        let plain = plain.transpose()?;
+        let http_addr = plain.as_ref().and_then(|plain| plain.local_addr().ok());
         if let Some(arrival) = &mut arrival {
             arrival.take_ports(&parts).await.map_err(refused)?;
         }
@@ -163,12 +174,16 @@ impl Edge {
         if let Some(listener) = narrower_admin {
             tasks.spawn(admin::serve(listener.into(), running.clone(), running.old_edge_gone.clone()));
         }
+        if let Some(plain) = plain {
+            tasks.spawn(plain.serve(running.yielded.clone().cancelled_owned()));
+        }
         let (caller, calls) = mpsc::unbounded_channel();
         let succession = tasks.spawn(Succession::new(running.clone(), arrival, admin, caller).run());
         tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {
             running,
             admin_addr,
+            http_addr,
             started_with: config,
             reloading: Mutex::default(),
             succession,
@@ -189,14 +204,16 @@ impl Edge {
         spool::check_folder(&config.spool_dir)
             .map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?;
         let (admin, listen) = (config.settings.admin, config.listen);
-        let overlaps = admin.ip() == listen.ip()
-            || admin.is_ipv4() == listen.is_ipv4()
-                && [admin, listen].iter().any(|it| it.ip().is_unspecified());
-        if config.settings.tcp && admin.port() != 0 && admin.port() == listen.port() && overlaps {
-            return Err(StartError::Admin(
-                admin,
-                io::Error::new(io::ErrorKind::AddrInUse, "`listen` has that port"),
-            ));
+        let taken = |by| io::Error::new(io::ErrorKind::AddrInUse, format!("`{by}` has that port"));
+        if config.settings.tcp && collide(admin, listen) {
+            return Err(StartError::Admin(admin, taken("listen")));
+        }
+        match config.http_listen() {
+            Some(http) if config.settings.tcp && collide(http, listen) => {
+                return Err(StartError::Http(http, taken("listen")));
+            }
+            Some(http) if collide(http, admin) => return Err(StartError::Http(http, taken("admin"))),
+            Some(_) | None => {}
         }
         Ok(larkwire_ledger::check_stores(&config.ledger)?)
     }
@@ -214,6 +231,11 @@ impl Edge {
     /// The address of `/metrics`, `/health` and `/ready`.
     pub fn admin_addr(&self) -> SocketAddr {
         self.admin_addr
+    }
+
+    /// The address for plain HTTP, if it has one.
+    pub fn http_addr(&self) -> Option<SocketAddr> {
+        self.http_addr
     }
 
     /// Applies new certificates, routes and pools. No connection is dropped, and requests under way finish
@@ -297,6 +319,13 @@ impl Edge {
     pub async fn cut_requests(&self) {
         self.running.end_requests(Duration::ZERO).await;
     }
+}
+
+/// Whether two listeners cannot both be bound.
+fn collide(one: SocketAddr, other: SocketAddr) -> bool {
+    let overlaps = one.ip() == other.ip()
+        || one.is_ipv4() == other.is_ipv4() && [one, other].iter().any(|it| it.ip().is_unspecified());
+    one.port() != 0 && one.port() == other.port() && overlaps
 }
 
 /// Keeps the stamp in the SETTINGS of new connections fresh, and the routes checked against the ledger.

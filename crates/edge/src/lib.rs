@@ -43,6 +43,7 @@ mod outgoing;
 mod parts;
 mod paths;
 mod payments;
+mod plain_http;
 mod progress;
 mod proxy;
 mod purgers;

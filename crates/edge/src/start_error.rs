@@ -15,6 +15,9 @@ pub enum StartError {
     /// The admin address is taken or not allowed.
     #[error("cannot listen on the admin address {0}")]
     Admin(SocketAddr, #[source] io::Error),
+    /// The address for plain HTTP is taken or not allowed.
+    #[error("cannot listen for plain HTTP on {0}")]
+    Http(SocketAddr, #[source] io::Error),
     /// The edge that runs on this address has not handed over, and goes on.
     #[error("cannot take over from the edge on {0}")]
     TakeOver(SocketAddr, #[source] io::Error),
@@ -38,6 +41,6 @@ impl StartError {
     }
 
     pub(crate) fn is_port_taken(&self) -> bool {
-        matches!(self, Self::Serve(error) | Self::Admin(_, error) if error.kind() == io::ErrorKind::AddrInUse)
+        matches!(self, Self::Serve(error) | Self::Admin(_, error) | Self::Http(_, error) if error.kind() == io::ErrorKind::AddrInUse)
     }
 }

@@ -78,7 +78,7 @@ impl Users {
     /// The user of a valid token. A signature costs more than a whole hit, so each is checked once.
     pub(crate) fn identify(&self, fields: &[Field]) -> Result<Identity, Refusal> {
         let hash = sha256(bearer_token(fields)?.as_bytes());
-        let key_set = self.ring.keys().as_ref().ok_or(Refusal::NO_KEYS)?.0;
+        let key_set = self.ring.keys().as_ref().ok_or(Refusal::NO_KEYS)?.number;
         if let Some(admitted) = self.admitted.get(&hash)
             && admitted.key_set == key_set
             && get_current_timestamp() < admitted.expiry
@@ -96,7 +96,7 @@ impl Users {
     pub(crate) fn verify(&self, fields: &[Field]) -> Result<User, Refusal> {
         let token = bearer_token(fields)?;
         let current = self.ring.keys();
-        let (_, set) = &**current.as_ref().ok_or(Refusal::NO_KEYS)?;
+        let set = &current.as_ref().ok_or(Refusal::NO_KEYS)?.set;
         token::verify(token, &set.keys, &self.demands, get_current_timestamp()).ok_or(Refusal::BAD_TOKEN)
     }
 }

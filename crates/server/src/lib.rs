@@ -85,6 +85,7 @@ use self::heads::Mapped;
 pub use self::interim::Interim;
 pub use self::machine::machine_memory;
 pub use self::memory::Hold;
+pub use self::proxy_protocol::read_client as read_proxy_header;
 pub use self::request_head::RequestHead;
 pub use self::responder::{Content, Responder};
 pub use self::response_head::ResponseHead;

@@ -29,9 +29,7 @@ impl fmt::Debug for Balancers {
 }
 
 /// Reads the header and no byte more. `None` is a connection of the balancer's own, such as a health check.
-pub(super) async fn read_client(
-    stream: &mut (impl AsyncRead + Unpin),
-) -> Result<Option<SocketAddr>, BoxError> {
+pub async fn read_client(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<SocketAddr>, BoxError> {
     let mut header = vec![0; START_BYTES];
     stream.read_exact(&mut header).await?;
     if header.starts_with(v2::PROTOCOL_PREFIX) {

@@ -59,6 +59,8 @@ impl Source<'_> {
         }
         let qlog_dir =
             file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
+        let acme_root = file.http.as_ref().and_then(|http| http.acme_root.as_ref());
+        let acme_root = acme_root.map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
         let listed_as = (file.listed_as.as_ref())
             .map(|text| text.as_ref().parse().map_err(|cause| self.error(Some(text.span()), cause)));
         let purge_list = file.purge_list.as_ref().map(|text| {
@@ -78,6 +80,7 @@ impl Source<'_> {
                 .transpose()?,
             listed_as: listed_as.transpose()?,
             qlog_dir: qlog_dir.transpose()?,
+            acme_root: acme_root.transpose()?,
             spool_dir: self.spool_dir(&file),
             purgers: match &file.purge_token_file {
                 Some(path) => self.read(path, Purgers::with_token_in)?,

@@ -47,6 +47,7 @@ pub(crate) struct File {
     pub(crate) access_log: bool,
     pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
     pub(crate) key_log: bool,
+    pub(crate) http: Option<HttpSettings>,
     pub(crate) http3: Http3Settings,
     pub(crate) pool: BTreeMap<String, Spanned<PoolSettings>>,
     pub(crate) route: Vec<Spanned<RouteSettings>>,
@@ -99,6 +100,7 @@ impl Default for File {
             access_log: false,
             qlog_dir: None,
             key_log: false,
+            http: None,
             http3: Http3Settings::default(),
             pool: BTreeMap::new(),
             route: Vec::new(),
@@ -112,6 +114,15 @@ impl Default for File {
 pub(crate) struct CertificateFiles {
     pub(crate) cert: Spanned<PathBuf>,
     pub(crate) key: Spanned<PathBuf>,
+}
+
+/// The listener with no TLS.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HttpSettings {
+    pub(crate) listen: SocketAddr,
+    /// The folder that holds `.well-known/acme-challenge`.
+    pub(crate) acme_root: Option<Spanned<PathBuf>>,
 }
 
 /// What is left out keeps the protocol's own default.

@@ -47,9 +47,19 @@ impl TryFrom<Vec<String>> for Networks {
     fn try_from(texts: Vec<String>) -> Result<Self, String> {
         let read = |text: &String| {
             let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
-            network.map_err(|_| format!("`{text}` is not an address, or a network such as \"10.0.0.0/24\""))
+            network
+                .map(unmapped)
+                .map_err(|_| format!("`{text}` is not an address, or a network such as \"10.0.0.0/24\""))
         };
         texts.iter().map(read).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+/// Clients' addresses are compared as IPv4 wherever they can be.
+fn unmapped(network: IpNet) -> IpNet {
+    match (network.addr().to_canonical(), network.prefix_len().checked_sub(96)) {
+        (address @ IpAddr::V4(_), Some(length)) => IpNet::new(address, length).expect("it is 32 at most"),
+        _ => network,
     }
 }
 

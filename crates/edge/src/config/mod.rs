@@ -60,6 +60,7 @@ pub struct Config {
     /// Names the edge's own line there, if `listen` does not.
     listed_as: Option<larkwire_runtime::directory::file::Address>,
     pub(crate) qlog_dir: Option<PathBuf>,
+    pub(crate) acme_root: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
     pub(crate) purgers: Purgers,
     pub(crate) purge_list: Option<crate::source::Source>,
@@ -251,6 +252,11 @@ impl Config {
         self
     }
 
+    /// The address for plain HTTP.
+    pub(crate) fn http_listen(&self) -> Option<SocketAddr> {
+        self.settings.http.as_ref().map(|http| http.listen)
+    }
+
     /// The headers in which routes tell their backends the verified user.
     pub(crate) fn claim_headers(&self) -> Vec<Editable> {
         let names = self.routes.iter().filter_map(|route| route.settings.user.as_ref()?.header.clone());
@@ -282,6 +288,7 @@ impl Config {
             ("admin", a.admin != b.admin),
             ("workers", a.workers != b.workers),
             ("edge_id", a.edge_id != b.edge_id),
+            ("http", self.http_listen() != new.http_listen() || self.acme_root != new.acme_root),
             ("http3", a.http3 != b.http3),
             ("proxy_protocol_from", a.proxy_protocol_from != b.proxy_protocol_from),
             ("tcp", a.tcp != b.tcp),

@@ -31,12 +31,17 @@ pub(crate) struct KeyRings(Mutex<BTreeMap<String, Weak<KeyRing>>>);
 
 pub(crate) struct KeyRing {
     source: Source,
-    /// With a number that no earlier set has had.
-    current: ArcSwapOption<(u64, Arc<KeySet>)>,
+    current: ArcSwapOption<Current>,
     is_failing: AtomicBool,
     pace: Mutex<Pace>,
     demand: Arc<Notify>,
     reads: watch::Sender<u64>,
+}
+
+pub(crate) struct Current {
+    pub(crate) set: Arc<KeySet>,
+    /// No set with other keys has had it.
+    pub(crate) number: u64,
 }
 
 impl KeyRings {
@@ -69,7 +74,7 @@ impl KeyRings {
         let mut room = MOST_HANDED_OVER_BYTES;
         let mut texts = BTreeMap::new();
         for (id, ring) in self.all().into_iter().filter(|(_, ring)| matches!(ring.source, Source::Url(_))) {
-            let text = ring.keys().as_ref().map(|current| current.1.text.clone()).unwrap_or_default();
+            let text = ring.keys().as_ref().map(|current| current.set.text.clone()).unwrap_or_default();
             if let Some(rest) = room.checked_sub(id.len() + text.len()) {
                 room = rest;
                 texts.insert(id, text);
@@ -86,7 +91,10 @@ impl KeyRings {
             match texts.get(&id).map(|text| (text.is_empty(), KeySet::parse(text.clone()))) {
                 Some((true, _)) => {}
                 Some((false, Ok(set))) => {
-                    _ = ring.current.compare_and_swap(&None::<Arc<_>>, Some(Arc::new((0, set.into()))))
+                    _ = ring.current.compare_and_swap(
+                        &None::<Arc<_>>,
+                        Some(Arc::new(Current { number: 0, set: set.into() })),
+                    )
                 }
                 Some((false, Err(_))) | None => lack = Some(ring.source.to_string()),
             }
@@ -99,7 +107,8 @@ impl KeyRings {
         let failing = snapshot.gauges("larkwire_jwks_failing", "Whether its last read has failed", &["jwks"]);
         for (_, ring) in self.all() {
             let labels = [ring.source.to_string()];
-            keys.with_label_values(&labels).add(ring.keys().as_ref().map_or(0, |it| it.1.keys.len() as i64));
+            keys.with_label_values(&labels)
+                .add(ring.keys().as_ref().map_or(0, |it| it.set.keys.len() as i64));
             failing.with_label_values(&labels).add(ring.is_failing.load(Relaxed).into());
         }
     }
@@ -125,14 +134,14 @@ impl KeyRing {
         ring
     }
 
-    /// The set in use and its number, unless a URL has yet to give one.
-    pub(crate) fn keys(&self) -> Guard<Option<Arc<(u64, Arc<KeySet>)>>> {
+    /// The set in use, unless a URL has yet to give one.
+    pub(crate) fn keys(&self) -> Guard<Option<Arc<Current>>> {
         self.current.load()
     }
 
     /// Has the set read again, if it lacks the key `id` and the pace allows. Gives the wait for that.
     pub(crate) fn look_for(self: &Arc<Self>, id: Option<&str>) -> Option<impl Future<Output = ()> + use<>> {
-        if self.keys().as_ref().is_some_and(|current| id.is_none_or(|id| current.1.has(id))) {
+        if self.keys().as_ref().is_some_and(|current| id.is_none_or(|id| current.set.has(id))) {
             return None;
         }
         let wait = self.pace.lock().on_unknown_key(Instant::now());
@@ -149,17 +158,17 @@ impl KeyRing {
     fn install(&self, set: Arc<KeySet>) {
         let before = self.current.rcu(|current| {
             // Tokens are verified again under a new number, which a mere change of order does not call for.
-            let number = current.as_ref().map_or(0, |it| it.0 + u64::from(!it.1.has_same_keys(&set)));
-            Some(Arc::new((number, set.clone())))
+            let number = current.as_ref().map_or(0, |it| it.number + u64::from(!it.set.has_same_keys(&set)));
+            Some(Arc::new(Current { number, set: set.clone() }))
         });
-        if before.is_none_or(|before| !before.1.has_same_keys(&set)) {
+        if before.is_none_or(|before| !before.set.has_same_keys(&set)) {
             tracing::info!(jwks = %self.source, keys = set.keys.len(), "took a set of keys");
             set.skipped.iter().for_each(|cause| tracing::warn!(jwks = %self.source, "{cause}"));
         }
     }
 
     fn take(&self, read: Result<Bytes, String>) {
-        let is_known = |text: &Bytes| self.keys().as_ref().is_some_and(|current| current.1.text == *text);
+        let is_known = |text: &Bytes| self.keys().as_ref().is_some_and(|current| current.set.text == *text);
         let outcome = read.and_then(|text| match is_known(&text) {
             true => Ok(()),
             false => {

@@ -9,18 +9,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body::Frame;
 use http_body_util::{BodyExt, Limited};
-use larkwire_runtime::Body;
+use larkwire_runtime::{Body, semantics};
 use tokio::time::timeout;
 
 use crate::backend::Upload;
 use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::config::Editable;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::progress::unless_stalled;
 use crate::refusal::Refusal;
 use crate::routes::Route;
 use crate::spool::{NoRoom, Tape};
-use crate::steps::Steps;
+use crate::steps::is_among;
 use crate::whole::Whole;
 
 /// How long a stream has to turn out short. Most are gRPC calls of one message, which can then share a connection.
@@ -77,7 +78,7 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
             NoRoom = tape.crowded_out() => return Err(Refusal::NO_ROOM),
         };
         let Some(frame) = next else { break };
-        match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?, route.steps.as_deref()).into_data() {
+        match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?, || route.barred_trailers()).into_data() {
             Ok(data) if tape.len() + data.len() as u64 > most => return Err(Refusal::TOO_LARGE),
             Ok(data) => tape.push(data).await.map_err(|NoRoom| Refusal::NO_ROOM)?,
             Err(frame) => trailers = frame.into_trailers().ok().filter(|fields| !fields.is_empty()),
@@ -91,8 +92,8 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
 
 async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
     let most = usize::try_from(most_bytes(head, route)).unwrap_or(usize::MAX);
-    let steps = route.steps.clone();
-    let frames = Limited::new(body, most).map_frame(move |frame| cleaned(frame, steps.as_deref()));
+    let barred = route.barred_trailers();
+    let frames = Limited::new(body, most).map_frame(move |frame| cleaned(frame, || barred.clone()));
     let mut start = Buffer::new(Body::new(frames));
     if head.length.is_none()
         && let Ok(Err(_)) = timeout(SHORT_STREAM_WAIT, start.fill(SMALL_BODY_BYTES)).await
@@ -119,12 +120,11 @@ fn most_bytes(head: &Head, route: &Route) -> u64 {
     }
 }
 
-fn cleaned(mut frame: Frame<Bytes>, steps: Option<&Steps>) -> Frame<Bytes> {
+fn cleaned(mut frame: Frame<Bytes>, barred: impl FnOnce() -> Vec<Editable>) -> Frame<Bytes> {
     if let Some(trailers) = frame.trailers_mut() {
         headers::clean_request_trailers(trailers);
-        if let Some(steps) = steps {
-            steps.clean_trailers(trailers);
-        }
+        let barred = barred();
+        semantics::remove_in_order(trailers, |name| is_among(name.as_ref(), &barred));
     }
     frame
 }

@@ -25,6 +25,7 @@ use crate::payments::{Keyed, Proof};
 use crate::rate_limit::Arrival;
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
+use crate::steps::is_among;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
 /// Where a `URLRequest` keeps its payment, until Larkwire's client makes a key of it.
@@ -161,6 +162,11 @@ pub(super) fn job(
     }
     // A payment is known by what its client sent, so that a retry matches whatever has become of the route's steps.
     let keyed = proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()?;
+    if let [_, guards @ ..] = &route.gates[..]
+        && !guards.is_empty()
+    {
+        head.remove(|name| is_among(name, admission::barred_headers(guards)));
+    }
     if let Some(steps) = steps {
         steps.forward(&mut head, claims)?;
     }

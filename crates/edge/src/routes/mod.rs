@@ -15,10 +15,10 @@ use http::{HeaderName, Method};
 use larkwire_server::Allowance;
 
 use self::table::{Action, Entry, Fault, Table};
-use crate::admission::Gate;
+use crate::admission::{self, Gate};
 use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
-use crate::config::{Config, RouteSettings, host_name};
+use crate::config::{Config, Editable, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
 use crate::rate_limit::RateLimits;
@@ -79,6 +79,7 @@ impl Routes {
                 secrets: route.secrets.clone(),
                 allow_from: rules.steps.allow_from.clone(),
                 deny_from: rules.steps.deny_from.clone(),
+                request_headers: rules.steps.request_headers.clone(),
                 methods: rules.steps.methods.clone(),
             };
             let steps = Steps::new(rules, &claim_headers).map(Arc::new);
@@ -217,6 +218,12 @@ impl Route {
         delivery: Delivery,
     ) -> impl Future<Output = Result<Relayed, Refusal>> {
         self.exchange(head, upload, delivery).map_ok(Relayed::from)
+    }
+
+    /// The names that a client may not put in its trailers, which some backends read as headers.
+    pub(crate) fn barred_trailers(&self) -> Vec<Editable> {
+        let claims = self.steps.iter().flat_map(|steps| steps.claim_headers());
+        admission::barred_headers(&self.gates).chain(claims).cloned().collect()
     }
 
     /// The memory and disk that a client's request may keep bodies in.

@@ -88,7 +88,11 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     asked.sort_unstable();
     assert!(asked.is_sorted_by(|a, b| a < b), "a rate limit would count twice: {choice:?}");
     let route = &routes[choice.route];
-    let Action::Rewrite(prefix) = &route.action else { return false };
+    let prefix = match &route.action {
+        Action::Rewrite(prefix) => prefix,
+        Action::Forward if !path.starts_with("//") && !path.starts_with("/\\") => &route.path,
+        Action::Forward | Action::Answer | Action::Close => return false,
+    };
 
     let sent = rewrite(path.as_bytes(), route.path.len(), prefix);
     let story = || format!("{path} went as {} by {choice:?} of {routes:#?}", String::from_utf8_lossy(&sent));
@@ -108,12 +112,16 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
         let covering = || on_host().filter(|other| is_under(&meant, &other.path));
         let owner = covering().filter(|other| other.action == Action::Forward).max_by_key(rank);
         assert!(owner.is_none_or(|owner| asked.contains(&owner.id)), "it passed its owner by: {}", story());
+        let mut aliases = on_host().filter(|other| {
+            matches!(&other.action, Action::Rewrite(part) if part.len() > prefix.len() && is_under(&meant, part))
+        });
+        assert!(aliases.all(|alias| asked.contains(&alias.id)), "it passed a rewrite by: {}", story());
         let decider =
             covering().filter(|it| matches!(it.action, Action::Forward | Action::Close)).max_by_key(rank);
         let is_closed = decider.is_some_and(|it| it.action == Action::Close && it.path.len() > prefix.len());
         assert!(!is_closed, "its path is closed: {}", story());
     }
-    true
+    route.action != Action::Forward
 }
 
 #[test]

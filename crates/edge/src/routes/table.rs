@@ -11,8 +11,8 @@
 //! And many backends ignore the host. So a request on a route for many hosts must also be admitted by the routes
 //! that it would have had in the same pool under any of them.
 //!
-//! A route that rewrites its prefix is a second way to a path. So the rewritten path must also be admitted by the
-//! routes that own it in the same pool: the one that would forward it unchanged, and those that rewrite to a part of it.
+//! A route that rewrites its prefix is a second way to a path. So the path that a backend gets must also be admitted by
+//! the routes that own it in the same pool: the one that would forward it unchanged, and those that rewrite to a part of it.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -34,6 +34,8 @@ pub(crate) struct Table {
     exact: Vec<Entry>,
     /// The places in `by_prefix` of those that have a `settle_path`.
     settling: Vec<usize>,
+    /// The same for those that rewrite.
+    rewriting: Vec<usize>,
     has_closed: bool,
 }
 
@@ -70,7 +72,7 @@ pub(crate) struct Choice {
     pub(crate) lookalikes: Vec<usize>,
     /// Those that must admit it too.
     pub(crate) guards: Vec<usize>,
-    /// The same for its rewritten path. They also name its user.
+    /// The same for the path that its backend gets. They also name its user.
     pub(crate) owners: Vec<usize>,
 }
 
@@ -89,6 +91,9 @@ impl Table {
         let (exact, by_prefix): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.is_exact);
         Self {
             settling: (0..by_prefix.len()).filter(|&at| by_prefix[at].settle_prefix.is_some()).collect(),
+            rewriting: (0..by_prefix.len())
+                .filter(|&at| matches!(by_prefix[at].action, Action::Rewrite(_)))
+                .collect(),
             has_closed: by_prefix.iter().any(|entry| entry.action == Action::Close),
             by_prefix,
             exact,
@@ -112,9 +117,11 @@ impl Table {
 
         let mut lookalikes = Vec::new();
         let mut guards = Vec::new();
+        let mut owners = Vec::new();
         for_each_meaning(readings.iter().flatten().map(|it| &**it).chain([path]), |meant| {
             if route.action == Action::Forward {
                 self.check_settling(route, meant)?;
+                add_others(&mut owners, route, self.rewriting_to_parts(route, &route.path, host, meant));
             }
             for ends in ENDS {
                 self.check_open(route, &route.path, host, meant, ends)?;
@@ -135,16 +142,17 @@ impl Table {
             }
         }
         if let Action::Rewrite(prefix) = &route.action {
-            choice.owners = self.owners(route, prefix, host, path)?;
-            choice.owners.retain(|id| !choice.lookalikes.contains(id));
+            owners = self.owners(route, prefix, host, path)?;
         }
+        choice.owners =
+            owners.iter().map(|owner| owner.id).filter(|id| !choice.lookalikes.contains(id)).collect();
         let is_new = |id: &usize| !choice.lookalikes.contains(id) && !choice.owners.contains(id);
         choice.guards = guards.iter().map(|guard| guard.id).filter(is_new).collect();
         Ok(choice)
     }
 
     /// The routes that own `path` once `route` has given it `prefix`.
-    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &str) -> Result<Vec<usize>, Fault> {
+    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &str) -> Result<Vec<&Entry>, Fault> {
         let path = rewrite(path.as_bytes(), route.path.len(), prefix);
         let path = str::from_utf8(&path).expect("text was cut before a slash");
         if after_authority(path).is_some() {
@@ -162,16 +170,27 @@ impl Table {
                 let is_unchanged = |other: &Entry| other.action == Action::Forward;
                 add_others(&mut owners, route, self.of_narrower_hosts(route, meant, ends, is_unchanged));
             }
-            let rewrites_to_a_part = |other: &&Entry| {
-                matches!(&other.action, Action::Rewrite(part)
-                    if part.len() > prefix.len() && has_prefix(meant, part, ENDS[0], <[u8]>::eq_ignore_ascii_case))
-                    && other.shares_pool_with(route)
-                    && (other.takes_host(host) || other.is_for_some_hosts_of(route))
-            };
-            add_others(&mut owners, route, self.by_prefix.iter().filter(rewrites_to_a_part));
+            add_others(&mut owners, route, self.rewriting_to_parts(route, prefix, host, meant));
             Ok(())
         })?;
-        Ok(owners.iter().map(|owner| owner.id).collect())
+        Ok(owners)
+    }
+
+    /// The routes in the pool of `route` that rewrite to a part of its `prefix`, in which `path` lies.
+    fn rewriting_to_parts(
+        &self,
+        route: &Entry,
+        prefix: &str,
+        host: &str,
+        path: &[u8],
+    ) -> impl Iterator<Item = &Entry> {
+        self.rewriting.iter().map(|&at| &self.by_prefix[at]).filter(move |other| {
+            let Action::Rewrite(part) = &other.action else { unreachable!("it rewrites") };
+            part.len() > prefix.len()
+                && has_prefix(path, part, ENDS[0], <[u8]>::eq_ignore_ascii_case)
+                && other.shares_pool_with(route)
+                && (other.takes_host(host) || other.is_for_some_hosts_of(route))
+        })
     }
 
     /// Fails if a backend of `route` may take `path` for a `settle_path`, under any host.

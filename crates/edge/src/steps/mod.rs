@@ -13,7 +13,7 @@ mod values;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use http::{HeaderMap, Uri};
+use http::Uri;
 use larkwire_h3::Field;
 use larkwire_server::{RequestHead, ResponseHead};
 
@@ -115,12 +115,8 @@ impl Steps {
         }
     }
 
-    /// Some backends read trailers as headers, so a client may not put there what it may not put in its head.
-    pub(crate) fn clean_trailers(&self, trailers: &mut HeaderMap) {
-        larkwire_runtime::semantics::remove_in_order(trailers, |name| {
-            is_among(name.as_ref(), &self.claim_headers)
-                || self.request.as_ref().is_some_and(|edits| edits.replaces(name.as_ref()))
-        });
+    pub(crate) fn claim_headers(&self) -> &[Editable] {
+        &self.claim_headers
     }
 
     /// To be called before anything can refuse `request`.
@@ -158,6 +154,6 @@ impl Steps {
 }
 
 /// Whether a backend may take `name` for one of `names`.
-fn is_among(name: &[u8], names: &[Editable]) -> bool {
-    names.iter().any(|other| may_be_read_as(name, other.as_str()))
+pub(crate) fn is_among<'a>(name: &[u8], names: impl IntoIterator<Item = &'a Editable>) -> bool {
+    names.into_iter().any(|other| may_be_read_as(name, other.as_str()))
 }

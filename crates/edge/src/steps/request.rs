@@ -25,7 +25,7 @@ impl RequestEdits {
         }
     }
 
-    pub(super) fn replaces(&self, name: &[u8]) -> bool {
+    fn replaces(&self, name: &[u8]) -> bool {
         is_among(name, &self.replaced)
     }
 

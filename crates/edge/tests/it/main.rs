@@ -39,6 +39,7 @@ mod own_pauses;
 mod payment_faults;
 mod payment_streams;
 mod payments;
+mod plain_http;
 mod plain_servers;
 mod pools;
 mod protocols;

@@ -266,6 +266,18 @@ async fn a_rewritten_path_meets_the_guards_of_its_owners_in_that_pool() {
 }
 
 #[tokio::test]
+async fn the_path_that_a_guarded_route_rewrites_to_is_guarded_until_it_has_a_route_of_its_own() {
+    let rules = "path = '/secret'\nrewrite_prefix = '/v2/secret'\ndeny_from = ['::ffff:127.0.0.0/104']\n\
+        [[route]]\npath = '/v2/secret/docs'\n[[route]]";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    backend.always("");
+    for (path, status) in [("/secret", 403), ("/v2/secret/a", 403), ("/v2/secret/docs", 200), ("/v2/a", 200)]
+    {
+        assert_eq!(site.ask(get(path)).await.status, status, "{path}");
+    }
+}
+
+#[tokio::test]
 async fn a_payments_retry_matches_whatever_has_become_of_the_steps() {
     let steps = |n: u8| {
         format!(
@@ -361,6 +373,21 @@ async fn a_client_can_supply_no_spelling_of_a_header_that_the_route_decides() {
     );
     exchange.ok("").await;
     answer.await.unwrap();
+}
+
+#[tokio::test]
+async fn nor_can_it_by_another_way_to_the_same_path() {
+    let rules = "path = '/h'\nrequest_headers.set.x-tenant = 'one'\n[[route]]\npath = '/in'\nrewrite_prefix = '/'\n[[route]]";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    for (path, tenants) in
+        [("/in/h/a", &[][..]), ("/h.json", &[]), ("/index.php/h", &[]), ("/other", &["mine"])]
+    {
+        let answer = site.send(with(get(path), &[("x-tenant", "mine")]));
+        let exchange = backend.next().await;
+        assert_eq!(sent(&exchange, "x-tenant"), tenants, "{path}");
+        exchange.ok("").await;
+        answer.await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -465,6 +492,7 @@ fn a_bad_step_is_refused_with_its_line_and_cause() {
         ("request_headers = { set_on_success = { a = '1' } }", "only a response"),
         ("response_headers = { remove = ['larkwire-verdict'] }", "edge's own"),
         ("response_headers = { set = { vary = 'a' } }\ncompress = true", "only be added to"),
+        ("response_headers = { remove = ['content-encoding'] }", "no client could read"),
         ("response_headers = { delete = ['a'] }", "unknown field `delete`"),
     ] {
         let error = Config::parse(&format!("{PREAMBLE}{BASE}{setting}"), folder.path())

@@ -101,7 +101,7 @@ impl RouteSettings {
         self.user.is_some() || self.steps.api_keys.is_some() || self.steps.passwords.is_some()
     }
 
-    /// The names of the settings by which it may turn a request away.
+    /// The names of the settings that guard its paths.
     pub(crate) fn guards(&self) -> Vec<&'static str> {
         let guards = [
             ("allow_from", self.steps.allow_from.is_some()),
@@ -112,6 +112,7 @@ impl RouteSettings {
             ("passwords", self.steps.passwords.is_some()),
             ("user", self.user.is_some()),
             ("methods", self.steps.methods.is_some()),
+            ("request_headers", self.steps.request_headers.is_some()),
         ];
         guards.into_iter().filter_map(|(name, is_set)| is_set.then_some(name)).collect()
     }

@@ -91,6 +91,11 @@ impl StepSettings {
         if self.request_headers.as_ref().is_some_and(|edits| !edits.set_on_success.0.is_empty()) {
             return Err(("request_headers", "only a response has `set_on_success`"));
         }
+        let mut removed = self.response_headers.iter().flat_map(|edits| &edits.remove);
+        if removed.any(|name| name.as_str() == "content-encoding") {
+            let cause = "without `content-encoding` no client could read the body: remove the request's `accept-encoding`";
+            return Err(("response_headers", cause));
+        }
         let mut changed = self.response_headers.iter().flat_map(|edits| edits.names());
         if self.cors.is_some() && changed.any(|name| name.as_str().starts_with("access-control-")) {
             return Err((
