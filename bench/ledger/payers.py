@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from programs import IN_MEMORY, Process, address, cpu_seconds, output, read_line, sleep_until, spawn, temporary_folder
+from programs import IN_MEMORY, Process, address, cpu_seconds, make_certificate, output, read_line, sleep_until, spawn, temporary_folder
 
 # Seconds from the start until waits count. Phones connect in the first half, and pay in the second.
 WARM_UP = 10
@@ -68,10 +68,7 @@ class WholeEdges:
     def __post_init__(self) -> None:
         # The histories are the benchmark's own, and would queue with the WAL on the disk.
         self.folder = temporary_folder(self.stack, IN_MEMORY)
-        self.certificate, key = self.folder / "cert.pem", self.folder / "key.pem"
-        output("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-               "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
-               "-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", self.certificate)  # fmt: skip
+        self.certificate, key = make_certificate(self.folder)
         backend = address(
             self.serve("backend", "--plain", "--threads", "4", "--history", self.folder / "backend.jsonl")
         )

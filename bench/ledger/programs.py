@@ -39,6 +39,15 @@ def output(*command: str | Path) -> str:
     return result.stdout.strip()
 
 
+def make_certificate(folder: Path) -> tuple[Path, Path]:
+    """One for the name localhost, and its key."""
+    certificate, key = folder / "cert.pem", folder / "key.pem"
+    output("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+           "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
+           "-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", certificate)  # fmt: skip
+    return certificate, key
+
+
 def read_line(process: Process) -> str:
     assert process.stdout
     return process.stdout.readline()

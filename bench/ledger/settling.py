@@ -26,7 +26,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from programs import IN_MEMORY, ON_DISK, Process, address, end_cleanly_when_terminated, output, spawn, temporary_folder
+from programs import IN_MEMORY, ON_DISK, Process, address, end_cleanly_when_terminated, make_certificate, output, spawn, temporary_folder
 
 EDGES, BACKENDS = 6, 3
 WARM_UP = 5
@@ -80,10 +80,7 @@ class Run:
 
     def __post_init__(self) -> None:
         self.folder = temporary_folder(self.stack, IN_MEMORY)
-        self.certificate, key = self.folder / "cert.pem", self.folder / "key.pem"
-        output("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-               "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
-               "-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", self.certificate)  # fmt: skip
+        self.certificate, key = make_certificate(self.folder)
         self.ledger = self.make_ledger()
         backend = [self.args.larkwire, "backend", "--threads=1", f"--payment-ms={self.args.payment_ms}"]
         self.backends = self.start([*backend, "--attempts", self.folder / "attempts"], BACKENDS)

@@ -18,7 +18,7 @@ bootstrap:
     synchronous_mode_strict: true
     check_timeline: true
 
-    # The longest that a lost primary keeps its lease. `larkwire-guard` ends it after 3 s if the standbys agree.
+    # The longest that a lost primary keeps its lease. `larkwire-guard` ends it far sooner if the standbys agree.
     # Keep loop_wait + 2 * retry_timeout <= ttl.
     ttl: 20
     loop_wait: 1
@@ -39,7 +39,6 @@ bootstrap:
         max_connections: 1000
         wal_sender_timeout: 6s
         wal_receiver_timeout: 6s
-        wal_retrieve_retry_interval: 1s
         # How far behind a returning node can be and still catch up without a fresh copy.
         wal_keep_size: 4GB
         max_slot_wal_keep_size: 64GB
@@ -68,6 +67,8 @@ postgresql:
   parameters:
     # Edges then take no payments while commits wait for any standby, as they do until Patroni has named one.
     larkwire.guarded: "on"
+    # A standby waits this long twice as it turns to a new primary, which takes no commit until then.
+    wal_retrieve_retry_interval: 100ms
   # Here it overrides whatever etcd says. A copy from an old backup could never catch up.
   create_replica_methods: [basebackup]
   basebackup:

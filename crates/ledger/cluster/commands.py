@@ -19,7 +19,7 @@ from pathlib import Path
 
 import edges
 from nodes import HERE, USER, Cluster, ClusterError, Member, Node, Settings, Shard, retry
-from processes import Service, stat
+from processes import Group, Service, stat
 
 START_SECONDS = 180
 # What bin/larkwire-guard writes once a standby's word counts.
@@ -68,6 +68,7 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--zones", help="the three nodes' `larkwire.zone`, with commas")
     start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
     start.add_argument("--etcd", action="append", default=[], metavar="NAME=VALUE", help="a flag of etcd's")
+    start.add_argument("--any-etcd", action="store_true", help="no node prefers the etcd on its own machine")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
     down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
@@ -87,6 +88,8 @@ def parser() -> argparse.ArgumentParser:
     restart = verbs.add_parser("start", help="start a killed node")
     restart.add_argument("node", type=int, choices=range(3))
     restart.add_argument("clock_offset", nargs="?", help="such as +5h; put -- before a negative one")
+    losing = verbs.add_parser("lose", help="`kill` several nodes at one instant")
+    losing.add_argument("nodes", type=int, choices=range(3), nargs="+")
     for name, (description, _) in FAULTS.items():
         verbs.add_parser(name, help=description).add_argument("node", type=int, choices=range(3))
     return top
@@ -121,6 +124,8 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             start_relay(cluster)
         case "forget":
             cluster.local_nodes()[0].change_etcd("deleterange", key=f"/service/larkwire/{args.key}")
+        case "lose":
+            Group([service for index in args.nodes for service in Node(cluster, index).patronis().services]).kill()
         case _ if args.node not in cluster.settings.local:
             raise ClusterError(f"node {args.node} is on another machine")
         case "cut" if not cluster.settings.relayed:
@@ -164,7 +169,7 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     relayed = not (args.hosts or args.direct)
     parameters, tags, etcd = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag, args.etcd))
     password = password or secrets.token_hex(12)
-    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, zones, etcd)
+    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, zones, etcd, args.any_etcd)
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster
@@ -221,7 +226,7 @@ def down(cluster: Cluster) -> None:
     for node in cluster.local_nodes():
         node.patronis().kill()
         node.etcd.kill()
-        if node.disk.is_mount():
+        if cluster.settings.disk_mb and node.disk.is_mount():
             subprocess.run(["umount", node.disk], check=True)
     Service(cluster.folder / "relay").kill()
     if os.getpid() not in (watch := Service(cluster.folder / "watch")).processes():

@@ -57,6 +57,7 @@ def adapt(member: Member, text: str) -> str:
     """The manual speaks of the first shard on the first machine."""
     node = member.node
     changes = {
+        "url: http://10.0.0.1:2379": f"url: http://{node.host}:{ETCD}",
         **{f"10.0.0.{it.index + 1}:2379": f"{it.host}:{ETCD}" for it in node.cluster.nodes()},
         "10.0.0.0/16": "127.0.0.0/8",
         "10.0.0.0/24": "127.0.0.0/8",

@@ -54,6 +54,7 @@ class Settings:
     # Each node's, if they are named.
     zones: list[str] = field(default_factory=list)
     etcd_flags: dict[str, str] = field(default_factory=dict)
+    any_etcd: bool = False
 
 
 @dataclass(frozen=True)
@@ -307,7 +308,12 @@ class Member:
     def settings(self) -> dict[str, Any]:
         node, settings = self.node, self.node.cluster.settings
         # Behind a relay a node has one way to etcd, so that the relay knows whose traffic it is.
-        etcd_hosts = [node.host] if settings.relayed else settings.hosts
+        if settings.relayed:
+            etcd: dict[str, Any] = {"hosts": [f"{node.host}:{ETCD}"], "use_proxies": True}
+        elif settings.any_etcd:
+            etcd = {"hosts": [f"{host}:{ETCD}" for host in settings.hosts]}
+        else:
+            etcd = {"url": f"http://{node.host}:{ETCD}", "hosts": [f"http://{host}:{ETCD}" for host in settings.hosts]}
         account = {"password": settings.password}
         parameters = {"unix_socket_directories": "", "dynamic_shared_memory_type": "mmap"}
         if settings.disk_mb:
@@ -319,7 +325,7 @@ class Member:
             "scope": self.own("larkwire"),
             "name": node.name,
             "tags": {"failover_priority": 2 if preferred else 1, **settings.tags},
-            "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": settings.relayed},
+            "etcd3": etcd,
             # Patroni takes some parameters only from here.
             "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},
             "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},

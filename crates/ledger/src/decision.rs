@@ -76,6 +76,7 @@ pub enum Status {
     MayBeLost,
     /// The key is not here and has no date, and nobody has named this ledger as the only one.
     Unnamed,
-    /// Nothing was looked up: the key is [steerable](Origin::Steerable), and a preferred slot would be quicker.
+    /// Nothing was looked up: the key is [steerable](Origin::Steerable), and a preferred slot would be quicker, since
+    /// its own is far away or keeps stalling.
     Remote,
 }

@@ -15,10 +15,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 
 use crate::clock::{self, HEARTBEAT, View};
+use crate::health::{Health, Reach};
 use crate::key::KeyId;
 use crate::pace::Pace;
 use crate::signs::LONGEST_GAP;
-use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, Site, batch_len};
+use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, batch_len};
 use crate::witness::{Keeper, Testimony};
 use crate::{Error, Options, random};
 
@@ -57,30 +58,6 @@ struct Job {
     if_late: IfLate,
     reply: Option<oneshot::Sender<(View, Outcome)>>,
     _outcome: Option<TaskTrackerToken>,
-}
-
-/// How a store that works answers just now.
-pub(crate) struct Reach {
-    pub(crate) site: Site,
-    /// The network's round trip.
-    pub(crate) distance: Duration,
-    /// How much longer than that a batch has been out.
-    pub(crate) overdue: Duration,
-    /// The time since its last answer.
-    pub(crate) silence: Duration,
-}
-
-#[derive(Default)]
-struct Health {
-    seen: Option<Seen>,
-    /// Where the server that gave it is.
-    site: Site,
-    distance: Duration,
-    answered_at: Option<Instant>,
-    /// When the oldest batch since the last success was sent.
-    waiting_since: Option<Instant>,
-    failure: Option<Error>,
-    objection: Option<Error>,
 }
 
 impl Driver {
@@ -151,31 +128,28 @@ impl Driver {
 
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        if let Some(error @ (Error::NeedsMigration | Error::Refuted(_))) = &self.health.lock().failure {
-            return Err(error.clone());
-        }
-        let waiting_since = self.health.lock().waiting_since;
-        match waiting_since {
-            Some(since) if since.elapsed() >= self.options.timeout => Err(self.failure()),
-            _ => Ok(()),
-        }
+        let is_down = self.health.lock().is_down(Instant::now(), self.options.timeout);
+        if is_down { Err(self.failure()) } else { Ok(()) }
+    }
+
+    /// The same for a key's work, which no other store can do, and which [waits out](Health::is_worth_waiting_for) a failover.
+    pub(crate) fn check_is_worth_waiting_for(&self) -> Result<(), Error> {
+        let is_worth_it = self.health.lock().is_worth_waiting_for(Instant::now(), self.options.timeout);
+        if is_worth_it { Ok(()) } else { Err(self.failure()) }
+    }
+
+    pub(crate) fn is_gone(&self) -> bool {
+        self.health.lock().is_gone(Instant::now())
     }
 
     /// `None` unless the store's last batch succeeded.
     pub(crate) fn reach(&self) -> Option<Reach> {
-        let health = self.health.lock();
-        if health.failure.is_some() {
-            return None;
-        }
-        let waited = health.waiting_since.map_or(Duration::ZERO, |since| since.elapsed());
-        let overdue = waited.saturating_sub(health.distance);
-        let silence = health.answered_at?.elapsed();
-        Some(Reach { site: health.site.clone(), distance: health.distance, overdue, silence })
+        self.health.lock().reach(Instant::now())
     }
 
     /// Has a batch sent, unless one is out.
     pub(crate) fn probe(&self) {
-        if self.health.lock().waiting_since.is_none() {
+        if self.health.lock().is_idle() {
             let _ =
                 self.jobs.send(Job { op: NOTHING, if_late: IfLate::Persist, reply: None, _outcome: None });
         }
@@ -300,7 +274,7 @@ impl Worker {
                 return None;
             }
             self.take_jobs();
-            self.health.lock().waiting_since.get_or_insert_with(Instant::now);
+            self.health.lock().on_send(Instant::now());
             if let Err(error) = self.keeper.examine(&mut self.session).await {
                 self.report(Err(&error));
                 return Some(Err(error));
@@ -356,7 +330,7 @@ impl Worker {
         let upkeep = upkeep_is_due.then(|| self.upkeep.take());
         let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
-        self.health.lock().waiting_since.get_or_insert_with(Instant::now);
+        self.health.lock().on_send(Instant::now());
         let reply = self.session.send(ops).await.boxed();
         self.in_flight.push_back(SentBatch { at: Instant::now(), jobs, upkeep, reply });
     }
@@ -381,7 +355,7 @@ impl Worker {
         let SentBatch { jobs, upkeep, .. } = self.in_flight.pop_front().expect("the reply is a sent batch's");
         self.most_jobs = self.most_jobs.saturating_mul(2);
         if !self.in_flight.is_empty() {
-            self.health.lock().waiting_since = Some(Instant::now());
+            self.health.lock().on_send(Instant::now());
         }
         if let Some(op) = upkeep {
             // Until the clock has been moved, the note would show a gap to the next process.
@@ -444,10 +418,7 @@ impl Worker {
                     tracing::warn!("{objection}");
                 }
                 health.objection = objection;
-                health.site = self.session.site();
-                health.distance = self.pace.distance();
-                health.answered_at = Some(Instant::now());
-                health.waiting_since = None;
+                health.on_answer(Instant::now(), self.session.site(), self.pace.distance());
             }
             Err(error) => health.failure = Some(error.clone()),
         }

@@ -160,6 +160,15 @@ impl Ledger {
         self.shards.drivers.iter().enumerate().map(is_up).collect()
     }
 
+    /// Whether the attempt's key needs a shard that has been out of reach for a minute, while another shard answers. A
+    /// client then gains nothing by trying again soon, here or at a neighbouring edge.
+    pub fn is_stranded(&self, attempt: &Attempt) -> bool {
+        let Ok(layout) = self.shards.layout() else { return false };
+        let drivers = &self.shards.drivers;
+        let mut holders = layout.route(attempt.key.bare().id().slot()).holders();
+        holders.any(|shard| drivers[shard].is_gone()) && drivers.iter().any(|driver| driver.check().is_ok())
+    }
+
     /// The longest time for which a shard's clock had not moved at its last commit. It is normally about a second.
     pub fn clock_lag(&self) -> Duration {
         let views = self.shards.drivers.iter().filter_map(Driver::seen).map(|seen| seen.view);

@@ -45,6 +45,7 @@ mod error;
 mod format1;
 mod format2;
 mod hash;
+mod health;
 mod history;
 mod key;
 mod ledger;

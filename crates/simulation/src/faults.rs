@@ -44,6 +44,8 @@ enum Fault {
     RestoreShard,
     /// A store is lost for good.
     ReplaceShard,
+    /// Several are, and new ones take their names while the edges run on.
+    LoseRegion,
     KillCommand,
     KillApp,
     SuspendApp,
@@ -89,9 +91,11 @@ const ALL: &[Fault] = &[
     Fault::Store(ledger::Ailment::SlowDisk),
     Fault::Store(ledger::Ailment::FullDisk),
     Fault::Store(ledger::Ailment::Flaky),
+    Fault::Store(ledger::Ailment::Stalling),
     Fault::GrowLedger,
     Fault::RestoreShard,
     Fault::ReplaceShard,
+    Fault::LoseRegion,
     Fault::KillCommand,
     Fault::KillApp,
     Fault::SuspendApp,
@@ -254,6 +258,7 @@ impl Fault {
             Self::GrowLedger => world.operator.grow().await,
             Self::RestoreShard => world.operator.restore().await,
             Self::ReplaceShard => world.operator.replace().await,
+            Self::LoseRegion => world.operator.replace_region().await,
             Self::NatForgets => {
                 at(Node::Phone(p));
                 radio.expire_mappings();

@@ -24,6 +24,7 @@ mod paused_edge;
 #[path = "../../../ledger/tests/it/support/postgres.rs"]
 mod postgres;
 mod qpack;
+mod regions;
 mod request;
 mod settling;
 mod stored;

@@ -43,7 +43,7 @@ fn warnings(stage: &Stage) -> String {
     log.lines().filter(|line| line.contains("WARN") || line.contains("ERROR")).collect()
 }
 
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let wait = async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(100)).await;

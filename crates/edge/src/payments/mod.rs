@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, Response};
-use larkwire_ledger::{Error, Ledger, Reclaim, Status};
+use larkwire_ledger::{Error, Ledger, Origin, Reclaim, Status};
 use larkwire_runtime::payment::{self, LedgerId, Reading, Slots, Stamp, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -52,6 +52,9 @@ use crate::whole::Whole;
 
 /// What a payment's task holds besides its head and its bodies.
 const TASK_BYTES: usize = 4096;
+
+/// What a client is told to wait for a shard that has long been down. It is past the usual deadlines, so calls end at once.
+const STRANDED_WAIT: Duration = Duration::from_secs(120);
 
 const NAME_A_LEDGER: &str = "a third party's key, or an app's own, could run again at another machine's default ledger; set \
     `ledger`, --ledger or LARKWIRE_LEDGER to the one that all edges share, which for one machine can be its default file";
@@ -146,7 +149,7 @@ impl Payments {
         self.terms.admit(keyed.attempt.key.host(), &keyed.route.rules)?;
         let place = self.turns.place(keyed.peer)?;
         let mut status =
-            self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error))?;
+            self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error, keyed))?;
         // A question to the backend would void an attempt that may be about to run.
         if status == Status::InDoubt {
             status = self.open_claim(keyed, &status).await.0.status();
@@ -192,9 +195,12 @@ impl Payments {
     }
 
     /// The ledger warns of the outages that it knows of. Any other cause must not go unseen either.
-    fn ledger_failed(&self, error: &Error) -> Refusal {
+    fn ledger_failed(&self, error: &Error, keyed: &Keyed) -> Refusal {
         if self.ledger.is_available() {
             self.terms.report(error.to_string());
+        }
+        if keyed.origin != Origin::Steerable && self.ledger.is_stranded(&keyed.attempt) {
+            return Refusal::LEDGER_DOWN.lasting(STRANDED_WAIT);
         }
         Refusal::LEDGER_DOWN
     }

@@ -83,7 +83,7 @@ impl Run<'_> {
             let Ok(_place) = timeout_at(pursuit.deadline(), payments.turns.poll()).await else { break };
             decision = look().await;
         }
-        decision.map_err(|error| payments.ledger_failed(&error))
+        decision.map_err(|error| payments.ledger_failed(&error, keyed))
     }
 
     /// Returns when it is time to look again, or else what the client is to be told.

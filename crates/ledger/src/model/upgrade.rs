@@ -71,6 +71,8 @@ fn unpin(db: &Connection, attempt: &Attempt, leaves_a_note: bool) {
 
 fn put_back_in_format_2(db: &Connection, has_notes: bool) {
     db.execute_batch("DROP TRIGGER format_3; PRAGMA user_version = 2").unwrap();
+    // A paused edge's batch can still be on its way. No pin reaches a store of format 2, so the store turns that away.
+    db.execute("UPDATE runs SET sequence = sequence + 1000000", []).unwrap();
     if !has_notes {
         db.execute("REPLACE INTO runs SELECT 4, 1, now, identity FROM ledger", []).unwrap();
     }

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use super::layout::Layout;
 use crate::charter::SLOTS;
-use crate::driver::Reach;
+use crate::health::{LATE, Reach};
 use crate::store::Site;
 
-/// A commit takes milliseconds. Once one is this overdue, work that has a choice of shards goes to another.
-const LATE: Duration = Duration::from_millis(400);
+/// New keys are not drawn from a shard whose [drag](Reach::drag) is this much over the steadiest one's.
+const AVOIDED_DRAG: Duration = Duration::from_millis(20);
+/// At this much, a payment's two commits lose more than the round trip that it costs a phone to draw again.
+const REFUSED_DRAG: Duration = Duration::from_millis(60);
 
 /// A set of shards, a bit each.
 type Set = u64;
@@ -52,6 +54,15 @@ impl Steering {
                 preferred &= own;
             } else if let Some((_, nearest)) = candidates.min_by_key(|(_, reach)| reach.distance) {
                 preferred = narrow(preferred, those(&|_, reach| reach.site.region == nearest.site.region));
+            }
+        }
+        // A machine that stalls off and on is open between its stalls, and a claim that it has taken must end there.
+        let candidates = known().filter(|(shard, _)| preferred >> shard & 1 == 1);
+        if let Some(least) = candidates.map(|(_, reach)| reach.drag).min() {
+            let steady = preferred & those(&|_, reach| reach.drag <= least + AVOIDED_DRAG);
+            if takes_any(&layout, steady) {
+                preferred = steady;
+                accepted &= those(&|_, reach| reach.drag <= least + REFUSED_DRAG);
             }
         }
         // A payment that was sent to a lost edge may have run, so it cannot take another key. It would wait for a

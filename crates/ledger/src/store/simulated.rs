@@ -135,6 +135,13 @@ impl Simulated {
         work(self.ways[store].disk.db.lock().as_mut().expect("the store has tables"))
     }
 
+    /// Has the data of `from` answer at the location of `to`, as a name does that is pointed at another server. It leaves
+    /// `from` empty.
+    pub fn move_data(&self, from: usize, to: usize) {
+        let data = self.ways[from].disk.db.lock().take();
+        *self.ways[to].disk.db.lock() = data;
+    }
+
     /// Keeps a store from answering at this location until the result is dropped.
     pub async fn stall(&self, store: usize) -> impl Sized + use<> {
         self.ways[store].stall.clone().write_owned().await

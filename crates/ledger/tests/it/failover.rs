@@ -53,7 +53,7 @@ async fn a_primary_that_is_cut_off_is_replaced_and_rejoins() {
 
 async fn lose_the_primary_with_the_first_of_etcds_hosts(use_proxies: bool) {
     // Without the relay, each node knows all of etcd's hosts.
-    let run = Run::start(&["--direct"]).await;
+    let run = Run::start(&["--direct", "--any-etcd"]).await;
     assert_eq!(run.ask("primary").await, "0");
     // The hook before a promotion reads Patroni's settings anew.
     for standby in [1, 2] {

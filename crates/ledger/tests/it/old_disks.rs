@@ -50,10 +50,9 @@ async fn a_primary_that_returns_after_its_successor_with_an_old_or_an_empty_disk
 async fn an_old_primary_that_is_first_back_after_every_node_has_stopped_does_not_lead() {
     let run = Run::start(&[]).await;
     let [primary, standbys @ ..] = run.roles().await;
-    spoil(&run, &primary, "restore").await;
-    for standby in &standbys {
-        run.cluster(&["kill", standby]).await;
-    }
+    run.survive(&["save", &primary]).await;
+    run.lose(&[&primary, &standbys[0], &standbys[1]]).await;
+    run.cluster(&["restore", &primary]).await;
     run.cluster(&["start", &primary]).await;
     until("it is held back", async || run.log_of(&primary).contains(NO_PROOF)).await;
     run.cluster(&["start", &standbys[0]]).await;

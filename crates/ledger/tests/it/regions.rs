@@ -138,6 +138,72 @@ async fn a_phone_that_was_sent_abroad_is_called_home_and_a_fixed_key_stays_there
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_waits_out_a_failover_and_fails_at_once_in_a_longer_outage() {
+    let stores = stores().await;
+    let ways = seen_from(0, &stores);
+    let edge = edge_in(0, &ways).await;
+    let home = slots(&edge);
+    let claim = async |name: &str| {
+        let began = Instant::now();
+        let decision = edge.claim(&draw(name, &home, &edge), &payment(), Reclaim::Never).await;
+        (decision.map(|it| drop(granted(it))).is_ok(), began.elapsed().as_secs())
+    };
+    let outage = cut(&ways, 0..ZONES).await;
+    sleep(Duration::from_secs(9)).await;
+    tokio::spawn(sleep(Duration::from_secs(2)).map(|()| drop(outage)));
+    assert_eq!(claim("held").await, (true, 2));
+
+    sleep(Duration::from_secs(1)).await;
+    let _outage = cut(&ways, 0..ZONES).await;
+    assert_eq!(claim("in the first seconds").await, (false, 5));
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(claim("later").await, (false, 0));
+
+    let [lost, abroad] = [&home, &slots(&edge)].map(|slots| draw("asked about", slots, &edge));
+    assert!(!edge.is_stranded(&lost));
+    sleep(Duration::from_secs(45)).await;
+    assert!(edge.is_stranded(&lost) && !edge.is_stranded(&abroad));
+    // The fault may be this edge's own.
+    let _isolation = cut(&ways, ZONES..SHARDS).await;
+    sleep(Duration::from_secs(7)).await;
+    assert!(!edge.is_stranded(&lost));
+}
+
+#[tokio::test(start_paused = true)]
+async fn drawn_keys_leave_a_shard_that_keeps_stalling_and_return_once_it_is_steady() {
+    let stores = stores().await;
+    let ways = seen_from(0, &stores);
+    let edge = edge_in(0, &ways).await;
+    let heard = slots(&edge);
+    let stall = async |shards| {
+        let _stall = cut(&ways, shards).await;
+        sleep(Duration::from_millis(1500)).await;
+    };
+    // One stall, as of a failover, says nothing of the next.
+    stall(1..2).await;
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(slots(&edge), heard);
+    for _ in 0..4 {
+        stall(1..2).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(shards_used("between two stalls", &edge, &stores).await, [2]);
+    // A phone that heard the earlier list loses one round trip, and waits for no stall.
+    let stalling = Vec::from_iter(heard.iter().zip(slots(&edge)).map(|(was, is)| *was && !is));
+    let (wait, draws) = pay_drawn("told earlier", stalling, &edge).await;
+    assert!(draws == 2 && wait < 2 * PHONES_ROUND_TRIP + Duration::from_millis(20), "{draws} in {wait:?}");
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(slots(&edge), heard);
+
+    // Stalls that all of the region's shards share send nobody abroad.
+    for _ in 0..4 {
+        stall(0..ZONES).await;
+        sleep(Duration::from_millis(1100)).await;
+    }
+    assert!(shards_used("all stall", &edge, &stores).await.iter().all(|&shard| shard < ZONES));
+}
+
+#[tokio::test(start_paused = true)]
 async fn edges_that_start_on_both_sides_of_a_cut_pay_and_no_key_runs_on_both() {
     let stores = stores().await;
     let ways = [0, 1].map(|region| seen_from(region, &stores));

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use larkwire_ledger::simulation::{Simulated, Trip};
@@ -18,6 +19,8 @@ const STORES: usize = 6;
 /// No batch arrives later than this after it was sent.
 pub(crate) const LATEST_ARRIVAL: Duration = Duration::from_secs(4);
 
+const STALL: Duration = Duration::from_millis(700);
+
 pub(crate) struct Ledger {
     pub(crate) stores: Simulated,
     /// The stores that the settings list.
@@ -26,6 +29,10 @@ pub(crate) struct Ledger {
     ways: RefCell<BTreeMap<Node, Simulated>>,
     /// Of each store, and until when.
     ailments: [Cell<Option<(Ailment, Duration)>>; STORES],
+    /// Whether each has been lost, and no other has taken its name yet.
+    pub(crate) is_gone: [Cell<bool>; STORES],
+    /// When each process last sent each store a batch that was to be answered.
+    last_trips: RefCell<BTreeMap<(u64, usize), Duration>>,
     /// A payment from before this time may have been lost with some commits, and can then never be answered.
     pub(crate) lost_until: Cell<Duration>,
     /// Until a loss has been accepted, nor can a new one with a key of the app's own.
@@ -38,6 +45,8 @@ pub(crate) enum Ailment {
     FullDisk,
     /// Batches and their answers are lost, and some arrive after their senders have gone on.
     Flaky,
+    /// Its machine stops and goes on in turn.
+    Stalling,
 }
 
 impl Ledger {
@@ -49,6 +58,8 @@ impl Ledger {
             shards: Vec::from_iter(0..shards).into(),
             ways: RefCell::default(),
             ailments: Default::default(),
+            is_gone: Default::default(),
+            last_trips: RefCell::default(),
             lost_until: Cell::default(),
             has_open_loss: false.into(),
         }
@@ -63,9 +74,9 @@ impl Ledger {
         self.ways.borrow_mut().entry(node).or_insert_with(reach).location_of(shards.iter().copied())
     }
 
-    /// One that has never been listed.
-    pub(crate) fn spare_store(&self) -> Option<usize> {
-        Some(self.shards.borrow().iter().max()? + 1).filter(|store| *store < STORES)
+    /// Those that are empty, and have never been listed.
+    pub(crate) fn spare_stores(&self) -> Range<usize> {
+        self.shards.borrow().iter().max().map_or(0, |last| last + 1)..STORES
     }
 
     pub(crate) fn begin_loss(&self) {
@@ -80,6 +91,11 @@ impl Ledger {
 
     pub(crate) fn afflict(&self, store: usize, ailment: Ailment, length: Duration) {
         self.ailments[store].set(Some((ailment, kernel::elapsed() + length)));
+    }
+
+    /// Whether a process has got through to a store since that time.
+    pub(crate) fn has_reached(&self, process: u64, store: usize, since: Duration) -> bool {
+        self.last_trips.borrow().get(&(process, store)).is_some_and(|time| *time > since)
     }
 
     pub(crate) fn back_up(&self, store: usize) -> Connection {
@@ -100,6 +116,9 @@ impl Ledger {
         if !kernel::current().is_alive() {
             return Trip::Never;
         }
+        if self.is_gone[store].get() {
+            return Trip::Failed { wait: spell(8000), arrives: None };
+        }
         if !cuts.joins(from, Node::Store(store)) {
             return Trip::Failed {
                 wait: spell(8000),
@@ -114,9 +133,16 @@ impl Ledger {
                     arrives: pick(&[None, Some(Duration::ZERO), Some(up_to(3000))]),
                 };
             }
+            Some((Ailment::Stalling, _)) => STALL.saturating_sub(phase(2 * STALL)) + up_to(2),
             Some((Ailment::SlowDisk, _)) => spell(3000),
             _ => up_to(2),
         };
+        self.last_trips.borrow_mut().insert((kernel::current().id, store), kernel::elapsed());
         Trip::Answered { there: up_to(2), spent, back: up_to(2) }
     }
+}
+
+/// How far the time is into a period of that length.
+fn phase(period: Duration) -> Duration {
+    Duration::from_nanos((kernel::elapsed().as_nanos() % period.as_nanos()) as u64)
 }

@@ -86,7 +86,9 @@ impl Operator {
     pub(crate) async fn grow(&self) {
         let ledger = &world().ledger;
         let Ok(_alone) = self.change.try_lock() else { return };
-        let Some(spare) = ledger.spare_store().filter(|_| !ledger.has_open_loss.get()) else { return };
+        let Some(spare) = ledger.spare_stores().next().filter(|_| !ledger.has_open_loss.get()) else {
+            return;
+        };
         let shards = &[listed(), vec![spare]].concat();
         self.insist("join", shards, async |location| Growth::open(&location).await?.join(None).await).await;
         restart_edges_with(shards).await;
@@ -101,7 +103,7 @@ impl Operator {
         let world = world();
         let Ok(_alone) = self.change.try_lock() else { return };
         let mut shards = listed();
-        let Some(spare) = world.ledger.spare_store().filter(|_| shards.len() > 1) else { return };
+        let Some(spare) = world.ledger.spare_stores().next().filter(|_| shards.len() > 1) else { return };
         let shard = below(shards.len());
         note!(WORLD, "store-{} is lost, which is shard {shard}", shards[shard]);
         world.cuts.add_both_ways(Node::Store(shards[shard]), None, Duration::from_secs(86_400));
@@ -112,6 +114,50 @@ impl Operator {
         self.insist("join --replace", &shards, join).await;
         restart_edges_with(&shards).await;
         self.end_loss().await;
+    }
+
+    /// Loses some shards at once, and follows the runbook for a region. No edge is restarted.
+    pub(crate) async fn replace_region(&self) {
+        let ledger = &world().ledger;
+        let Ok(_alone) = self.change.try_lock() else { return };
+        let shards = listed();
+        let first = below(shards.len());
+        let region = (first..first + shards.len() - 1).take(1 + below(2)).map(|shard| shard % shards.len());
+        let (lost, spares): (Vec<usize>, Vec<usize>) = region.zip(ledger.spare_stores()).unzip();
+        if lost.is_empty() {
+            return;
+        }
+        note!(WORLD, "shards {lost:?} are lost with their region");
+        let mut new_list = shards.clone();
+        for (&shard, &spare) in lost.iter().zip(&spares) {
+            ledger.is_gone[shards[shard]].set(true);
+            new_list[shard] = spare;
+        }
+        ledger.begin_loss();
+        sleep(LATEST_ARRIVAL + up_to(20_000)).await;
+        let replaced = lost.clone();
+        let join = async move |location: String| Growth::open(&location).await?.join(replaced).await;
+        self.insist("join --replace", &new_list, join).await;
+        sleep(LATEST_ARRIVAL).await;
+        for (&shard, &spare) in lost.iter().zip(&spares) {
+            note!(WORLD, "the name of store-{} leads to a new store", shards[shard]);
+            ledger.stores.move_data(spare, shards[shard]);
+            ledger.is_gone[shards[shard]].set(false);
+        }
+        // An edge's first batch may follow one that the old store had, so only its second is sure to be taken.
+        for _ in 0..2 {
+            let since = kernel::elapsed();
+            let has_reached = |process: &Rc<kernel::Process>| {
+                lost.iter().all(|&shard| ledger.has_reached(process.id, shards[shard], since))
+            };
+            while !world().edges.iter().all(|edge| edge.machine.processes().iter().all(has_reached)) {
+                sleep(Duration::from_secs(1)).await;
+            }
+            sleep(LATEST_ARRIVAL).await;
+        }
+        self.accept_loss().await;
+        ledger.has_open_loss.set(false);
+        ledger.end_loss();
     }
 
     /// Puts a shard back to a backup, with every edge stopped, and announces that.

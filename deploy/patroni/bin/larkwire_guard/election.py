@@ -23,6 +23,9 @@ FORCE = "larkwire.force"
 DOWN_SECONDS = 3
 # How long a proved candidate whose disk is full waits for the word of a node with room.
 FULL_SECONDS = 5
+# The pause between two looks at the members' reports. An election that has lasted for a while looks a tenth as often.
+ASK_SECONDS = 0.02
+HASTE_SECONDS = 2
 
 
 def win(node: Node) -> bool:
@@ -48,7 +51,7 @@ class Election:
         self.pool = ThreadPoolExecutor(32)
         self.key_revision: int | None = None
         self.complaint: str | None = None
-        self.own_server_answered = time.monotonic()
+        self.began = self.own_server_answered = time.monotonic()
         self.first_proved: float | None = None
 
     def step(self) -> float | None:
@@ -65,21 +68,15 @@ class Election:
 
         me = view.member(node.name)
         others = [it for it in view.cluster.members if it.name in view.members and it is not me]
-        asked = {it.name: self.pool.submit(self.report, view, it, me) for it in others}
-        # This node goes last, since it may still be receiving. A silent node delays nothing that needs no word of it.
-        time.sleep(0.1)
-        for patient in (False, True):
-            answers = {name: call.result() for name, call in asked.items() if patient or call.done()}
-            answers[node.name] = self.report(view, me, me)
-            tally = Tally(view, {name: report for name, report in answers.items() if report})
-            is_best = winners(view, tally)[:1] == [node.name]
-            if is_best and not tally.reports[node.name].is_full:
-                return self.lead(view, tally, "leading")
+        tally = self.collect(view, me, others)
+        is_best = winners(view, tally)[:1] == [node.name]
+        if is_best and not tally.reports[node.name].is_full:
+            return self.lead(view, tally, "leading")
         self.check_own_server(me)
         if is_best:
             return self.give_way_or_lead(view, tally)
         if node.name not in tally.reports:
-            return 0.1
+            return 0
         if force.exists():
             return self.lead(view, tally, "leading without proof, as an operator asked")
         own = tally.reports[node.name]
@@ -96,7 +93,27 @@ class Election:
                 node.register.give_key(view, winner)
                 return 0
         self.complain(view, tally)
-        return 0.1
+        return 0
+
+    def collect(self, view: View, me: Any, others: list[Any]) -> Tally:
+        """Asks until this node can lead, or each other has answered or failed once.
+
+        So a silent node delays nothing that needs no word of it, even if another has yet to be ready at first.
+        """
+        first = {it.name: self.pool.submit(self.report, view, it, me) for it in others}
+        calls = dict(first)
+        while True:
+            time.sleep(ASK_SECONDS if time.monotonic() - self.began < HASTE_SECONDS else 10 * ASK_SECONDS)
+            is_last = all(call.done() for call in first.values())
+            answers = {name: call.result() for name, call in calls.items() if call.done()}
+            # This node goes last, since it may still be receiving.
+            if is_last or any(answers.values()):
+                reports = {**answers, me.name: self.report(view, me, me)}
+                tally = Tally(view, {name: report for name, report in reports.items() if report})
+                if is_last or winners(view, tally)[:1] == [me.name] and not tally.reports[me.name].is_full:
+                    return tally
+            for name in (name for name, report in answers.items() if not report):
+                calls[name] = self.pool.submit(self.report, view, view.member(name), me)
 
     def give_way_or_lead(self, view: View, tally: Tally) -> float | None:
         """This node is proved and full. One with room is proved too, once it has fetched the rest of this one's WAL."""

@@ -15,6 +15,7 @@ from .compaction import Compaction
 from .node import STARTED_BY_GUARD, Node, Settings, log, refuse
 from .primary import Primary
 from .room import Room
+from .sentry import Sentry
 from .shape import REFUSED_SETTINGS, faults_of_settings
 from .standby import Standby, Stopwatch
 from .trust import identity
@@ -39,16 +40,18 @@ def follow(event: str) -> None:
     node = Node()
     if not node.config["postgresql"].get("pgpass"):
         log.warning("give each shard a `postgresql.pgpass` of its own, or a machine's Patronis keep rewriting one file")
-    for chore in (Watch(node), Room(node), Compaction(node)):
-        Thread(target=node.repeat, args=[chore.step], daemon=True).start()
-    node.repeat(Follower(node).step)
+    sentry = Sentry(node)
+    for chore in (Watch(node).step, Room(node).step, Compaction(node).step, sentry.listen, sentry.judge):
+        Thread(target=node.repeat, args=[chore], daemon=True).start()
+    node.repeat(Follower(node, sentry).step)
 
 
 class Follower:
     """Goes by the server's role, since a guard that a reload has started can outlast a change of it."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, sentry: Sentry) -> None:
         self.node = node
+        self.sentry = sentry
         self.server: tuple[int, bool] | None = None
         self.role: Primary | Standby | None = None
 
@@ -62,7 +65,7 @@ class Follower:
                 log.warning("stopping a server that was started without this guard")
                 os.kill(server[0], signal.SIGQUIT)
                 return 1
-            self.server, self.role = server, Standby(self.node) if server[1] else Primary(self.node)
+            self.server, self.role = server, Standby(self.node, self.sentry) if server[1] else Primary(self.node)
         return self.role.step()
 
 

@@ -11,11 +11,13 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from threading import Timer
 from typing import Any
+from urllib.parse import urlparse
 
 import psutil
 from patroni import psycopg
 from patroni.config import Config
 from patroni.dcs import get_dcs
+from patroni.dcs.etcd3 import Etcd3
 from patroni.request import PatroniRequest
 from urllib3.exceptions import HTTPError
 
@@ -71,6 +73,8 @@ class Node(Settings):
         """One of etcd's machines is often lost with the primary, and a hook that fails forfeits the election."""
         # As for patronictl, it has no name and no lease.
         settings = {**self.config.copy(), "name": "", "patronictl": True, "retry_timeout": DCS_TIMEOUT_SECONDS}
+        settings["etcd3"] = own_first(settings["etcd3"])
+        Etcd3.set_socket_options = send_at_once
         while self.patroni.is_running():
             try:
                 return get_dcs(settings)
@@ -125,6 +129,23 @@ class Node(Settings):
 
     def status(self, member: Any) -> Any:
         return json.loads(self.rest(member, timeout=1, retries=0).data)
+
+
+def send_at_once(
+    dcs: Etcd3, line: socket.socket, options: Any, usual: Callable[..., None] = Etcd3.set_socket_options
+) -> None:
+    """Patroni's client leaves Nagle's algorithm on, and sends a head and a body apart. Each call would take 40 ms."""
+    usual(dcs, line, options)
+    line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
+def own_first(etcd: dict[str, Any]) -> dict[str, Any]:
+    """With a `url` beside the `hosts`, the guard begins there. Otherwise it first asks any host, even a lost one."""
+    if not etcd.get("url") or not isinstance(etcd.get("hosts"), list):
+        return etcd
+    hosts = [urlparse(url).netloc for url in dict.fromkeys([etcd["url"], *etcd["hosts"]])]
+    rest = {name: value for name, value in etcd.items() if name != "url"}
+    return {**rest, "protocol": urlparse(etcd["url"]).scheme, "hosts": hosts, "use_proxies": True}
 
 
 def refuse(faults: Iterable[str]) -> None:

@@ -74,7 +74,7 @@ class Primary:
     def stand_trial(self, view: View) -> float:
         node, me = self.node, view.member(self.node.name)
         if time.monotonic() - self.began < PATIENCE_SECONDS:
-            return 0.05
+            return 0.01
         if not self.lets_others_rewind:
             log.warning("taking no commit until one of %s follows", sorted(view.members - {node.name}))
             node.ask(me, f"{self.alter_rewinder()} SET {READ_ONLY} = off")

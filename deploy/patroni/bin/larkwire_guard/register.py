@@ -51,8 +51,7 @@ class Register:
     def __init__(self, dcs: Any, members: tuple[str, ...]) -> None:
         self.dcs = dcs
         self.members = members
-        self.last_members: list[Any] = []
-        self.last_key_revision = 0
+        self.last_view: View | None = None
         self.record_key: str = dcs.client_path("larkwire")
         # It is no part of the record, which the guard of 0.4.0 has to read while a shard changes over.
         self.watermark_key: str = dcs.client_path("larkwire-watermark")
@@ -60,14 +59,21 @@ class Register:
 
     def read(self) -> View:
         cluster = self.dcs.get_cluster()
-        self.last_members = cluster.members
         stored, leader, noted = self.get(self.record_key, self.leader_key, self.watermark_key)
-        self.last_key_revision = leader.revision
         record = Record(self.members) if stored.value is None else decode(stored.value)
         if not record:
             raise EarlierRelease
         watermark = Position(**json.loads(noted.value)) if noted.value else Position(0, 0)
-        return View(record, leader.value, leader.revision, watermark, cluster, stored.revision)
+        self.last_view = view = View(record, leader.value, leader.revision, watermark, cluster, stored.revision)
+        return view
+
+    @property
+    def last_members(self) -> list[Any]:
+        return self.last_view.cluster.members if self.last_view else []
+
+    @property
+    def last_key_revision(self) -> int:
+        return self.last_view.key_revision if self.last_view else 0
 
     def write(self, view: View, record: Record) -> bool:
         return self.change(self.revisions(view), [put(self.record_key, encode(record))])

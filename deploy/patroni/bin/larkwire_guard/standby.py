@@ -1,11 +1,9 @@
 """Looks after a standby for as long as it runs."""
 
 import time
-from typing import Any
 
 from patroni import psycopg
 from patroni.postgresql.misc import parse_history
-from urllib3.exceptions import HTTPError
 
 from . import shape, wal
 from .copies import give_up_disk, leave_earlier_release
@@ -14,14 +12,13 @@ from .gate import Gate
 from .node import TIMELINE, WRITE_WAL, Node, Settings, log
 from .register import View
 from .room import is_full
-from .rules import MEMBERS, Origin, Position, has_caught_up
-from .trust import IS_TRUSTED, THIS_RUN, Trust, end_stream
+from .rules import Origin, Position, has_caught_up
+from .sentry import Sentry, hear_voters, take_key
+from .trust import THIS_RUN, Trust, end_stream
 
-# How long a preferred node follows before it takes the lead back.
+# How long a preferred node follows, with no stall, before it takes the lead back.
 SETTLE_SECONDS = 10
-# How long a primary may be silent before its lease is ended, unless the tag `larkwire_primary_timeout` says otherwise.
-PRIMARY_TIMEOUT_SECONDS = 3
-# The same for a leader that answers, but from which no WAL arrives.
+# How long a leader may answer, and yet send no WAL, before its lease is ended.
 STALL_SECONDS = 15
 # How long Patroni's own race gets to fill a vacant key.
 VACANCY_SECONDS = 6
@@ -30,11 +27,6 @@ OWN = f"""
     SELECT {THIS_RUN}, pg_last_wal_replay_lsn() - '0/0',
         (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming')
     WHERE pg_is_in_recovery()
-"""
-# Whether a standby can vote, what it has received, and the seconds since it heard its primary, if it is connected.
-HEARING = f"""
-    SELECT pg_is_in_recovery() AND {IS_TRUSTED}, pg_last_wal_receive_lsn(),
-        (SELECT extract(epoch FROM now() - last_msg_receipt_time) FROM pg_stat_wal_receiver WHERE status = 'streaming')
 """
 PRIMARY = f"SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE}"
 
@@ -53,15 +45,14 @@ class Stopwatch:
 
 
 class Standby:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, sentry: Sentry) -> None:
         self.node = node
+        self.sentry = sentry
         self.trust = Trust(node)
         self.gate = Gate(node, self.trust)
-        self.timeout = float(node.config.get("tags", {}).get("larkwire_primary_timeout", PRIMARY_TIMEOUT_SECONDS))
         self.goal: tuple[str, Position] | None = None
         self.faults = ""
         self.key, self.replay, self.all_received, self.in_step = (Stopwatch() for _ in range(4))
-        self.leader_answered = time.monotonic()
 
     def step(self) -> float:
         node, view = self.node, self.node.register.read()
@@ -80,7 +71,7 @@ class Standby:
         held_for = self.key.seconds_at((view.holder, view.key_revision))
         stuck_for = self.replay.seconds_at((view.key_revision, replayed))
         if not view.holder and held_for > VACANCY_SECONDS:
-            self.take_key(view, "taking the vacant key")
+            take_key(node, view, "taking the vacant key")
         if not self.trust.may_follow():
             if leader and leader is not me:
                 # It won an election, and lost the key. Patroni restarts nothing while it may still promote.
@@ -96,14 +87,13 @@ class Standby:
         try:
             # An idle primary is made to write, so that one which cannot stands out.
             primary = node.ask(leader, f"{PRIMARY}, {WRITE_WAL}" if stuck_for > 1 else PRIMARY)
-            self.leader_answered = time.monotonic()
         except psycopg.Error:
             primary = None
-            self.ask_its_patroni(leader)
         if stuck_for > 1 or not primary:
-            self.depose_if_lost(view, min(held_for, time.monotonic() - self.leader_answered))
+            self.depose_if_stalled(view)
         is_in_step = bool(primary) and self.catch_up(run, primary[:2], stuck_for)
-        if self.in_step.seconds_at((is_in_step, view.key_revision)) > SETTLE_SECONDS and is_in_step:
+        steady_for = self.in_step.seconds_at((is_in_step, view.key_revision, self.sentry.stalled))
+        if is_in_step and steady_for > SETTLE_SECONDS:
             self.take_lead_back(view)
         return 1 if is_in_step else 0.3
 
@@ -121,14 +111,6 @@ class Standby:
             self.trust.close_gate()
             end_stream(node, me)
         return bool(faults)
-
-    def ask_its_patroni(self, leader: Any) -> None:
-        """A Patroni that answers looks after its own PostgreSQL."""
-        try:
-            self.node.status(leader)
-        except HTTPError:
-            return
-        self.leader_answered = time.monotonic()
 
     def catch_up(self, run: str, primary: tuple[int, int], stuck_for: float) -> bool:
         """The primary's position, and the word that it is the current one, have to be from after this run began."""
@@ -159,25 +141,14 @@ class Standby:
         history = self.node.data / f"pg_wal/{timeline:08X}.history"
         return history.exists() and replayed <= max(fork for _, fork, _ in parse_history(history.read_text()))
 
-    def depose_if_lost(self, view: View, silent_for: float) -> None:
-        """Only if the shard can commit nothing as it is, and the other nodes can elect a successor."""
-        others = [view.member(name) for name in sorted(view.members - {view.holder})]
-        if len(others) != MEMBERS - 1 or not all(others):
-            return
-        trusted, received, heard = zip(*(self.node.ask(member, HEARING) for member in others), strict=True)
-        stalled_for = self.all_received.seconds_at((view.key_revision, received))
-        if not all(trusted):
-            return
-        if silent_for > self.timeout and all(seconds is None or seconds > self.timeout for seconds in heard):
-            self.take_key(view, f"ending the lease of {view.holder}, which no standby has heard for {self.timeout:g} s")
-        elif stalled_for > max(STALL_SECONDS, self.timeout):
-            self.take_key(view, f"ending the lease of {view.holder}, which has sent no WAL for {stalled_for:.0f} s")
-
-    def take_key(self, view: View, reason: str) -> None:
-        """The election passes it on if another node holds more."""
-        me = view.member(self.node.name)
-        if not view.is_paused and not me.nofailover and self.node.register.give_key(view, me):
-            log.warning(reason)
+    def depose_if_stalled(self, view: View) -> None:
+        """The leader's disk may hang, or no standby may reach it. `sentry.py` sees to a leader that is silent."""
+        if voters := hear_voters(self.node, view):
+            received = [position for position, _ in voters.values()]
+            stalled_for = self.all_received.seconds_at((view.key_revision, received))
+            if stalled_for > max(STALL_SECONDS, self.sentry.timeout):
+                reason = f"ending the lease of {view.holder}, which has sent no WAL for {stalled_for:.0f} s"
+                take_key(self.node, view, reason)
 
     def take_lead_back(self, view: View) -> None:
         """Otherwise failovers would gather every shard's primary on one machine."""

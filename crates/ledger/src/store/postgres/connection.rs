@@ -156,6 +156,14 @@ impl Login {
         Ok(if row.get(0) { Some(row.get::<_, i32>(1).cast_unsigned()) } else { None })
     }
 
+    /// That on which the server takes commits. Each promotion begins a later one.
+    pub(super) async fn timeline(&self) -> Result<i64, Error> {
+        let sql = format!(
+            "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint WHERE NOT ({IS_READ_ONLY})"
+        );
+        Ok(ask(&self.client, &sql).await?.get(0))
+    }
+
     pub(super) async fn facts(&self) -> Result<Facts, Error> {
         let sql = format!(
             "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({} LIMIT 1),
@@ -315,6 +323,10 @@ impl Connection {
 
     pub(super) async fn query(&self, sql: &str) -> Result<Vec<Row>, Error> {
         self.within_timeout(self.login.query(sql)).await
+    }
+
+    pub(super) async fn timeline(&self) -> Result<i64, Error> {
+        self.within_timeout(self.login.timeline()).await
     }
 
     /// The dump that the store was restored from, as it concerns `run`.

@@ -7,12 +7,14 @@ mod dial;
 mod failovers;
 mod gather;
 mod home;
+mod lookout;
 mod senders;
 mod servers;
 mod standby;
 mod target;
 mod timeout;
 mod url;
+mod watches;
 
 use std::sync::Arc;
 
@@ -23,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::connection::Connection;
 pub use self::gather::Gatherer;
 use self::gather::{Pipeline, Search};
+use self::lookout::Lookout;
 use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
 use super::{Batch, Dump, FORMAT, FORMER_FORMAT, IfMissing, Pending, Site, Upgrade};
@@ -37,6 +40,8 @@ pub(super) struct Postgres {
     servers: Servers,
     /// Any failure ends it, and so starts a new search for the primary.
     route: Option<Route>,
+    /// For the primary of that route.
+    lookout: Option<Arc<Lookout>>,
     has_used_a_gatherer: bool,
     client: Client,
     dump: Option<Dump>,
@@ -64,6 +69,7 @@ impl Postgres {
         Ok(Self {
             servers,
             route: None,
+            lookout: None,
             has_used_a_gatherer: false,
             client,
             dump: None,
@@ -84,7 +90,10 @@ impl Postgres {
             Route::Gathered(pipeline) => pipeline.send(batch),
         };
         self.route = Some(route);
-        Ok(pending)
+        Ok(match &self.lookout {
+            Some(lookout) => lookout.clone().guard(pending),
+            None => pending,
+        })
     }
 
     /// One try at [`Session::upgrade`](super::Session::upgrade). It holds up batches for as long as one commit takes.
@@ -160,7 +169,9 @@ impl Postgres {
 
     async fn connect(&mut self, run: i64) -> Result<Route, Error> {
         let connection = Arc::new(self.servers.connect_to_primary().await?);
-        let apply = connection.prepare_apply().await?;
+        let (apply, lookout) =
+            tokio::try_join!(connection.prepare_apply(), self.servers.lookout(&connection))?;
+        self.lookout = lookout;
         self.dump = connection.dump(run).await?;
         self.may_be_restored = false;
         let search = match self.client {

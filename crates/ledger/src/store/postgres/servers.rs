@@ -1,46 +1,36 @@
 //! Finds the primary among a ledger's servers.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Facts, Login, commit_level};
 use super::failovers::NOTE_A_STANDBY;
 use super::home::Addresses;
+use super::lookout::Lookout;
 use super::senders::streaming_standbys;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
 use super::timeout::with_timeout;
+use super::watches::{POLL_PERIOD, READ_ONLY, Watches};
+use crate::Error;
 use crate::store::{IfMissing, Site};
-use crate::{Error, random};
 
 /// How long the other servers get to answer first, after one has failed a batch. A deposed primary may
 /// well go on accepting connections.
 const HEAD_START: Duration = Duration::from_millis(500);
-/// How often a server that has answered is asked again while another is silent.
-const POLL_PERIOD: Duration = Duration::from_millis(250);
-/// The mean pause between one edge's looks at a server, for each session that a standby has. So a fleet of any size looks
-/// 200 times a second, and leaves the machines to their election.
-const PAUSE_A_SESSION: Duration = Duration::from_millis(5);
-/// How long a login is kept that has outlasted a search. It costs a busy server the same whether or not anyone still
-/// waits for it, so a fleet that began afresh each time would never get in. A paused server accepts too, so this
-/// is also the longest that a ledger with one name is late to find its successor.
-const LOGIN_LIMIT: Duration = Duration::from_secs(20);
 /// How long a sign of a standby still counts. One that fails as soon as it connects is too brief to be noted, and tries
 /// again every 5 s by default.
 const STANDBY_MEMORY: Duration = Duration::from_secs(10);
 /// A backup can pass for a standby as it begins or ends, but not for this long.
 const MOMENT: Duration = Duration::from_secs(1);
-const READ_ONLY: &str = "it is a standby, or read-only";
 
 pub(super) struct Servers {
     target: Arc<Target>,
@@ -51,37 +41,24 @@ pub(super) struct Servers {
     pub(super) suspect: Option<usize>,
     /// Where the primary that was found last is.
     pub(super) site: Site,
-    watches: Vec<Mutex<Watch>>,
-    /// How many a standby had at the last look, since a primary was last found.
-    sessions: Mutex<u32>,
+    watches: Arc<Watches>,
     /// The last sign of a standby that commits did not wait for.
     unsafe_standby: Mutex<Option<(Instant, Error)>>,
     /// A standby has been seen, and the ledger may have no note of that yet.
     owes_a_note: AtomicBool,
 }
 
-/// What is kept of one server while there is no primary.
-#[derive(Default)]
-struct Watch {
-    /// The login, which outlasts a promotion. A fleet that logged in afresh for
-    /// every look would take cores from the other shards on those machines.
-    standby: Option<Arc<Login>>,
-    unfinished_login: Option<BoxFuture<'static, Result<Login, Error>>>,
-    next_look: Option<Instant>,
-}
-
 impl Servers {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let target = Target::parse(url)?;
-        let watches = target.servers.iter().map(|_| Mutex::default()).collect();
+        let target = Arc::new(Target::parse(url)?);
+        let watches = Arc::new(Watches::new(target.clone()));
         Ok(Self {
             addresses: Addresses { hashes: target.addresses(), are_judged: false },
-            target: target.into(),
+            target,
             if_missing,
             suspect: None,
             site: Site::default(),
             watches,
-            sessions: Mutex::default(),
             unsafe_standby: Mutex::default(),
             owes_a_note: false.into(),
         })
@@ -99,21 +76,19 @@ impl Servers {
         if connection.replicated {
             see_a_commit_wait(&connection, Login::new(&self.target, connection.server)).await?;
         }
-        self.watches.fill_with(Mutex::default);
-        *self.sessions.get_mut() = 0;
+        self.watches.clear();
         Ok(connection)
     }
 
     pub(super) async fn connect(&self, server: usize) -> Result<Connection, Error> {
         let connect = async {
-            let kept = self.watches[server].lock().standby.take();
-            let login = match kept.and_then(Arc::into_inner) {
+            let login = match self.watches.take(server) {
                 Some(login) => login,
                 None => Login::new(&self.target, server).await?,
             };
             let mut facts = login.facts().await?;
             if facts.is_standby || facts.is_read_only {
-                self.watches[server].lock().standby = Some(login.into());
+                self.watches.keep(server, login);
                 return Err(Error::Unavailable(READ_ONLY.into()));
             }
             let noted = self.note_any_standby(&login, &mut facts).await;
@@ -126,48 +101,19 @@ impl Servers {
         with_timeout(&self.target.servers[server].to_string(), connect).await
     }
 
-    /// Connects in this edge's turn, unless the server is still a standby. Cancelling the question keeps the login.
+    /// Connects in this edge's turn, unless the server is still a standby.
     async fn look(&self, server: usize) -> Result<Connection, Error> {
-        let watch = &self.watches[server];
-        let next_look = watch.lock().next_look;
-        if let Some(time) = next_look {
-            sleep_until(time).await;
-        }
-        let pause = PAUSE_A_SESSION * *self.sessions.lock();
-        watch.lock().next_look = Some(Instant::now() + pause / 2 + random::part_of(pause));
-        let standby = watch.lock().standby.clone();
-        let name = self.target.servers[server].to_string();
-        if let Some(login) = standby {
-            match with_timeout(&name, login.sessions_while_read_only()).await {
-                Ok(Some(sessions)) => {
-                    *self.sessions.lock() = sessions;
-                    return Err(Error::Unavailable(format!("{name}: {READ_ONLY}")));
-                }
-                Ok(None) => {}
-                Err(error) => {
-                    watch.lock().standby = None;
-                    return Err(error);
-                }
-            }
-        } else {
-            let login = with_timeout(&name, self.log_in(server)).await?;
-            watch.lock().standby = Some(login.into());
-        }
+        drop(self.watches.look(server).await?);
         self.connect(server).await
     }
 
-    /// If it is cancelled, the next call goes on with the same login.
-    async fn log_in(&self, server: usize) -> Result<Login, Error> {
-        let begin = || {
-            let target = self.target.clone();
-            let too_slow = |_| Error::Unavailable(format!("no login within {LOGIN_LIMIT:?}"));
-            async move { timeout(LOGIN_LIMIT, Login::new(&target, server)).await.map_err(too_slow)? }.boxed()
-        };
-        let watch = &self.watches[server];
-        let login =
-            poll_fn(|cx| watch.lock().unfinished_login.get_or_insert_with(begin).poll_unpin(cx)).await;
-        watch.lock().unfinished_login = None;
-        login
+    /// `None` unless the primary of that connection could have a successor at another of the servers.
+    pub(super) async fn lookout(&self, connection: &Connection) -> Result<Option<Arc<Lookout>>, Error> {
+        if !connection.replicated || self.watches.len() == 1 {
+            return Ok(None);
+        }
+        let timeline = connection.timeline().await?;
+        Ok(Some(Lookout { watches: self.watches.clone(), primary: connection.server, timeline }.into()))
     }
 
     /// One that commits wait for counts too, since an operator may end that wait while it is away.

@@ -194,10 +194,10 @@ node.members()[0].start()
         hook
     }
 
-    /// Kills the nodes, and drops whatever a cut was holding back, as a network would. It ends every cut.
+    /// Kills the nodes at one instant, and drops whatever a cut was holding back, as a network would. It ends every cut.
     pub(crate) async fn lose(&self, nodes: &[&str]) {
-        for node in nodes {
-            self.cluster(&["kill", node]).await;
+        if !nodes.is_empty() {
+            self.cluster(&[&["lose"], nodes].concat()).await;
         }
         self.cluster(&["reset"]).await;
     }
