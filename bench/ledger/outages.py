@@ -119,7 +119,13 @@ class Run:
         figures = {kind: self.figures(f"{kind}{number}", struck) for kind in kinds}
         has_failed_over = int(self.cluster("primary")) != node
         mend()
-        return {"scene": scene, "struck": round(struck, 3), "led_etcd": leads_etcd, "failed_over": has_failed_over, **figures}
+        return {
+            "scene": scene,
+            "struck": round(struck, 3),
+            "led_etcd": leads_etcd,
+            "failed_over": has_failed_over,
+            **figures,
+        }
 
     def leads_etcd(self, node: int) -> bool:
         host = json.loads((self.nodes / "cluster.json").read_text())["hosts"][node]

@@ -9,7 +9,18 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from programs import IN_MEMORY, Process, address, cpu_seconds, make_certificate, output, read_line, sleep_until, spawn, temporary_folder
+from programs import (
+    IN_MEMORY,
+    Process,
+    address,
+    cpu_seconds,
+    make_certificate,
+    output,
+    read_line,
+    sleep_until,
+    spawn,
+    temporary_folder,
+)
 
 # Seconds from the start until waits count. Phones connect in the first half, and pay in the second.
 WARM_UP = 10

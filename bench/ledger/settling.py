@@ -26,7 +26,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from programs import IN_MEMORY, ON_DISK, Process, address, end_cleanly_when_terminated, make_certificate, output, spawn, temporary_folder
+from programs import (
+    IN_MEMORY,
+    ON_DISK,
+    Process,
+    address,
+    end_cleanly_when_terminated,
+    make_certificate,
+    output,
+    spawn,
+    temporary_folder,
+)
 
 EDGES, BACKENDS = 6, 3
 WARM_UP = 5

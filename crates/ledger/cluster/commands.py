@@ -169,7 +169,9 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     relayed = not (args.hosts or args.direct)
     parameters, tags, etcd = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag, args.etcd))
     password = password or secrets.token_hex(12)
-    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, zones, etcd, args.any_etcd)
+    settings = Settings(
+        hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags, zones, etcd, args.any_etcd
+    )
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster
