@@ -147,6 +147,9 @@ impl Head {
 
     /// Lets its response be compressed, by what its fields say now.
     pub(crate) fn take_offer(&mut self) {
+        if Offer::may_resume_coded(&self.fields) {
+            self.fields.retain(|field| field.name != "range" && field.name != "if-range");
+        }
         self.offer = Some(Offer::of(&self.method, &self.fields, self.has_credentials));
     }
 

@@ -36,6 +36,22 @@ impl Coding {
 
 impl Offer {
     pub(crate) fn of(method: &Method, fields: &[Field], has_credentials: bool) -> Self {
+        // A range is of the plain bytes, and a HEAD is how a client learns their length.
+        let wants_plain = *method == Method::HEAD || fields.has("range") || forbids_transforms(fields);
+        Self {
+            liked: if wants_plain { Default::default() } else { Self::liked(fields) },
+            has_credentials,
+            has_weak_tag: fields.list("if-none-match").any(|tag| tag.starts_with(b"W/")),
+        }
+    }
+
+    /// Whether the start that a request's `range` goes on from may be of compressed bytes. Only a strong tag rules that out.
+    pub(crate) fn may_resume_coded(fields: &[Field]) -> bool {
+        fields.values("if-range").any(|validator| !validator.starts_with(b"\""))
+            && Self::liked(fields).contains(&true)
+    }
+
+    fn liked(fields: &[Field]) -> [bool; Coding::ALL.len()] {
         let weight_of = |name: &str| weight(fields.list("accept-encoding"), name.as_bytes());
         let weights = Coding::ALL.map(|coding| match weight_of(coding.name()) {
             Some(stated) => stated,
@@ -44,13 +60,7 @@ impl Offer {
             None => 0.0,
         });
         let best = weights.into_iter().fold(weight_of("identity").unwrap_or(0.0), f32::max);
-        // A range is of the plain bytes, and a HEAD is how a client learns their length.
-        let wants_plain = *method == Method::HEAD || fields.has("range") || forbids_transforms(fields);
-        Self {
-            liked: weights.map(|weight| !wants_plain && weight > 0.0 && weight == best),
-            has_credentials,
-            has_weak_tag: fields.list("if-none-match").any(|tag| tag.starts_with(b"W/")),
-        }
+        weights.map(|weight| weight > 0.0 && weight == best)
     }
 
     /// The first in the edge's own `order` of those that the client likes best.

@@ -322,7 +322,7 @@ impl Ticket {
     ///
     /// One that repeats an ignored parameter, as a map's style does in its tiles' URLs, is that caller's own.
     pub(super) fn put(&self, request: &Head, route: &Route, entry: Arc<Entry>) {
-        if terms::secrets(request, &route.rules.caching).any(|secret| entry.contains(secret)) {
+        if terms::secrets(request, &route.rules.caching).any(|secret| entry.contains(&secret)) {
             return self.put_unshared();
         }
         self.put_variant(entry, |key, vary| key.variant(vary, request));

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use larkwire_runtime::safeguard::Safeguard;
+use percent_encoding::percent_decode;
 
 use super::policy::Terms;
 use crate::config::CacheSettings;
@@ -52,10 +53,14 @@ pub(super) fn target<'a>(head: &'a Head, rules: &CacheSettings) -> Cow<'a, [u8]>
     target.into()
 }
 
-/// The values of those that are ignored, and long enough to be one caller's.
-pub(super) fn secrets<'a>(head: &'a Head, rules: &CacheSettings) -> impl Iterator<Item = &'a [u8]> {
+/// The values of those that are ignored and long enough to be one caller's, as they came and decoded.
+pub(super) fn secrets<'a>(head: &'a Head, rules: &CacheSettings) -> impl Iterator<Item = Cow<'a, [u8]>> {
     let query = if rules.cache_ignores_query.is_empty() { &[] } else { head.target() };
-    split(query).1.filter_map(|pair| ignored_value(pair, rules)).filter(|it| it.len() >= LEAST_SECRET_BYTES)
+    split(query)
+        .1
+        .filter_map(|pair| ignored_value(pair, rules))
+        .flat_map(|it| [it.into(), percent_decode(it).into()])
+        .filter(|it: &Cow<'_, [u8]>| it.len() >= LEAST_SECRET_BYTES)
 }
 
 fn split(target: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
@@ -67,6 +72,6 @@ fn split(target: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
 fn ignored_value<'a>(pair: &'a [u8], rules: &CacheSettings) -> Option<&'a [u8]> {
     let mut parts = pair.splitn(2, |&byte| byte == b'=');
     let name = parts.next()?;
-    let is_listed = rules.cache_ignores_query.iter().any(|listed| listed.as_bytes() == name);
+    let is_listed = rules.cache_ignores_query.iter().any(|listed| percent_decode(name).eq(listed.bytes()));
     (is_listed && !pair.contains(&b';')).then(|| parts.next().unwrap_or_default())
 }

@@ -34,7 +34,7 @@ async fn an_ignored_parameter_reaches_the_backend_and_no_key() {
     for other in others {
         rig.miss(other, &[], PUBLIC, other).await;
     }
-    rig.forward(request("PUT", "/t?style=dark&access_token=bob", &[], "new"), &response(200, UNMARKED, ""))
+    rig.forward(request("PUT", "/t?style=dark&access%5Ftoken=bob", &[], "new"), &response(200, UNMARKED, ""))
         .await;
     rig.miss("/t?style=dark&access_token=ann", &[], PUBLIC, "written").await;
     assert!(rig.0.admin_with("POST", "/purge?prefix=/t%3Fstyle=dark").await.ends_with("purged 1\n"));
@@ -46,6 +46,7 @@ async fn a_response_that_repeats_an_ignored_token_is_its_callers_alone() {
     for token in ["token-of-ann", "token-of-bob"] {
         rig.miss(&format!("/style?access_token={token}"), &[], PUBLIC, &format!("/t?access_token={token}"))
             .await;
+        rig.miss(&format!("/plain?access_token=%2F{token}"), &[], PUBLIC, &format!("/{token}")).await;
         rig.miss(&format!("/link?access_token={token}"), &[], &format!("{PUBLIC}\r\nlink: <{token}>"), "")
             .await;
     }
@@ -53,14 +54,16 @@ async fn a_response_that_repeats_an_ignored_token_is_its_callers_alone() {
 
 #[tokio::test]
 async fn with_a_default_lifetime_only_requests_with_no_credentials_share_what_is_unmarked() {
-    let mut rig = rig("cache_default_ttl = '1h'").await;
+    let mut rig = rig("cache_default_ttl = '1h'\nignored_headers = ['x-app']").await;
     for (path, fields) in [("/a", UNMARKED), ("/b", "cache-control: max-age=60"), ("/c", "age: 3500")] {
-        for credentials in [ANN, &[("cookie", "id=1")], &[("x-api-key", "1")]] {
+        for credentials in
+            [ANN, &[("cookie", "id=1")], &[("x-api-key", "1")], &[("x-rider", "1")], &[("dpop", "1")]]
+        {
             rig.miss(path, credentials, fields, "own").await;
         }
         rig.miss(path, &[], fields, "anyone's").await;
         rig.miss(path, ANN, fields, "own").await;
-        assert_eq!(rig.hit(path, &[("user-agent", "maps/1")]).await.body, "anyone's");
+        assert_eq!(rig.hit(path, &[("user-agent", "maps/1"), ("x-app", "2")]).await.body, "anyone's");
     }
     rig.miss("/d", ANN, "cache-control: public", "marked").await;
     assert_eq!(rig.hit("/d", &[("authorization", "Bearer bob")]).await.body, "marked");

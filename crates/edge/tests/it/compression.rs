@@ -13,6 +13,7 @@ use crate::cache::{PUBLIC, response};
 use crate::support::{Mock, Site, next_data, payment, request, with};
 
 const JSON: &str = "content-type: application/json";
+const MODIFIED: &str = "Wed, 21 Oct 2015 07:28:00 GMT";
 const ANY: (&str, &str) = ("accept-encoding", "gzip, deflate, br, zstd");
 
 struct Got {
@@ -189,7 +190,11 @@ async fn one_fetch_serves_every_coding_and_each_is_made_once() {
     let (site, mut backend) = Site::with_mock("cache = true\ncompress = true").await;
     for length in [3000, 300_000] {
         let path = &format!("/{length}");
-        let reply = response(200, &format!("{JSON}\r\n{PUBLIC}\r\netag: \"7\""), &text(length));
+        let reply = response(
+            200,
+            &format!("{JSON}\r\n{PUBLIC}\r\netag: \"7\"\r\nlast-modified: {MODIFIED}"),
+            &text(length),
+        );
         let first = forward(&site, &mut backend, get(path, &[ANY]), &reply).await;
         assert!(first.text() == text(length) && !first.coding().is_empty());
         for coding in ["br", "zstd", "gzip"] {
@@ -205,6 +210,8 @@ async fn one_fetch_serves_every_coding_and_each_is_made_once() {
         assert!(plain.sent == text(length) && plain.field("etag") == "\"7\"");
         let part = hit(&site, get(path, &[ANY, ("range", "bytes=10-999")])).await;
         assert!(part.status == 206 && part.sent == text(length)[10..1000]);
+        let resumed = hit(&site, get(path, &[ANY, ("range", "bytes=10-"), ("if-range", MODIFIED)])).await;
+        assert!(resumed.status == 200 && resumed.text() == text(length));
         let known = hit(&site, get(path, &[ANY, ("if-none-match", "W/\"7\"")])).await;
         assert_eq!((known.status, &*known.field("etag")), (304, "W/\"7\""));
         let head = hit(&site, request("HEAD", path, &[ANY], ())).await;
