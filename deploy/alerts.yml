@@ -53,6 +53,44 @@ groups:
             A route's p99 from request head to response head is over a second. Look at its backends. Leave out routes
             with long polls or large uploads.
 
+      # These three and LarkwireLedgerSlow need a request a second, since a share of a few says little.
+      - alert: LarkwirePhonesWaitLong
+        expr: |
+          histogram_quantile(0.99, sum by (route, le) (rate(larkwire_response_delivered_seconds_bucket{class="interactive"}[5m]))) > 2.5
+          and sum by (route) (rate(larkwire_response_delivered_seconds_count{class="interactive"}[5m])) > 1
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: One interactive request in a hundred on {{ $labels.route }} takes over 2.5 s to reach its phone
+          description: >-
+            If `larkwire_response_head_seconds` has risen too, look at the route's backends. If
+            `larkwire_round_trip_seconds` has, look at the networks. Leave out routes with long polls or gRPC streams.
+
+      - alert: LarkwireBulkWaitsLong
+        expr: |
+          histogram_quantile(0.9, sum by (route, le) (rate(larkwire_response_delivered_seconds_bucket{class="bulk"}[5m]))) > 5
+          and sum by (route) (rate(larkwire_response_delivered_seconds_count{class="bulk"}[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One bulk request in ten on {{ $labels.route }} takes over 5 s to reach its phone
+          description: >-
+            Look for larger responses, a slow origin or a slower network. With `metrics_header` set, the dashboard shows
+            whether one release of the app is the cause. Leave out routes with large downloads.
+
+      - alert: LarkwireResponsesUndelivered
+        expr: |
+          sum by (route) (rate(larkwire_responses_undelivered_total{class="interactive"}[5m]))
+            > 0.05 * sum by (route) (rate(larkwire_response_delivered_seconds_count{class="interactive"}[5m]))
+          and sum by (route) (rate(larkwire_responses_undelivered_total{class="interactive"}[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Phones give up or lose {{ $value | humanize }} interactive requests a second on {{ $labels.route }}
+          description: >-
+            The histograms leave these requests out, so phones wait longer than they show. The access log's `end` says how
+            each ended. Leave out routes whose requests the app cancels by design, such as a search box.
+
       - alert: LarkwireReloadFailed
         expr: larkwire_reload_failed == 1
         for: 5m
@@ -155,6 +193,18 @@ groups:
             `migrate`, commits were lost, or a route disagrees with it. All else goes on. The edge's warning names the
             cause. Edges resume by themselves once it is gone.
 
+      - alert: LarkwireLedgerSlow
+        expr: |
+          histogram_quantile(0.99, sum by (step, le) (rate(larkwire_ledger_seconds_bucket[5m]))) > 0.5
+          and sum by (step) (rate(larkwire_ledger_seconds_count[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One {{ $labels.step }} in a hundred takes the ledger over half a second
+          description: >-
+            Each payment waits for one claim and one store. Look at the ledger's disks and standbys, and for a shard that
+            is led from another region.
+
       - alert: LarkwireLedgerClockStopped
         expr: max(larkwire_ledger_clock_lag_seconds and larkwire_ledger_up == 1) > 30
         for: 1m
@@ -201,6 +251,19 @@ groups:
             Requests are turned away unprocessed, tiles first. Add edges if `larkwire_lag_seconds` or memory is high, or
             backends if the reason is `backend_busy` or `route_busy`. Otherwise single phones may be filling their
             `connection_memory` (docs/edge.md).
+
+      # A ration comes and goes within seconds, so this asks whether there was one for most of the time.
+      - alert: LarkwireLastingRation
+        expr: |
+          quantile_over_time(0.5, larkwire_bulk_held_back_ratio[5m]) > 0
+          or quantile_over_time(0.5, larkwire_held_back_ratio[5m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has had its phones hold back requests for most of five minutes"
+          description: >-
+            The edge is short of CPU. A request that a phone holds back is not refused, and its wait there is in no
+            histogram, so nothing else may show this. Add edges or cores.
 
       - alert: LarkwirePoolUnknown
         expr: larkwire_pool_backends == 0 or larkwire_pool_lookups_failing > 0

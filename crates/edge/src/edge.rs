@@ -311,6 +311,7 @@ impl Edge {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }
         edge.close_backends().await;
+        edge.parts.flush_spans().await;
         edge.old_edge_gone.cancelled().await;
         self.succession.abort();
     }

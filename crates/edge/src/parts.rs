@@ -10,15 +10,16 @@ use tokio::runtime::Handle;
 
 use crate::backend::Backends;
 use crate::cache::Cache;
-use crate::config::Config;
+use crate::config::{Config, OtlpSettings};
 use crate::directory::Served;
 use crate::key_ring::KeyRings;
 use crate::listed_name::ListedName;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
-use crate::proxy::{Live, Proxy};
+use crate::proxy::{Audience, Live, Proxy};
 use crate::rate_limit::RateLimits;
 use crate::routes::Routes;
+use crate::spans::{self, Spans};
 use crate::spool::{Disk, Spool};
 use crate::start_error::StartError;
 use crate::streams::Streams;
@@ -37,6 +38,7 @@ pub(crate) struct Parts {
     pub(crate) disk: Arc<Disk>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
+    spans: Mutex<Option<(OtlpSettings, Spans)>>,
 }
 
 impl Parts {
@@ -66,6 +68,7 @@ impl Parts {
             disk,
             payments,
             metrics,
+            spans: Mutex::default(),
         };
         parts.install_routes(config);
         parts.directory.adopt_names(names);
@@ -138,6 +141,30 @@ impl Parts {
         builder
     }
 
+    /// Call it before the process ends.
+    pub(crate) async fn flush_spans(&self) {
+        let spans = self.spans.lock().clone();
+        if let Some((_, spans)) = spans {
+            spans.flush().await;
+        }
+    }
+
+    fn configure_spans(&self, config: &Config) -> Option<Spans> {
+        let wanted = config.settings.otlp.as_ref().map(|otlp| otlp.as_ref());
+        let mut current = self.spans.lock();
+        if current.as_ref().map(|(settings, _)| settings) != wanted {
+            *current = wanted.map(|settings| {
+                let exporter = spans::exporter::build(&settings.endpoint.0, config.network.clone());
+                let exporter = exporter.expect("the config's check has built one");
+                (
+                    settings.clone(),
+                    Spans::start(exporter, settings.percent.0, self.metrics.spans_dropped.clone()),
+                )
+            });
+        }
+        current.as_ref().map(|(_, spans)| spans.clone())
+    }
+
     /// Gives each worker its own routes and connections, over backends that all of them share.
     pub(crate) fn install_routes(&self, config: &Config) {
         let Self { workers, backends, rate_limits, disk, metrics, .. } = self;
@@ -152,13 +179,14 @@ impl Parts {
                 route.settings.user.as_ref()?,
             )))
         }));
+        let spans = self.configure_spans(config);
         for (index, worker) in workers.iter().enumerate() {
             let pools = backends.iter().map(|(&name, pools)| (name, pools[index].clone())).collect();
             let spool = Arc::new(Spool(disk.clone()));
             let live = Live {
                 routes: Routes::new(config, &pools, &users, rate_limits, &spool, metrics),
                 balancers: config.settings.forwarded_for_from.clone(),
-                access_log: config.settings.access_log,
+                audience: Audience { access_log: config.settings.access_log, spans: spans.clone() },
             };
             let _old = std::mem::replace(&mut *worker.lock(), live);
         }

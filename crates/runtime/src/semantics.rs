@@ -82,7 +82,13 @@ pub fn is_grpc(headers: &HeaderMap) -> bool {
 /// [`is_stream`], given the value of `content-type`.
 #[inline]
 pub fn is_stream_type(media_type: &[u8]) -> bool {
-    starts_with(media_type, EVENT_STREAM) || is_grpc_type(media_type)
+    is_event_stream_type(media_type) || is_grpc_type(media_type)
+}
+
+/// [`is_event_stream`], given the value of `content-type`.
+#[inline]
+pub fn is_event_stream_type(media_type: &[u8]) -> bool {
+    starts_with(media_type, EVENT_STREAM)
 }
 
 /// [`is_grpc`], given the value of `content-type`.

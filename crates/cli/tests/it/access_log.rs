@@ -28,7 +28,8 @@ struct Site {
     backend: String,
     /// The backend's connections on which a request has begun.
     asked: mpsc::UnboundedReceiver<TcpStream>,
-    _edge: Process,
+    heads: mpsc::UnboundedReceiver<String>,
+    edge: Process,
     _folder: TempDir,
 }
 
@@ -38,12 +39,16 @@ impl Site {
         let listener = TcpListener::bind(ANY_PORT).await.unwrap();
         let backend = format!("http://{}", listener.local_addr().unwrap());
         let (ask, asked) = mpsc::unbounded_channel();
+        let (tell, heads) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             while let Ok((mut stream, _)) = listener.accept().await {
-                let ask = ask.clone();
+                let (ask, tell) = (ask.clone(), tell.clone());
                 tokio::spawn(async move {
                     let mut head = [0; 4096];
-                    if stream.read(&mut head).await.is_ok() && head.starts_with(b"GET /a") {
+                    if stream.read(&mut head).await.is_ok()
+                        && (head.starts_with(b"GET /a") || head.starts_with(b"POST"))
+                    {
+                        _ = tell.send(String::from_utf8_lossy(&head).into_owned());
                         ask.send(stream).unwrap();
                     }
                 });
@@ -59,7 +64,7 @@ impl Site {
         let edge = stage.serve("edge", &mut command).await.unwrap();
         let options = ConnectOptions::new(ClientTls::from_pem_file(stage.root()).unwrap());
         let client = Connection::connect(edge.address(), "localhost", &options).await.unwrap();
-        Self { stage, client, backend, asked, _edge: edge, _folder: folder }
+        Self { stage, client, backend, asked, heads, edge, _folder: folder }
     }
 
     /// Returns once the client has half of its body.
@@ -153,4 +158,63 @@ async fn a_refusal_names_its_reason_and_only_digits_pass_for_a_trace_id() {
     response.into_body().bytes(1000).await.unwrap();
     site.assert_line(1, json!({"trace_id": null, "backend": null, "reason": "no_route", "end": "whole"}))
         .await;
+}
+
+const SHAREABLE: &[u8] =
+    b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\ncache-control: public, max-age=3600\r\n\r\nok";
+
+impl Site {
+    /// Sends a request by a client that exits as soon as it has the response, which the backend gives after a pause.
+    /// Returns the head that the backend has got.
+    async fn ask_by_command(&mut self, flags: &[&str]) -> String {
+        let mut command = self.stage.command(["request", &format!("https://{}/a", self.edge.address())]);
+        let (output, _stream) =
+            tokio::join!(command.arg("--ca").arg(self.stage.root()).args(flags).output(), async {
+                let mut stream = self.asked.recv().await.unwrap();
+                sleep(PAUSE).await;
+                stream.write_all(SHAREABLE).await.unwrap();
+                stream
+            });
+        assert_eq!(output.unwrap().stdout, b"ok");
+        self.heads.recv().await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_requests_time_is_split_and_its_backend_gets_its_id() {
+    let mut site = Site::start("cache = true").await;
+    let head = site.ask_by_command(&[]).await;
+    let line = site.assert_line(1, json!({"cache": "miss", "claim_us": null, "store_us": null})).await;
+    let id = line["request_id"].as_str().unwrap();
+    assert!(id.len() == 32 && head.contains(&format!("\r\nx-request-id: {id}\r\n")), "{head}");
+    assert!(time(&line, "backend_us") >= PAUSE, "{line}");
+    assert!(time(&line, "queue_us") + time(&line, "backend_us") <= time(&line, "head_us"), "{line}");
+    assert!(time(&line, "delivered_us") >= PAUSE && line["rtt_us"].is_u64(), "{line}");
+
+    let hit = Request::get(format!("https://{}/a", site.edge.address())).header("x-request-id", "trip-7");
+    let hit = hit.header("accept-encoding", "gzip").body(Body::empty()).unwrap();
+    site.client.send(hit).await.unwrap().into_body().bytes(2).await.unwrap();
+    let line = site.assert_line(2, json!({"cache": "hit", "request_id": "trip-7", "backend_us": null})).await;
+    assert!(line["delivered_us"].is_u64(), "{line}");
+
+    let key = ["-H", "idempotency-key: 0123456789abcdef", "-H", "authorization: Bearer ann", "-d", ""];
+    let head = site.ask_by_command(&[&key[..], &["-H", "x-request-id: two words"]].concat()).await;
+    assert!(head.contains("\r\nx-request-id: two words\r\n"), "{head}");
+    let line = site.assert_line(3, json!({"method": "POST", "cache": null})).await;
+    assert!(line["request_id"].as_str().is_some_and(|new| new.len() == 32 && new != id), "{line}");
+    let parts: Duration =
+        ["queue_us", "claim_us", "backend_us", "store_us"].map(|name| time(&line, name)).iter().sum();
+    assert!(time(&line, "backend_us") >= PAUSE && parts <= time(&line, "head_us"), "{line}");
+}
+
+#[tokio::test]
+async fn a_response_that_is_never_acknowledged_has_its_line_by_the_time_that_the_edge_stops() {
+    let mut site = Site::start("").await;
+    let mut command = site.stage.command(["request", &format!("https://{}/a", site.edge.address())]);
+    let mut phone = Process::start(command.arg("--ca").arg(site.stage.root())).unwrap();
+    let mut stream = site.asked.recv().await.unwrap();
+    phone.kill().await.unwrap();
+    stream.write_all(SHAREABLE).await.unwrap();
+    site.edge.signal(nix::sys::signal::Signal::SIGTERM).unwrap();
+    site.assert_line(1, json!({"status": 200, "delivered_us": null, "rtt_us": null})).await;
 }

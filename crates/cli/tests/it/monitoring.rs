@@ -122,6 +122,7 @@ async fn eventually<T>(look: impl AsyncFn() -> Result<T, String>) -> T {
 async fn every_query_of_the_dashboard_has_an_answer() {
     let watched = Watched::start().await;
     watched.request("/fine").await;
+    watched.until_answered("larkwire_response_delivered_seconds_count{class='interactive'} == 1").await;
     let dashboard: Value =
         serde_json::from_slice(&fs::read(format!("{DEPLOY}/dashboard.json")).unwrap()).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
@@ -130,6 +131,16 @@ async fn every_query_of_the_dashboard_has_an_answer() {
         let query = target["expr"].as_str().unwrap();
         watched.until_answered(&query.replace("$edge", ".+").replace("$__rate_interval", "1m")).await;
     }
+}
+
+/// These need minutes of traffic, so Prometheus's own tool is given the series.
+#[tokio::test]
+#[ignore = "needs Prometheus; run .ci/run services"]
+async fn the_alerts_on_waits_and_rations_fire_for_a_lasting_fault_and_not_for_a_short_one() {
+    let mut command = Command::new("promtool");
+    command.args(["test", "rules", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/alerts.yml")]);
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{}{}", crate::text(&output.stdout), crate::text(&output.stderr));
 }
 
 #[tokio::test]

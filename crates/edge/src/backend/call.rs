@@ -32,6 +32,7 @@ use super::upstream::Slot;
 use super::wait::{self, Expiry, HEDGE_LIMIT, Hedging, Rules, Sight, Step, Wait};
 use crate::head::Head;
 use crate::refusal::Refusal;
+use crate::trail;
 
 /// Forwards a cleaned request and gives the cleaned response. Dropping either cancels it.
 ///
@@ -117,8 +118,16 @@ impl Call {
         route: &impl Destination,
     ) -> Poll<Result<Reply, Refusal>> {
         let order = &Order::new(head, self.delivery, route);
+        // A payment's own step also covers the response's body.
+        let trail = if self.delivery == Delivery::Keyed { None } else { head.trail.as_ref() };
+        if let Some(trail) = trail {
+            trail.enter(trail::Step::Backend, now);
+        }
         loop {
             if let Some(ended) = ready!(self.poll_stage(cx, now, order)) {
+                if let Some(trail) = trail {
+                    trail.leave(now);
+                }
                 self.stage = Stage::Ended;
                 return Poll::Ready(ended);
             }

@@ -19,7 +19,6 @@ mod fill;
 mod index;
 mod key;
 mod narrow;
-mod outcome;
 mod packings;
 mod policy;
 mod purge_list;
@@ -47,7 +46,6 @@ use self::fetch::{Fetch, Fetched};
 use self::key::Key;
 pub(crate) use self::key::Scope;
 use self::narrow::{cut, narrow};
-use self::outcome::{Counts, Outcome};
 use self::policy::Ground;
 use self::purge_list::PurgeList;
 pub(crate) use self::purge_list::check_purge_list;
@@ -56,6 +54,7 @@ use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
 use self::write::Unsent;
 pub(crate) use self::write::Write;
+use crate::cache_outcome::{Counts, Outcome};
 use crate::compress::{self, Compressor, Effort};
 use crate::config::{Config, RouteSettings};
 use crate::fields;
@@ -333,6 +332,7 @@ impl Cache {
     fn label(&self, mut response: Outgoing, outcome: Outcome) -> Outgoing {
         self.counts[self.worker].add(outcome);
         response.head.push(outcome.status());
+        response.cache = Some(outcome);
         response
     }
 }

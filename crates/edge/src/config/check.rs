@@ -48,6 +48,12 @@ impl Source<'_> {
                 routes.iter().any(|route| route.pool == *name && route.settings.steps.respond.is_none());
         }
         self.check_memory(&file)?;
+        if let Some(otlp) = &file.otlp {
+            let built = crate::spans::exporter::build(&otlp.as_ref().endpoint.0, None);
+            built.map_err(|cause| {
+                self.error(Some(otlp.span()), format!("see the OTEL_ variables: {cause}"))
+            })?;
+        }
         if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
             let advice = "this build cannot write traces: build it with `--features qlog`";
             return Err(self.error(Some(dir.span()), advice.to_owned()));

@@ -11,9 +11,10 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::front::Networks;
+use super::otlp::OtlpSettings;
 use super::pools::PoolSettings;
 use super::route::RouteSettings;
-use super::values::{CacheBudget, Locations, Span, TableBytes};
+use super::values::{CacheBudget, LabelHeader, Locations, Span, TableBytes};
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -45,6 +46,12 @@ pub(crate) struct File {
     pub(crate) spool_budget: Option<ByteSize>,
     pub(crate) drain_timeout: Span,
     pub(crate) access_log: bool,
+    /// Splits the histograms of phones' waits by this header, such as the app's version. It is unset because it multiplies
+    /// their series by up to 14. Set it to compare releases. See `journal/phones-wait.md`.
+    pub(crate) metrics_header: Option<LabelHeader>,
+    /// Sends each request's spans to a collector. It is unset because it needs one, and costs CPU for each traced request.
+    /// Set it where the app and the backends trace. See `journal/phones-wait.md`.
+    pub(crate) otlp: Option<Spanned<OtlpSettings>>,
     pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
     pub(crate) key_log: bool,
     pub(crate) http: Option<HttpSettings>,
@@ -98,6 +105,8 @@ impl Default for File {
             spool_budget: None,
             drain_timeout: Span::secs(30),
             access_log: false,
+            metrics_header: None,
+            otlp: None,
             qlog_dir: None,
             key_log: false,
             http: None,

@@ -7,6 +7,7 @@ mod directory;
 mod file;
 mod front;
 mod guards;
+mod otlp;
 mod pools;
 mod route;
 mod template;
@@ -31,6 +32,7 @@ use self::check::Source;
 pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
+pub(crate) use self::otlp::OtlpSettings;
 pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
 pub(crate) use self::route::{
     CacheSettings, CorsSettings, Editable, HeaderEdits, Methods, Origin, RespondSettings, RouteSettings,

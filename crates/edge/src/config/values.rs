@@ -236,3 +236,14 @@ checked! {
         }
     }
 }
+
+checked! {
+    /// A header whose values anyone may read in `/metrics`.
+    LabelHeader(HeaderName) from "Header", |header: Header| {
+        if matches!(header.as_str(), "authorization" | "cookie" | "idempotency-key") || header.as_str().starts_with("larkwire-") {
+            Err(format!("`{}` would show credentials in /metrics: name a header such as \"x-app-version\"", *header))
+        } else {
+            Ok(header.0)
+        }
+    }
+}

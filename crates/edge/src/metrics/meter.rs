@@ -1,11 +1,15 @@
 //! The counters that every request touches, kept for each worker so that no cache line is shared.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::StatusCode;
+use larkwire_server::RequestHead;
 use parking_lot::Mutex;
 use prometheus::local::{LocalHistogram, LocalIntCounter};
 use prometheus::{Histogram, IntCounter};
+
+use super::delivery::{DeliveryMeter, Series};
 
 pub(super) const CLASSES: [&str; 4] = ["2xx", "3xx", "4xx", "5xx"];
 
@@ -16,6 +20,7 @@ pub(crate) struct RouteMeter {
     waits: Histogram,
     /// Made by the worker, so that its buckets do not lie beside another's.
     counts: Mutex<Option<Counts>>,
+    deliveries: DeliveryMeter,
 }
 
 /// Statuses and waits that one worker has yet to add to the totals.
@@ -41,8 +46,13 @@ impl Counts {
 }
 
 impl RouteMeter {
-    pub(super) fn new(classes: &[IntCounter; 4], waits: &Histogram) -> Self {
-        Self { classes: classes.clone(), waits: waits.clone(), counts: Mutex::default() }
+    pub(super) fn new(classes: &[IntCounter; 4], waits: &Histogram, deliveries: DeliveryMeter) -> Self {
+        Self { classes: classes.clone(), waits: waits.clone(), counts: Mutex::default(), deliveries }
+    }
+
+    /// Where the delivery of the response to `request` counts.
+    pub(crate) fn series(&self, request: &RequestHead) -> Arc<Series> {
+        self.deliveries.series(request.allowance.profile(), &request.fields)
     }
 
     pub(crate) fn record(&self, status: StatusCode, waited: Duration) {

@@ -1,22 +1,29 @@
 //! The edge's Prometheus metrics. Each one's help text explains it.
 
 mod backends;
+mod delivery;
 mod meter;
 mod setup;
 mod transport;
+mod vocabulary;
 
 use std::sync::Arc;
 
+use http::HeaderName;
+use larkwire_runtime::driver::now;
 use prometheus::core::Collector;
 use prometheus::{
-    Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
-    TextEncoder,
+    Gauge, HistogramOpts, HistogramTimer, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
+    Opts, Registry, TextEncoder,
 };
 
 pub(crate) use self::backends::{BackendMeter, BackendMeters};
+use self::delivery::Deliveries;
+pub(crate) use self::delivery::Series;
 pub(crate) use self::meter::{Counts, RouteMeter};
 pub(crate) use self::setup::Setup;
 use crate::refusal::Refusal;
+use crate::trail::{Step, Trail};
 
 const WAIT_BUCKETS: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 25.0];
 
@@ -25,20 +32,15 @@ pub(crate) struct Metrics {
     registry: Registry,
     responses: IntCounterVec,
     waits: HistogramVec,
+    deliveries: Arc<Deliveries>,
+    ledger_waits: HistogramVec,
     refusals: IntCounterVec,
     pub(crate) backends: Arc<BackendMeters>,
     payments_at_step: IntGaugeVec,
     pub(crate) payments_executed: IntCounter,
     pub(crate) payments_left_in_doubt: IntCounter,
     questions: IntCounterVec,
-}
-
-/// Where a keyed request is waiting.
-#[derive(Clone, Copy)]
-pub(crate) enum Step {
-    Claim,
-    Backend,
-    Store,
+    pub(crate) spans_dropped: IntCounter,
 }
 
 /// What a question at a `settle_path` has brought.
@@ -51,7 +53,7 @@ pub(crate) enum Settling {
 }
 
 /// Counts a payment at its step until dropped.
-pub(crate) struct AtStep(IntGauge);
+pub(crate) struct AtStep(IntGauge, Option<Trail>);
 
 /// Values read for one scrape.
 #[derive(Default)]
@@ -69,6 +71,10 @@ impl Metrics {
         let backend_waits = HistogramOpts::new(
             "larkwire_backend_response_head_seconds",
             "From picking a backend to its response head",
+        );
+        let ledger_waits = HistogramOpts::new(
+            "larkwire_ledger_seconds",
+            "How long the ledger took to claim a key or to store a result",
         );
         let labels = ["pool", "backend"];
         let backends = BackendMeters {
@@ -89,6 +95,11 @@ impl Metrics {
         let metrics = Self {
             responses: counters("larkwire_responses_total", "Responses on a route", &["route", "status"]),
             waits: add(&registry, HistogramVec::new(waits.buckets(WAIT_BUCKETS.into()), &["route"])),
+            deliveries: Arc::default(),
+            ledger_waits: add(
+                &registry,
+                HistogramVec::new(ledger_waits.buckets(WAIT_BUCKETS.into()), &["step"]),
+            ),
             refusals: counters(
                 "larkwire_refusals_total",
                 "Answers of the edge's own",
@@ -106,6 +117,10 @@ impl Metrics {
                 "Questions to backends about open claims",
                 &["answer"],
             ),
+            spans_dropped: counter(
+                "larkwire_spans_dropped_total",
+                "Traced requests whose spans did not reach the collector",
+            ),
             registry,
         };
         // A series that starts at its first event would hide that event from `rate`.
@@ -115,15 +130,18 @@ impl Metrics {
         for answer in [Settling::Result, Settling::Void, Settling::BarredVoid, Settling::Nothing] {
             metrics.question_counter(answer);
         }
-        for step in [Step::Claim, Step::Backend, Step::Store] {
-            metrics.at_step(step);
+        for step in Step::ALL {
+            metrics.at_step(step, None);
+        }
+        for step in [Step::Claim, Step::Store] {
+            metrics.ledger_waits.with_label_values(&[step.name()]);
         }
         metrics
     }
 
-    pub(crate) fn route(&self, name: &str) -> RouteMeter {
+    pub(crate) fn route(&self, name: &str, header: Option<&HeaderName>) -> RouteMeter {
         let classes = meter::CLASSES.map(|class| self.responses.with_label_values(&[name, class]));
-        RouteMeter::new(&classes, &self.waits.with_label_values(&[name]))
+        RouteMeter::new(&classes, &self.waits.with_label_values(&[name]), self.deliveries.meter(name, header))
     }
 
     pub(crate) fn refused(&self, refusal: Refusal) {
@@ -134,20 +152,24 @@ impl Metrics {
         self.question_counter(answer).inc();
     }
 
-    pub(crate) fn at_step(&self, step: Step) -> AtStep {
-        let gauge = self.payments_at_step.with_label_values(&[match step {
-            Step::Claim => "claim",
-            Step::Backend => "backend",
-            Step::Store => "store",
-        }]);
+    pub(crate) fn at_step(&self, step: Step, trail: Option<&Trail>) -> AtStep {
+        let gauge = self.payments_at_step.with_label_values(&[step.name()]);
         gauge.inc();
-        AtStep(gauge)
+        if let Some(trail) = trail {
+            trail.enter(step, now());
+        }
+        AtStep(gauge, trail.cloned())
+    }
+
+    /// Times one call to the ledger, until it is dropped.
+    pub(crate) fn time_ledger(&self, step: Step) -> HistogramTimer {
+        self.ledger_waits.with_label_values(&[step.name()]).start_timer()
     }
 
     /// Everything, in Prometheus's text format.
     pub(crate) fn render(&self, snapshot: &Snapshot) -> String {
         self.backends.forget_gone();
-        let families = [self.registry.gather(), snapshot.0.gather()].concat();
+        let families = [self.registry.gather(), self.deliveries.gather(), snapshot.0.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect("gathered families are named and not empty")
     }
 
@@ -168,6 +190,9 @@ impl Metrics {
 impl Drop for AtStep {
     fn drop(&mut self) {
         self.0.dec();
+        if let Some(trail) = &self.1 {
+            trail.leave(now());
+        }
     }
 }
 

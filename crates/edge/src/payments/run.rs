@@ -19,9 +19,9 @@ use super::{Buffered, Payments, contract};
 use crate::cache::Write;
 use crate::config::STATE_REFUSALS;
 use crate::head::Head;
-use crate::metrics::Step;
 use crate::refusal::Refusal;
 use crate::routes::Route;
+use crate::trail::{Step, Trail};
 use crate::whole::Whole;
 
 pub(super) struct Run<'a> {
@@ -37,7 +37,7 @@ impl Run<'_> {
         let mut pursuit = Pursuit::new(Instant::now(), *rules.payments.running_wait);
         let mut is_first = true;
         let answer = loop {
-            let claim = match self.claim(pursuit, &reply).await {
+            let claim = match self.claim(pursuit, &reply, head.trail.as_ref()).await {
                 Ok(Decision::Claimed(claim)) => claim,
                 Ok(Decision::Refused(status)) => break self.payments.answer(status, self.keyed).await,
                 Err(refusal) => break Err(refusal),
@@ -65,13 +65,20 @@ impl Run<'_> {
     }
 
     /// Claims the key. While another attempt's claim is in the way and the client stays, it waits for that to end.
-    async fn claim(&self, mut pursuit: Pursuit, reply: &Reply) -> Result<Decision, Refusal> {
+    async fn claim(
+        &self,
+        mut pursuit: Pursuit,
+        reply: &Reply,
+        trail: Option<&Trail>,
+    ) -> Result<Decision, Refusal> {
         let Self { payments, keyed, bid, route } = *self;
         payments.terms.admit(keyed.attempt.key.host(), &route.rules)?;
         let place = payments.turns.place(keyed.peer)?;
-        let _step = payments.metrics.at_step(Step::Claim);
+        let _step = payments.metrics.at_step(Step::Claim, trail);
         let look = || payments.ledger.claim_from(keyed.origin, &keyed.attempt, &bid.payment, bid.reclaim);
+        let timer = payments.metrics.time_ledger(Step::Claim);
         let mut decision = look().await;
+        drop(timer);
         drop(place);
         while let Ok(Decision::Refused(status @ (Status::Running | Status::InDoubt))) = &decision {
             if let Some(status) = Box::pin(self.wait_for_claim(status, &mut pursuit)).await {
@@ -118,7 +125,7 @@ impl Run<'_> {
         }
         contract::name_forward(head, claim.payment(), claim.attempt());
         let inquiry = payments.ledger.own_inquiry(&claim);
-        let step = payments.metrics.at_step(Step::Backend);
+        let step = payments.metrics.at_step(Step::Backend, head.trail.as_ref());
         let stall = inquiry.is_some().then(Arc::<Notify>::default);
         let sent = tokio::select! {
             biased;
@@ -139,7 +146,7 @@ impl Run<'_> {
         };
         drop(step);
 
-        let _step = payments.metrics.at_step(Step::Store);
+        let _step = payments.metrics.at_step(Step::Store, head.trail.as_ref());
         let cause = match (trip, &inquiry) {
             (Trip::NotRun(answer), _) => return End::Collected(trip::release(claim, answer).await),
             (Trip::Answered { ended, is_named }, _) => match self.store(claim, ended, is_named).await {
@@ -192,6 +199,7 @@ impl Run<'_> {
         let Self { payments, keyed, bid, .. } = *self;
         self.advise(ended.response.status());
         let mut receipt = Receipt::new(claim, &ended, is_named, keyed);
+        let _timer = payments.metrics.time_ledger(Step::Store);
         match timeout(STORE_WAIT, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
             Ok(Filing::Done) => {}
             Ok(Filing::Displaced) => return Err(Refusal::IN_DOUBT),

@@ -1,48 +1,58 @@
-//! The access log: one line for each request, when it ends in any way.
+//! Follows a request to its end, whatever that is, and then has its [`Record`] written.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Method, StatusCode, Uri};
+use http::Method;
 use http_body::{Body as _, Frame, SizeHint};
+use larkwire_runtime::driver::now;
 use larkwire_runtime::payment::{VERDICT, Verdict};
 use larkwire_runtime::{Body, Error, message};
-use larkwire_server::{Allowance, Peer, Protocol, RequestHead};
+use larkwire_server::{Allowance, Peer, Protocol, Receipt, RequestHead};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::fields::Fields;
+use crate::head::Head;
 use crate::outgoing::Outgoing;
+use crate::record::{Answered, Delivery, End, Record};
+use crate::routes::Route;
+use crate::spans::{Spans, Traced};
+use crate::trace_context::{TRACEPARENT, TraceParent};
 use crate::trail::Trail;
 
-/// It is written when it is dropped.
+const REQUEST_ID: &str = "x-request-id";
+const LONGEST_ID: usize = 128;
+/// No more of a host or a path is kept. A record that waits for an acknowledgement is in no memory budget.
+const LONGEST_TEXT: usize = 2048;
+
+/// Who is told of requests.
+#[derive(Default)]
+pub(crate) struct Audience {
+    pub(crate) access_log: bool,
+    pub(crate) spans: Option<Spans>,
+}
+
+/// The edge's part in a request. Dropping it ends that.
 pub(super) struct Line {
-    started: Instant,
-    peer: Peer,
+    entry: Arc<Entry>,
     allowance: Allowance,
-    method: Method,
-    uri: Uri,
-    trace_id: Option<String>,
-    pub(super) trail: Trail,
-    head: Option<ResponseHead>,
+    trail: Trail,
     bytes: u64,
     end: End,
 }
 
-struct ResponseHead {
-    status: StatusCode,
-    verdict: Option<Verdict>,
-    reason: Option<&'static str>,
-    waited: Duration,
-}
+/// It is written once both its [`Line`] and the response's stream have let go of it.
+struct Entry(Mutex<Option<Unwritten>>);
 
-#[derive(Clone, Copy)]
-enum End {
-    Whole,
-    /// The backend's response broke off.
-    Cut,
-    /// The client cancelled the request, stopped reading or went away, or else the edge closed its connection.
-    Abandoned,
+struct Unwritten {
+    record: Record,
+    is_logged: bool,
+    traced: Option<Traced>,
+    /// The metrics' own receipt.
+    series: Option<Arc<dyn Receipt>>,
 }
 
 struct Logged {
@@ -50,37 +60,95 @@ struct Logged {
     line: Box<Line>,
 }
 
+impl Audience {
+    pub(super) fn is_empty(&self) -> bool {
+        !self.access_log && self.spans.is_none()
+    }
+}
+
 impl Line {
-    pub(super) fn begin(peer: Peer, request: &RequestHead) -> Box<Self> {
-        Box::new(Self {
-            started: Instant::now(),
-            peer,
-            allowance: request.allowance.clone(),
+    /// Gives none for a request that is neither logged nor traced.
+    pub(super) fn begin(
+        audience: &Audience,
+        peer: Peer,
+        request: &RequestHead,
+        route: Option<&Route>,
+    ) -> Option<Box<Self>> {
+        let parent = request.fields.only(TRACEPARENT).and_then(TraceParent::read);
+        let traced = audience.spans.as_ref().and_then(|spans| spans.sample(parent));
+        if !audience.access_log && traced.is_none() {
+            return None;
+        }
+        let shortened = |text: &str| text[..text.floor_char_boundary(LONGEST_TEXT)].to_owned();
+        let record = Record {
+            id: request_id(request),
+            trace_id: traced.as_ref().map(Traced::for_backend).or(parent).map(|parent| parent.trace_id),
+            route: if traced.is_some() { route.map(|route| route.rules.name()) } else { None },
+            peer: peer.addr,
+            protocol: peer.protocol,
             method: request.method.clone(),
-            uri: request.uri.clone(),
-            trace_id: request.fields.first_value("traceparent").and_then(trace_id),
-            trail: Trail::default(),
+            host: request.uri.host().map(shortened),
+            path: shortened(request.uri.path()),
+            arrived: request.arrived,
+            queued: now().saturating_duration_since(request.arrived),
+            walked: Default::default(),
             head: None,
             bytes: 0,
+            whole: Duration::ZERO,
             end: End::Abandoned,
-        })
+            delivery: None,
+        };
+        let unwritten = Unwritten { record, is_logged: audience.access_log, traced, series: None };
+        Some(Box::new(Self {
+            entry: Arc::new(Entry(Some(unwritten).into())),
+            allowance: request.allowance.clone(),
+            trail: Trail::default(),
+            bytes: 0,
+            end: End::Abandoned,
+        }))
+    }
+
+    /// Has the request's steps noted, and lets its backend know it by the same ID, and in the same trace.
+    pub(super) fn forward(&self, head: &mut Head) {
+        head.trail = Some(self.trail.clone());
+        let entry = self.entry.lock();
+        if head.values(REQUEST_ID.as_bytes()).next().is_none() {
+            head.set(REQUEST_ID, entry.record.id.clone());
+        }
+        if let Some(traced) = &entry.traced {
+            head.set(TRACEPARENT, traced.for_backend().to_string());
+        }
     }
 
     /// The line lasts for as long as the response's body. `reason` is that of a refusal.
-    pub(super) fn follow(mut self: Box<Self>, response: Outgoing, reason: Option<&'static str>) -> Outgoing {
+    pub(super) fn follow(
+        mut self: Box<Self>,
+        mut response: Outgoing,
+        reason: Option<&'static str>,
+    ) -> Outgoing {
         let verdicts =
             message::header_map_of(response.head.fields().filter(|it| it.name == VERDICT.as_str()));
-        let verdict = verdicts.ok().and_then(|verdicts| Verdict::from_headers(&verdicts));
-        let status = response.head.status();
-        self.head = Some(ResponseHead { status, verdict, reason, waited: self.started.elapsed() });
-        if response.body.is_end_stream() || self.method == Method::HEAD {
+        let mut entry = self.entry.lock();
+        let Unwritten { record, series, .. } = &mut *entry;
+        record.head = Some(Answered {
+            status: response.head.status(),
+            verdict: verdicts.ok().and_then(|verdicts| Verdict::from_headers(&verdicts)),
+            reason,
+            cache: response.cache.map(|outcome| outcome.label()),
+            waited: now().saturating_duration_since(record.arrived),
+        });
+        let is_http3 = record.protocol == Protocol::Http3;
+        let is_bodiless = response.body.is_end_stream() || record.method == Method::HEAD;
+        if is_http3 {
+            *series = response.receipt.replace(self.entry.clone());
+        }
+        drop(entry);
+        if is_bodiless {
             self.end = End::Whole;
             return response;
         }
         // HTTP/3 takes such a body with its head.
-        if let Some(whole) = response.body.as_bytes()
-            && self.peer.protocol == Protocol::Http3
-        {
+        if is_http3 && let Some(whole) = response.body.as_bytes() {
             self.bytes = whole.len() as u64;
             self.end = End::Whole;
             return response;
@@ -89,38 +157,59 @@ impl Line {
     }
 }
 
-/// Of W3C Trace Context: the 32 digits after the version.
-fn trace_id(traceparent: &[u8]) -> Option<String> {
-    let id = str::from_utf8(traceparent).ok()?.split('-').nth(1)?;
-    (id.len() == 32 && id.bytes().all(|byte| byte.is_ascii_hexdigit())).then(|| id.into())
+/// The client's own, if it has sent a plain one, so that its log and its backend's have the same. Otherwise a new one.
+fn request_id(request: &RequestHead) -> String {
+    let is_plain = |id: &&[u8]| (1..=LONGEST_ID).contains(&id.len()) && id.iter().all(u8::is_ascii_graphic);
+    match request.fields.only(REQUEST_ID).map(<[u8]>::trim_ascii).filter(is_plain) {
+        Some(id) => String::from_utf8_lossy(id).into_owned(),
+        None => format!("{:032x}", rand::random::<u128>()),
+    }
 }
 
 impl Drop for Line {
     fn drop(&mut self) {
-        let head = self.head.as_ref();
-        // The query is left out, as it often holds a token.
-        tracing::info!(
-            target: "access",
-            peer = %self.peer.addr,
-            protocol = ?self.peer.protocol,
-            method = self.method.as_str(),
-            host = self.uri.host(),
-            path = self.uri.path(),
-            trace_id = self.trace_id.as_deref(),
-            backend = self.trail.backend().as_deref(),
-            status = head.map(|head| head.status.as_u16()),
-            verdict = head.and_then(|head| head.verdict).map(Verdict::as_str),
-            reason = head.and_then(|head| head.reason),
-            bytes = self.bytes,
-            head_us = head.map(|head| head.waited.as_micros() as u64),
-            whole_us = self.started.elapsed().as_micros() as u64,
-            end = match self.end {
-                End::Whole => "whole",
-                End::Cut => "cut",
-                End::Abandoned if self.allowance.is_cut_off() => "closed",
-                End::Abandoned => "abandoned",
-            },
-        );
+        let now = now();
+        let record = &mut self.entry.lock().record;
+        record.walked = self.trail.until(now);
+        record.bytes = self.bytes;
+        record.whole = now.saturating_duration_since(record.arrived);
+        record.end =
+            if self.end == End::Abandoned && self.allowance.is_cut_off() { End::Closed } else { self.end };
+    }
+}
+
+impl Entry {
+    fn lock(&self) -> MappedMutexGuard<'_, Unwritten> {
+        MutexGuard::map(self.0.lock(), |entry| entry.as_mut().expect("only its drop takes it"))
+    }
+}
+
+impl Receipt for Entry {
+    fn delivered(&self, took: Duration, rtt: Duration) {
+        let mut entry = self.lock();
+        entry.record.delivery = Some(Delivery { took, rtt });
+        if let Some(series) = &entry.series {
+            series.delivered(took, rtt);
+        }
+    }
+
+    fn given_up(&self) {
+        if let Some(series) = &self.lock().series {
+            series.given_up();
+        }
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let Unwritten { record, is_logged, traced, .. } =
+            self.0.get_mut().take().expect("only this takes it");
+        if is_logged {
+            record.log();
+        }
+        if let Some(traced) = traced {
+            traced.end(record);
+        }
     }
 }
 

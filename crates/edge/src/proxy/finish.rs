@@ -7,14 +7,15 @@ use std::time::Instant;
 
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 use larkwire_h3::{Field, Timeouts};
-use larkwire_runtime::Body;
 use larkwire_runtime::payment::Verdict;
 use larkwire_runtime::whole_writes::{FLAG, OVER, STREAM, UPLOAD};
-use larkwire_server::{Peer, RequestHead};
+use larkwire_runtime::{Body, driver, semantics};
+use larkwire_server::{Peer, Protocol, Receipt, RequestHead};
 
-use super::access::Line;
+use super::access::{Audience, Line};
+use crate::fields::Fields;
 use crate::head::{Flow, Head};
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, Series};
 use crate::outgoing::{Outgoing, Told};
 use crate::payments::Payments;
 use crate::refusal::Refusal;
@@ -27,16 +28,20 @@ static STREAMED: (HeaderName, HeaderValue) = (STREAM, FLAG);
 
 /// What is kept of a request until it is answered.
 pub(super) struct Visit {
-    started: Instant,
+    arrived: Instant,
     route: Option<Arc<Route>>,
     /// How a write crossed the edge, which its client is told.
     write: Option<Flow>,
     /// Present if its route's steps apply, with whatever they need of the request.
     echo: Option<Option<Box<Echo>>>,
+    unanswered: Unanswered,
     line: Option<Box<Line>>,
     /// Where it goes instead of ending, if it is too early.
     shelf: Option<Shelf>,
 }
+
+/// Where an HTTP/3 request is counted. If it is dropped before there is a response, its client has given up.
+struct Unanswered(Option<Arc<Series>>);
 
 pub(super) type Shelf = Rc<Cell<Option<Visit>>>;
 
@@ -48,18 +53,32 @@ pub(super) enum Turn {
 }
 
 impl Visit {
-    pub(super) fn begin(route: Option<Arc<Route>>, turn: Turn) -> Self {
+    pub(super) fn begin(request: &RequestHead, route: Option<Arc<Route>>, turn: Turn) -> Self {
         let shelf = match turn {
             Turn::Only => None,
             Turn::Early(shelf) => Some(shelf),
             Turn::Repeat(visit) => return Self { route, ..visit },
         };
-        Self { started: Instant::now(), route, write: None, echo: None, line: None, shelf }
+        let series = match &route {
+            Some(route) if request.peer.protocol == Protocol::Http3 => Some(route.meter.series(request)),
+            _ => None,
+        };
+        Self {
+            arrived: request.arrived,
+            unanswered: Unanswered(series),
+            route,
+            write: None,
+            echo: None,
+            line: None,
+            shelf,
+        }
     }
 
     /// Notes how the request will cross the edge.
     pub(super) fn forward(&mut self, head: &mut Head) {
-        head.trail = self.line.as_ref().map(|line| line.trail.clone());
+        if let Some(line) = &self.line {
+            line.forward(head);
+        }
         if !head.method.is_safe() {
             self.write = Some(head.flow);
         }
@@ -76,9 +95,11 @@ impl Visit {
         self.echo = None;
     }
 
-    /// Gives it a line in the access log.
-    pub(super) fn log(&mut self, peer: Peer, request: &RequestHead) {
-        self.line.get_or_insert_with(|| Line::begin(peer, request));
+    /// Has it logged and traced, if that is wanted.
+    pub(super) fn report_to(&mut self, audience: &Audience, peer: Peer, request: &RequestHead) {
+        if self.line.is_none() {
+            self.line = Line::begin(audience, peer, request, self.route.as_deref());
+        }
     }
 
     pub(super) fn finish(mut self, told: Told, payments: &Payments, metrics: &Metrics) -> Outgoing {
@@ -108,16 +129,35 @@ impl Visit {
                 let maker = if reason.is_some() { Maker::Refusal } else { Maker::Other };
                 steps.finish(&mut response.head, echo, maker);
             }
-            route.meter.record(response.head.status(), self.started.elapsed());
+            route.meter.record(response.head.status(), driver::now().saturating_duration_since(self.arrived));
             let timeouts =
                 Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
             response.head.timeouts.get_or_insert(timeouts);
+        }
+        // An event stream ends when its client loses interest, which says nothing of any wait.
+        if let Some(series) = self.unanswered.0.take()
+            && !is_event_stream(&response)
+        {
+            response.receipt = Some(series);
         }
         match self.line {
             Some(line) => line.follow(response, reason),
             None => response,
         }
     }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        if let Some(series) = &self.0 {
+            series.given_up();
+        }
+    }
+}
+
+fn is_event_stream(response: &Outgoing) -> bool {
+    response.body.as_bytes().is_none()
+        && response.head.first_value("content-type").is_some_and(semantics::is_event_stream_type)
 }
 
 fn refuse(refusal: Refusal, payments: &Payments, metrics: &Metrics) -> Response<Body> {

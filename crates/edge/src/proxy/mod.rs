@@ -33,6 +33,7 @@ use larkwire_runtime::{Body, semantics};
 use larkwire_server::RequestHead;
 use parking_lot::Mutex;
 
+pub(crate) use self::access::Audience;
 use self::finish::{Turn, Visit};
 use self::route::Job;
 use crate::admission;
@@ -61,7 +62,7 @@ pub(crate) struct Live {
     pub(crate) routes: Routes,
     /// Those whose `x-forwarded-for` is believed.
     pub(crate) balancers: Networks,
-    pub(crate) access_log: bool,
+    pub(crate) audience: Audience,
 }
 
 struct Worker {
@@ -130,9 +131,9 @@ impl Proxy {
             return Begun::later(key.then(move |()| proxy.answer(request.head, body, turn)));
         }
         let arrival = if matches!(turn, Turn::Repeat(_)) { Arrival::Counted } else { arrival };
-        let mut visit = Visit::begin(route.as_ref().ok().cloned(), turn);
-        if live.access_log {
-            visit.log(peer, &request.head);
+        let mut visit = Visit::begin(&request.head, route.as_ref().ok().cloned(), turn);
+        if !live.audience.is_empty() {
+            visit.report_to(&live.audience, peer, &request.head);
         }
         drop(live);
         visit.prepare_steps(&request.head, &peer);

@@ -71,7 +71,7 @@ impl Routes {
         let claim_headers = config.claim_headers();
         let routes = config.routes.iter().zip(users).map(|(route, users)| {
             let rules = &route.settings;
-            let meter = Arc::new(metrics.route(&rules.name()));
+            let meter = Arc::new(metrics.route(&rules.name(), config.settings.metrics_header.as_deref()));
             let gate = Gate {
                 requires_key: rules.payments.require_key,
                 rate_limit: rules.rate_limit.as_ref().map(|it| rate_limits.of(rules.name(), it)),

@@ -14,6 +14,7 @@ mod codings;
 mod compression;
 mod config;
 mod crossings;
+mod deliveries;
 mod discovery;
 mod dropped_answers;
 mod early_responses;

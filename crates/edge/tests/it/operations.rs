@@ -96,7 +96,7 @@ async fn the_example_alerts_and_the_manual_name_only_metrics_that_exist() {
         let names: Vec<_> = words.filter(|word| word.starts_with("larkwire_")).collect();
         assert!(!names.is_empty());
         for name in names {
-            let declared = match name.strip_suffix("_bucket") {
+            let declared = match name.strip_suffix("_bucket").or(name.strip_suffix("_count")) {
                 Some(family) => format!("# TYPE {family} histogram"),
                 None => format!("# TYPE {name} "),
             };

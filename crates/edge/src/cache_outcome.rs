@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use larkwire_h3::Field;
 
 #[derive(Clone, Copy)]
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     Hit,
     StaleWhileRevalidate,
     StaleIfError,
@@ -20,10 +20,10 @@ pub(super) enum Outcome {
 /// One worker's counts, on cache lines of their own.
 #[derive(Default)]
 #[repr(align(128))]
-pub(super) struct Counts([AtomicU64; Outcome::ALL.len()]);
+pub(crate) struct Counts([AtomicU64; Outcome::ALL.len()]);
 
 impl Outcome {
-    pub(super) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::Hit,
         Self::StaleWhileRevalidate,
         Self::StaleIfError,
@@ -33,7 +33,7 @@ impl Outcome {
         Self::Bypass,
     ];
 
-    pub(super) fn label(self) -> &'static str {
+    pub(crate) fn label(self) -> &'static str {
         match self {
             Self::Hit => "hit",
             Self::StaleWhileRevalidate => "stale_while_revalidate",
@@ -45,7 +45,7 @@ impl Outcome {
         }
     }
 
-    pub(super) fn status(self) -> Field {
+    pub(crate) fn status(self) -> Field {
         let value = match self {
             Self::Hit => "larkwire; hit",
             Self::StaleWhileRevalidate => "larkwire; hit; detail=stale-while-revalidate",
@@ -60,11 +60,11 @@ impl Outcome {
 }
 
 impl Counts {
-    pub(super) fn add(&self, outcome: Outcome) {
+    pub(crate) fn add(&self, outcome: Outcome) {
         self.0[outcome as usize].fetch_add(1, Relaxed);
     }
 
-    pub(super) fn get(&self, outcome: Outcome) -> u64 {
+    pub(crate) fn get(&self, outcome: Outcome) -> u64 {
         self.0[outcome as usize].load(Relaxed)
     }
 }
