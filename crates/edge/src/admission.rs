@@ -109,10 +109,10 @@ pub(crate) fn awaited_key(gates: &[Gate], fields: &[Field]) -> Option<impl Futur
 }
 
 /// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass. Gives the fields that
-/// tell a backend its verified user.
+/// tell a backend its verified user, and notes that user in `head`.
 pub(crate) fn admit(
     gates: &[Gate],
-    head: &Head,
+    head: &mut Head,
     kind: Kind,
     arrival: Arrival,
 ) -> Result<Vec<Field>, Refusal> {
@@ -146,6 +146,7 @@ pub(crate) fn admit(
             limit.admit(head, user.as_ref().map(|user| user.hash), arrival)?;
         }
         // The route's own gate is the first, and has the last word.
+        head.user = head.user.or(user.as_ref().map(|user| std::array::from_fn(|at| user.hash[at])));
         if let Some(field) = user.and_then(|user| user.field)
             && claims.iter().all(|claim| claim.name != field.name)
         {

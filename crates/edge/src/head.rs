@@ -45,6 +45,8 @@ pub(crate) struct Head {
     pub(crate) flow: Flow,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
+    /// The start of the hash of its verified user.
+    pub(crate) user: Option<[u8; 8]>,
     pub(crate) interim: Option<Interim>,
     pub(crate) allowance: Option<Allowance>,
     /// Present if the request is logged.
@@ -132,6 +134,7 @@ impl Head {
             profile: request.allowance.profile(),
             flow,
             peer: Some(*peer),
+            user: None,
             interim: request.interim,
             allowance: Some(request.allowance),
             trail: None,
@@ -175,6 +178,7 @@ impl Head {
             takes_trailers: false,
             flow: Flow::Whole,
             peer: None,
+            user: None,
             interim: None,
             allowance: None,
             trail: None,
@@ -330,6 +334,7 @@ impl Head {
             rewritten: self.rewritten.clone(),
             takes_trailers: self.takes_trailers,
             peer: self.peer,
+            user: self.user,
             trail: self.trail.clone(),
             profile: self.profile,
             held_bytes: self.held_bytes + bytes_of(&fields[kept..]),

@@ -19,11 +19,14 @@ impl Point {
         Self(u64::from_be_bytes(*digest(&SHA256, name).as_ref().first_chunk().expect("a hash has 32 bytes")))
     }
 
-    /// The value of the header that the pool is sticky `by`, or else the client's address. A request of the edge's own has
-    /// no client.
+    /// The value of the header that the pool is sticky `by`, or else the verified user, or else the client's address. A
+    /// request of the edge's own has no client.
     pub(super) fn of_client(head: &Head, by: Option<&HeaderName>) -> Option<Self> {
         if let Some(value) = by.and_then(|name| head.values(name.as_ref()).find(|value| !value.is_empty())) {
             return Some(Self::of(value));
+        }
+        if let Some(user) = &head.user {
+            return Some(Self::of(user));
         }
         Some(match head.peer?.addr.ip() {
             IpAddr::V4(address) => Self::of(&address.octets()),

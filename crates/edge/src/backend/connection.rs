@@ -89,7 +89,7 @@ impl Manner {
         {
             let name = pool.settings.server_name.as_ref().map_or(endpoint.host(), |name| name.as_str());
             let protocol: &[u8] = if endpoint.scheme.http2 { b"h2" } else { b"http/1.1" };
-            manner.tls = Some(Arc::new(Tls::new(tls, pool.identity.as_ref(), name, protocol)));
+            manner.tls = Some(Arc::new(Tls::new(tls, pool.identity.clone(), name, protocol)));
         }
         manner
     }
@@ -187,11 +187,16 @@ impl Dialer {
         let Some(tls) = self.manner.lock().tls.clone() else {
             return Err(io::Error::other("the system has no roots for TLS: set the pool's `ca`"));
         };
-        let tls = tls.connect(|| open_tcp(address)).await?;
-        if self.endpoint.scheme.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
+        let mut stream = tls.connect(|| open_tcp(address)).await?;
+        // Over HTTP/2 the backend's SETTINGS show the same.
+        if !self.endpoint.scheme.http2 {
+            let limit = self.manner.lock().timeout / 4;
+            tls.until_accepted(&mut stream, limit).await?;
+        }
+        if self.endpoint.scheme.http2 && stream.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(io::Error::other("the backend does not offer HTTP/2: use https:// for it"));
         }
-        Ok(Io::Tls(Box::new(tls)))
+        Ok(Io::Tls(Box::new(stream)))
     }
 }
 
@@ -254,9 +259,7 @@ impl Connection {
                 SendError::Failed(error)
                     if connection.is_unheard() && tls::is_refusal_of_identity(&error) =>
                 {
-                    let cause =
-                        format!("it refused the edge's certificate, so see the pool's `cert`: {error}");
-                    SendError::NotProcessed(Unprocessed::Handshake(io::Error::other(cause)))
+                    SendError::NotProcessed(Unprocessed::Handshake(tls::refused(&error)))
                 }
                 error => error.map(Unprocessed::Http1),
             }),

@@ -3,40 +3,70 @@
 //! Over HTTP/1.1 many writes need a new connection. Some servers pick P-384 whenever it is offered, which makes each
 //! handshake several times as costly. So it is offered only to a backend that has refused a handshake without it.
 
+use std::fmt::Display;
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
 
 use larkwire_runtime::BoxError;
 use larkwire_runtime::tls::ClientTls;
-use rustls::AlertDescription;
+use rustls::client::ResolvesClientCert;
 use rustls::pki_types::ServerName;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::sign::CertifiedKey;
+use rustls::{AlertDescription, HandshakeKind, ProtocolVersion, SignatureScheme};
+use tokio::io::AsyncBufRead;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+
+use crate::progress::unless_stalled;
 
 pub(super) struct Tls {
     name: String,
     quick: Option<TlsConnector>,
     full: TlsConnector,
     needs_full: AtomicBool,
+    identity: Arc<Identity>,
+    /// Whether the backend has let a wait for its ticket run out, and has resumed no session since.
+    is_ticketless: AtomicBool,
+}
+
+/// The edge's certificate, if it has one.
+#[derive(Debug)]
+struct Identity {
+    key: Option<Arc<CertifiedKey>>,
+    /// Whether the backend has ever asked for it.
+    is_wanted: AtomicBool,
+}
+
+impl ResolvesClientCert for Identity {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.is_wanted.store(true, Relaxed);
+        self.key.clone()
+    }
+
+    fn has_certs(&self) -> bool {
+        self.key.is_some()
+    }
 }
 
 impl Tls {
     pub(super) fn new(
         trust: &ClientTls,
-        identity: Option<&Arc<CertifiedKey>>,
+        key: Option<Arc<CertifiedKey>>,
         name: &str,
         protocol: &[u8],
     ) -> Self {
+        let identity = Arc::new(Identity { key, is_wanted: false.into() });
         let connector = |tls: &ClientTls| {
             // A resumed session shows no certificate, so none may come from a connection with another.
-            let Some(identity) = identity else { return tls.config(&[protocol]).into() };
             let mut config = tls.fresh_sessions().config(&[protocol]);
-            Arc::make_mut(&mut config).client_auth_cert_resolver =
-                Arc::new(SingleCertAndKey::from(identity.clone()));
+            Arc::make_mut(&mut config).client_auth_cert_resolver = identity.clone();
             config.into()
         };
         Self {
@@ -44,7 +74,45 @@ impl Tls {
             quick: trust.with_quick_key_exchange().ok().as_ref().map(connector),
             full: connector(trust),
             needs_full: false.into(),
+            identity,
+            is_ticketless: false.into(),
         }
+    }
+
+    /// Waits for up to `limit` until the backend has shown that it accepts the edge's certificate.
+    ///
+    /// In TLS 1.3 a client has finished its handshake before the server sees that certificate. A server that refuses it may
+    /// just close, which under a request looks like a crash. One that has asked for a certificate sends a ticket only once
+    /// it has accepted it (RFC 8446 section 4.6.1).
+    pub(super) async fn until_accepted(
+        &self,
+        stream: &mut TlsStream<TcpStream>,
+        limit: Duration,
+    ) -> io::Result<()> {
+        let session = stream.get_ref().1;
+        if session.protocol_version() != Some(ProtocolVersion::TLSv1_3)
+            || !self.identity.is_wanted.load(Relaxed)
+        {
+            return Ok(());
+        }
+        if session.handshake_kind() == Some(HandshakeKind::Resumed) {
+            self.is_ticketless.store(false, Relaxed);
+            return Ok(());
+        }
+        if self.is_ticketless.load(Relaxed) {
+            return Ok(());
+        }
+        let verdict = poll_fn(|cx| match Pin::new(&mut *stream).poll_fill_buf(cx).map_ok(<[u8]>::is_empty) {
+            _ if stream.get_ref().1.tls13_tickets_received() > 0 => Poll::Ready(Ok(())),
+            Poll::Pending => Poll::Pending,
+            Poll::Ready(Ok(false)) => Poll::Ready(Ok(())),
+            Poll::Ready(Ok(true)) => Poll::Ready(Err(refused(&"it has closed the connection"))),
+            Poll::Ready(Err(error)) => Poll::Ready(Err(refused(&error))),
+        });
+        unless_stalled(limit, || false, verdict).await.unwrap_or_else(|| {
+            self.is_ticketless.store(true, Relaxed);
+            Ok(())
+        })
     }
 
     pub(super) async fn connect<F>(&self, open_tcp: impl Fn() -> F) -> io::Result<TlsStream<TcpStream>>
@@ -66,11 +134,13 @@ impl Tls {
     }
 }
 
+pub(super) fn refused(cause: &dyn Display) -> io::Error {
+    io::Error::other(format!("it has refused the edge's certificate, so see the pool's `cert`: {cause}"))
+}
+
 /// Whether `error`, on a connection that has brought nothing else, says that the backend did not accept the edge's
-/// certificate.
-///
-/// In TLS 1.3 a client has finished its handshake before the server sees its certificate, so this comes only after a request
-/// has been written. The server's own handshake has failed, and it has read none of that request (RFC 8446 section 4.4.4).
+/// certificate. A backend that sends no tickets shows that only after a request has been written. Its own handshake has
+/// then failed, so it has read none of that request (RFC 8446 section 4.4.4).
 pub(super) fn is_refusal_of_identity(error: &BoxError) -> bool {
     let cause = error.downcast_ref().and_then(io::Error::get_ref).and_then(|cause| cause.downcast_ref());
     matches!(

@@ -11,7 +11,7 @@ use http_body::{Body as _, Frame, SizeHint};
 use larkwire_runtime::driver::now;
 use larkwire_runtime::payment::{VERDICT, Verdict};
 use larkwire_runtime::{Body, Error, message};
-use larkwire_server::{Allowance, Peer, Protocol, Receipt, RequestHead};
+use larkwire_server::{Allowance, Hold, Peer, Protocol, Receipt, RequestHead};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::fields::Fields;
@@ -25,8 +25,8 @@ use crate::trail::Trail;
 
 const REQUEST_ID: &str = "x-request-id";
 const LONGEST_ID: usize = 128;
-/// No more of a host or a path is kept. A record that waits for an acknowledgement is in no memory budget.
-const LONGEST_TEXT: usize = 2048;
+/// A host and path of up to this are within what a stream's own state is taken to hold.
+const SHORT_TEXT: usize = 256;
 
 /// Who is told of requests.
 #[derive(Default)]
@@ -53,6 +53,8 @@ struct Unwritten {
     traced: Option<Traced>,
     /// The metrics' own receipt.
     series: Option<Arc<dyn Receipt>>,
+    /// A record outlasts its request's own memory, for as long as its client withholds the acknowledgement.
+    _memory: Option<Hold>,
 }
 
 struct Logged {
@@ -79,7 +81,6 @@ impl Line {
         if !audience.access_log && traced.is_none() {
             return None;
         }
-        let shortened = |text: &str| text[..text.floor_char_boundary(LONGEST_TEXT)].to_owned();
         let record = Record {
             id: request_id(request),
             trace_id: traced.as_ref().map(Traced::for_backend).or(parent).map(|parent| parent.trace_id),
@@ -87,8 +88,8 @@ impl Line {
             peer: peer.addr,
             protocol: peer.protocol,
             method: request.method.clone(),
-            host: request.uri.host().map(shortened),
-            path: shortened(request.uri.path()),
+            host: request.uri.host().map(str::to_owned),
+            path: request.uri.path().to_owned(),
             arrived: request.arrived,
             queued: now().saturating_duration_since(request.arrived),
             walked: Default::default(),
@@ -98,7 +99,9 @@ impl Line {
             end: End::Abandoned,
             delivery: None,
         };
-        let unwritten = Unwritten { record, is_logged: audience.access_log, traced, series: None };
+        let text = record.path.len() + record.host.as_ref().map_or(0, String::len);
+        let _memory = (text > SHORT_TEXT).then(|| request.allowance.count(text));
+        let unwritten = Unwritten { record, is_logged: audience.access_log, traced, series: None, _memory };
         Some(Box::new(Self {
             entry: Arc::new(Entry(Some(unwritten).into())),
             allowance: request.allowance.clone(),

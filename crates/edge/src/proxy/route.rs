@@ -135,7 +135,7 @@ pub(super) fn job(
     // No store has been asked. The route's steps run in this order for every job and protocol, and those on a response
     // in `Visit::finish`.
     let kind = Kind::of(&head, content, keyed);
-    let claims = admission::admit(&route.gates, &head, kind, arrival)?;
+    let claims = admission::admit(&route.gates, &mut head, kind, arrival)?;
     let steps = route.steps.as_deref();
     if kind == Kind::Preflight
         && let Some(answer) = steps.and_then(|steps| steps.preflight(&head))

@@ -19,6 +19,8 @@ use crate::trace_context::{SAMPLED, TraceParent};
 
 /// A record takes about 600 bytes, and 5 kB at the most.
 const QUEUE_RECORDS: usize = 8192;
+/// A longer path or host is cut short.
+const LONGEST_TEXT: usize = 2048;
 const BATCH_RECORDS: usize = 256;
 /// How long a record waits for others to go with it.
 const GATHER: Duration = Duration::from_secs(1);
@@ -97,7 +99,12 @@ impl Traced {
         TraceParent { trace_id: self.ids.trace, parent_id: self.ids.backend, flags: self.ids.flags }
     }
 
-    pub(crate) fn end(self, record: Record) {
+    pub(crate) fn end(self, mut record: Record) {
+        for text in
+            [&mut record.path].into_iter().chain(&mut record.host).filter(|it| it.len() > LONGEST_TEXT)
+        {
+            *text = text[..text.floor_char_boundary(LONGEST_TEXT)].to_owned();
+        }
         if self.spans.queue.try_send(Message::Request(record.into(), self.ids)).is_err() {
             self.spans.dropped.inc();
         }

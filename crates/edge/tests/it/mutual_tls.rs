@@ -14,16 +14,32 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::{TLS12, TLS13};
-use rustls::{RootCertStore, ServerConfig, SupportedProtocolVersion};
-use tokio::net::TcpListener;
+use rustls::{RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 use crate::support::{PREAMBLE, Site, config, folder, get, one_route, payment, request};
 
 const MUTUAL: &str =
     "pool.ca = 'cert.pem'\npool.server_name = 'localhost'\npool.cert = 'own.pem'\npool.key = 'own-key.pem'";
-const KINDS: [(&str, &SupportedProtocolVersion); 4] =
-    [("https", &TLS13), ("https", &TLS12), ("h2", &TLS13), ("h2", &TLS12)];
+const KINDS: [(&str, Manner); 6] = [
+    ("https", Manner::Usual),
+    ("https", Manner::Curt),
+    ("https", Manner::Ticketless),
+    ("https", Manner::Tls12),
+    ("h2", Manner::Usual),
+    ("h2", Manner::Tls12),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Manner {
+    Usual,
+    /// It refuses a certificate by closing with no alert, as Python's asyncio does.
+    Curt,
+    Ticketless,
+    Tls12,
+}
 
 struct Authority(CertifiedIssuer<'static, KeyPair>);
 
@@ -49,18 +65,13 @@ impl Authority {
         fs::write(folder.join("own-key.pem"), key.serialize_pem()).unwrap();
     }
 
-    async fn backend(
-        &self,
-        folder: &Path,
-        scheme: &str,
-        version: &'static SupportedProtocolVersion,
-    ) -> Backend {
+    async fn backend(&self, folder: &Path, scheme: &str, manner: Manner) -> Backend {
         let mut roots = RootCertStore::empty();
         roots.add(self.0.der().clone()).unwrap();
         let provider = larkwire::tls::provider();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
         let mut tls = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[version])
+            .with_protocol_versions(&[if manner == Manner::Tls12 { &TLS12 } else { &TLS13 }])
             .unwrap()
             .with_client_cert_verifier(verifier.build().unwrap())
             .with_single_cert(
@@ -69,22 +80,46 @@ impl Authority {
             )
             .unwrap();
         tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        if manner == Manner::Ticketless {
+            tls.send_tls13_tickets = 0;
+        }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
         let backend = Backend { url, requests: Arc::default() };
         let (acceptor, requests) = (TlsAcceptor::from(Arc::new(tls)), backend.requests.clone());
         tokio::spawn(async move {
             while let Ok((tcp, _)) = listener.accept().await {
-                tokio::spawn(serve(acceptor.accept(tcp), requests.clone()));
+                tokio::spawn(serve(acceptor.clone(), tcp, manner, requests.clone()));
             }
         });
         backend
     }
 }
 
-async fn serve(accepting: tokio_rustls::Accept<tokio::net::TcpStream>, requests: Arc<AtomicUsize>) {
+/// It reads on after the backend has gone, so that no reset overtakes an alert.
+async fn relay(mut tcp: TcpStream, backend: tokio::io::DuplexStream) {
+    let ((mut from_edge, mut to_edge), (mut from_backend, mut to_backend)) =
+        (tcp.split(), tokio::io::split(backend));
+    let up = async {
+        _ = tokio::io::copy(&mut from_edge, &mut to_backend).await;
+        _ = to_backend.shutdown().await;
+        from_edge.read_to_end(&mut Vec::new()).await
+    };
+    let down = async { (tokio::io::copy(&mut from_backend, &mut to_edge).await, to_edge.shutdown().await) };
+    _ = tokio::join!(up, down);
+}
+
+async fn serve(acceptor: TlsAcceptor, tcp: TcpStream, manner: Manner, requests: Arc<AtomicUsize>) {
     use x509_cert::der::Decode;
-    let Ok(tls) = accepting.await else { return };
+    let (inner, outer) = tokio::io::duplex(1 << 16);
+    let relay = tokio::spawn(relay(tcp, outer));
+    let Ok(tls) = acceptor.accept(inner).await else {
+        // On this runtime's one thread, the relay has yet to pass the alert on.
+        if manner == Manner::Curt {
+            relay.abort();
+        }
+        return;
+    };
     let session = tls.get_ref().1;
     let shown = x509_cert::Certificate::from_der(&session.peer_certificates().unwrap()[0]).unwrap();
     let serial = shown.tbs_certificate.serial_number.as_bytes()[0];
@@ -106,13 +141,19 @@ async fn serve(accepting: tokio_rustls::Accept<tokio::net::TcpStream>, requests:
     };
 }
 
+/// The wait for a ticket is a part of `connect_timeout`, which is otherwise a minute here.
+fn pool_of(backend: &Backend, manner: Manner, rules: &str) -> String {
+    let settings = one_route(&[&backend.url], rules);
+    if manner == Manner::Ticketless { settings.replace("'1m'", "'8s'") } else { settings }
+}
+
 #[tokio::test]
 async fn a_backend_is_shown_the_pools_certificate_and_host_and_after_a_reload_the_new_ones() {
-    for (scheme, version) in KINDS {
+    for (scheme, manner) in KINDS {
         let (folder, authority) = (folder(), Authority::new());
         authority.issue(folder.path(), 1);
-        let backend = authority.backend(folder.path(), scheme, version).await;
-        let settings = |host| one_route(&[&backend.url], &format!("{MUTUAL}\npool.host = '{host}'"));
+        let backend = authority.backend(folder.path(), scheme, manner).await;
+        let settings = |host| pool_of(&backend, manner, &format!("{MUTUAL}\npool.host = '{host}'"));
         let site = Site::start_in(folder, &settings("inner.test")).await;
         assert_eq!(site.ask(get("/")).await.body, "1 inner.test");
         assert_eq!(site.ask(payment()).await.body, "1 inner.test");
@@ -127,14 +168,14 @@ async fn a_backend_is_shown_the_pools_certificate_and_host_and_after_a_reload_th
 
 #[tokio::test]
 async fn a_write_whose_backend_refuses_the_certificate_is_not_processed() {
-    for (scheme, version) in KINDS {
+    for (scheme, manner) in KINDS {
         for rules in [MUTUAL, "pool.ca = 'cert.pem'\npool.server_name = 'localhost'"] {
             let folder = folder();
             Authority::new().issue(folder.path(), 1);
-            let backend = Authority::new().backend(folder.path(), scheme, version).await;
-            let site = Site::start_in(folder, &one_route(&[&backend.url], rules)).await;
+            let backend = Authority::new().backend(folder.path(), scheme, manner).await;
+            let site = Site::start_in(folder, &pool_of(&backend, manner, rules)).await;
             for write in [payment(), request("POST", "/", &[], vec![7; 3_000_000])] {
-                assert_eq!(site.ask(write).await.gist(), (503, Some(Unavailable)), "{scheme} {version:?}");
+                assert_eq!(site.ask(write).await.gist(), (503, Some(Unavailable)), "{scheme} {manner:?}");
             }
             site.backend_is(&backend.url, false).await;
             assert_eq!(backend.requests.load(SeqCst), 0);
@@ -146,8 +187,8 @@ async fn a_write_whose_backend_refuses_the_certificate_is_not_processed() {
 async fn a_payment_goes_on_to_a_backend_that_accepts_the_certificate() {
     let (folder, authority) = (folder(), Authority::new());
     authority.issue(folder.path(), 1);
-    let stranger = Authority::new().backend(folder.path(), "https", &TLS13).await;
-    let friend = authority.backend(folder.path(), "https", &TLS13).await;
+    let stranger = Authority::new().backend(folder.path(), "https", Manner::Curt).await;
+    let friend = authority.backend(folder.path(), "https", Manner::Curt).await;
     let site = Site::start_in(folder, &one_route(&[&stranger.url, &friend.url], MUTUAL)).await;
     assert_eq!(site.ask(payment()).await.body, "1 api.test");
     site.backend_is(&stranger.url, false).await;

@@ -63,3 +63,34 @@ async fn edges_agree_on_each_client_and_a_failure_moves_only_its_own_clients_unt
     backends[0].set_healthy(true);
     until_homes(&site, |now| now == before).await;
 }
+
+#[tokio::test]
+async fn a_verified_user_keeps_a_backend_across_addresses_and_tokens() {
+    use crate::users::{claims, public_key, token};
+
+    let (backends, folder) = (backends(), crate::support::folder());
+    let issuer = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let keys = serde_json::json!({"keys": [public_key(&issuer)]});
+    std::fs::write(folder.path().join("jwks.json"), keys.to_string()).unwrap();
+    let pool = one_route(
+        &backends.each_ref().map(|it| &*it.url),
+        "pool.sticky = true\nuser = { jwks = 'jwks.json' }",
+    );
+    let site = Site::start_in(folder, &format!("forwarded_for_from = ['127.0.0.1']\n{pool}")).await;
+    let homes = async |round: u8| {
+        let mut homes = Vec::new();
+        for user in 0..60 {
+            let mut claims = claims(&user.to_string());
+            claims["jti"] = round.into();
+            let (token, address) = (token(&issuer, &claims), format!("10.0.{round}.{user}"));
+            let headers = [("authorization", &*token), ("x-forwarded-for", &address)];
+            homes.push(site.ask(request("GET", "/", &headers, ())).await.body);
+        }
+        homes
+    };
+    crate::support::eventually("the same homes from new addresses", async || {
+        let before = homes(1).await;
+        BTreeSet::from_iter(&before).len() == 3 && homes(2).await == before
+    })
+    .await;
+}

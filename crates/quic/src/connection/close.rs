@@ -194,7 +194,13 @@ impl Quic {
         for id in [SpaceId::Initial, SpaceId::Handshake, SpaceId::Data] {
             let room = limit - (out.len() - start);
             let packet = if id == SpaceId::Data {
-                self.build_short(None, room, out)
+                let ack = self.last_ack(&closing, room);
+                self.build_short(None, room, out).map(|packet| {
+                    if packet.room() >= ack.len() + CLOSE_HEADER_BYTES {
+                        packet.out.extend(ack);
+                    }
+                    packet
+                })
             } else {
                 self.build_long(id, room, out)
             };
@@ -211,6 +217,15 @@ impl Quic {
             }
         }
         Some(self.path.route.addresses.transmit(out.len() - start))
+    }
+
+    /// A client that closes as soon as it has its response still acknowledges it, or its server would count that as lost.
+    fn last_ack(&self, closing: &Closing, room: usize) -> Vec<u8> {
+        let mut frames = Vec::new();
+        if self.side.is_client() && closing.is_application {
+            self.path.received.write(self.now, room / 2, &mut frames);
+        }
+        frames
     }
 
     /// Returns whether the connection was open.
