@@ -71,6 +71,7 @@ def test_a_payment_joins_its_clients_trace_with_a_span_for_each_step(rig: Rig) -
             connection = rig.cleanup.enter_context(backend.accept()[0])
             request = connection.recv(65536)
             connection.sendall(b"HTTP/1.1 201 \r\ncontent-length: 4\r\nconnection: close\r\n\r\npaid")
+            connection.shutdown(socket.SHUT_WR)
         assert phone.wait() == 0
     # An edge that stops first sends what it has.
     edge.terminate()

@@ -195,12 +195,13 @@ impl Quic {
             let room = limit - (out.len() - start);
             let packet = if id == SpaceId::Data {
                 let ack = self.last_ack(&closing, room);
-                self.build_short(None, room, out).map(|packet| {
-                    if packet.room() >= ack.len() + CLOSE_HEADER_BYTES {
-                        packet.out.extend(ack);
-                    }
-                    packet
-                })
+                let mut packet = self.build_short(None, room, out);
+                if let Some(packet) = &mut packet
+                    && packet.room() >= ack.len() + CLOSE_HEADER_BYTES
+                {
+                    packet.out.extend(ack);
+                }
+                packet
             } else {
                 self.build_long(id, room, out)
             };
