@@ -263,9 +263,9 @@ class Site:
         return process
 
 
-def self_signed(folder: Path) -> Identity:
+def self_signed(folder: Path, name: str = SERVER_NAME) -> Identity:
     identity = Identity(folder / "cert.pem", folder / "key.pem", folder / "cert.pem")
-    subject = ["-subj", f"/CN={SERVER_NAME}", "-addext", f"subjectAltName=DNS:{SERVER_NAME}"]
+    subject = ["-subj", f"/CN={name}", "-addext", f"subjectAltName=DNS:{name}"]
     key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(identity.key)]
     leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(identity.cert)]
     subprocess.run(["openssl", "req", "-x509", *subject, *key, *leaf], check=True, capture_output=True)
