@@ -39,6 +39,8 @@ struct Drivers {
     edges: Vec<SocketAddr>,
     #[arg(long)]
     ca: PathBuf,
+    #[arg(long, default_value = "localhost")]
+    server_name: String,
     #[arg(long)]
     drivers: u32,
     #[arg(long, default_value_t = 2)]
@@ -151,7 +153,7 @@ impl Drivers {
                 radio: tower.add_phone((!self.relayed).then_some(&link), driver, Instant::now()),
                 moves_at,
             });
-            let builder = Client::builder().server_name("localhost").tls(tls.clone().fresh_sessions());
+            let builder = Client::builder().server_name(&self.server_name).tls(tls.clone().fresh_sessions());
             let builder = self.edges.iter().fold(builder.network(network), |it, edge| it.edge(edge));
             async move { self.drive(driver, builder.build()?).await }
         });
@@ -164,7 +166,8 @@ impl Drivers {
         until(self.epoch - self.ramp * (1.0 - 0.8 * f64::from(driver) / f64::from(self.drivers))).await;
         let name = driver + self.seed * 1_000_000;
         let plan = [name.into(), self.epoch, self.gap, self.seconds];
-        let url = format!("https://localhost/offers/{}", plan.map(|number| number.to_string()).join("/"));
+        let host = &self.server_name;
+        let url = format!("https://{host}/offers/{}", plan.map(|number| number.to_string()).join("/"));
         let limit = MaxSilence::new(Duration::from_secs_f64(self.max_silence));
         let mut subscription = client.subscribe(Request::get(url).extension(limit).body(())?);
         let state = subscription.state();
@@ -186,7 +189,9 @@ impl Drivers {
             while now() < self.epoch + self.seconds {
                 _ = client
                     .send(
-                        Request::put("https://localhost/position").body("52.52,13.40").expect("it is valid"),
+                        Request::put(format!("https://{host}/position"))
+                            .body("52.52,13.40")
+                            .expect("it is valid"),
                     )
                     .await;
                 until(now() + gap).await;

@@ -121,7 +121,7 @@ impl Drill<'_> {
             announce(&format!("  the machine was {:.0}% busy", before.busy_since()?));
             self.crews.check_alive()?;
         }
-        sleep(seconds(plan.rest_seconds)).await;
+        sleep(seconds(plan.rest_seconds) + seconds(plan.last_rest_seconds)).await;
         Ok(())
     }
 

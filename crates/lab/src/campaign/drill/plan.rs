@@ -41,6 +41,12 @@ pub struct Plan {
     /// Have edges commit at the primaries themselves
     #[arg(long)]
     pub no_gatherers: bool,
+    /// Have the backends share a table of attempts, by which edges settle payments. It would hide a second forward
+    #[arg(long)]
+    pub settle: bool,
+    /// Have edges send what is under /offers to this backend
+    #[arg(long, value_name = "URL")]
+    pub mailbox: Option<String>,
     /// How many cities in all
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = value_parser!(u8).range(2..=250))]
     pub cities: u8,
@@ -88,6 +94,9 @@ pub struct Plan {
     /// The pause after each recovery
     #[arg(long, value_name = "S", default_value_t = 5)]
     pub rest_seconds: u16,
+    /// How much longer the phones go on after the last
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    pub last_rest_seconds: u16,
     /// Decides the trips, the links and the victims
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,

@@ -69,13 +69,13 @@ impl World {
     pub(super) async fn start_servers(&mut self, plan: &Plan) -> anyhow::Result<()> {
         fs::write(self.stage.file("map.json"), serde_json::to_vec(&self.map)?)?;
         for region in 0..self.ledgers.len() {
-            self.add_backends(region)?;
+            self.add_backends(plan, region)?;
             self.add_wires(region)?;
             if !plan.no_gatherers {
                 self.add_gatherers(region)?;
             }
         }
-        self.add_edges()?;
+        self.add_edges(plan)?;
         self.start_the_dead().await?;
         self.wait_until_whole().await
     }
@@ -144,15 +144,18 @@ impl World {
     }
 
     /// With only instant backends, a loss would seldom find a payment between its claim and its stored response.
-    fn add_backends(&mut self, region: usize) -> anyhow::Result<()> {
+    fn add_backends(&mut self, plan: &Plan, region: usize) -> anyhow::Result<()> {
         for zone in 0..ZONES {
             for (kind, port, payment_ms) in
                 [("backend", BACKEND_PORT, 100), ("instant", INSTANT_BACKEND_PORT, 0)]
             {
                 let host = self.subnet.backend_host(region, zone);
-                let args = words(&format!(
-                    "backend --plain --threads=1 --payment-ms={payment_ms} --listen={host}:{port}"
-                ));
+                let mut args =
+                    words(&format!("backend --threads=1 --payment-ms={payment_ms} --listen={host}:{port}"));
+                args.push(match plan.settle {
+                    true => format!("--attempts={}", self.stage.file("attempts").display()),
+                    false => "--plain".into(),
+                });
                 self.add(format!("{kind}-{}", zone_name(region, zone)), Job::Backend { zone }, region, args)?;
             }
         }
@@ -194,7 +197,7 @@ impl World {
         Ok(())
     }
 
-    fn add_edges(&mut self) -> anyhow::Result<()> {
+    fn add_edges(&mut self, plan: &Plan) -> anyhow::Result<()> {
         let mut directory = String::new();
         for (index, site) in self.map.edges.clone().into_iter().enumerate() {
             let region = self.map.cities[site.city].region;
@@ -209,14 +212,14 @@ impl World {
             )?;
             let name = format!("edge-{}", site.address.ip());
             let path = self.stage.file(format!("{name}.toml"));
-            fs::write(&path, self.edge_config(site.address, site.city))?;
+            fs::write(&path, self.edge_config(plan, site.address, site.city))?;
             let args = vec!["edge".into(), format!("--config={}", path.display())];
             self.add(name, Job::Edge { index, zone }, region, args)?;
         }
         Ok(fs::write(self.stage.file("edges.txt"), directory)?)
     }
 
-    fn edge_config(&self, address: SocketAddr, city: usize) -> String {
+    fn edge_config(&self, plan: &Plan, address: SocketAddr, city: usize) -> String {
         let mut shards = Vec::new();
         for (region, ledger) in self.ledgers.iter().enumerate() {
             for url in ledger.urls() {
@@ -232,6 +235,10 @@ impl World {
             (0..ZONES).map(url).collect::<Vec<_>>()
         });
         let host = address.ip();
+        let settling = if plan.settle { r#", settle_path = "/settle""# } else { "" };
+        let (mailbox_pool, mailbox_route) = plan.mailbox.as_ref().map_or_else(Default::default, |url| {
+            (format!("pool.offers.backends = [{url:?}]"), r#", { path = "/offers", pool = "offers" }"#)
+        });
         format!(
             r#"listen = "{address}"
 admin = "{host}:{ADMIN_PORT}"
@@ -244,7 +251,8 @@ memory_budget = "1GiB"
 http3 = {{ blocked_streams = {BLOCKED_STREAMS}, connection_memory = "{CONNECTION_MEMORY_MIB}MiB" }}
 pool.api.backends = {backends:?}
 pool.instant.backends = {instant:?}
-route = [{{ path = "/", pool = "api" }}, {{ path = "{INSTANT_PATH}", pool = "instant" }}]
+{mailbox_pool}
+route = [{{ path = "/", pool = "api"{settling} }}, {{ path = "{INSTANT_PATH}", pool = "instant"{settling} }}{mailbox_route}]
 "#
         )
     }
