@@ -49,10 +49,12 @@ def watch_claims(args: argparse.Namespace, out: Path) -> str:
     """Lists what has been left in the ledger, while the zone is away."""
     ledger = " ".join(tomllib.loads(next(out.glob("edge-*.toml")).read_text())["ledger"])
     began, last, keys = time.time(), 0.0, set[str]()
-    while time.time() < began + 2 * LOSS_S:
-        command = [args.larkwire, "ledger", "list", "--json", f"--older-than={LEFT_AGE_S}", f"--ledger={ledger}"]
+    while (asked := time.time()) < began + 2 * LOSS_S:
+        command = [args.larkwire, "ledger", "list", "--all", "--json", f"--ledger={ledger}"]
         listing = subprocess.run(command, capture_output=True, text=True, check=False)
-        left = {json.loads(line)["key"] for line in listing.stdout.splitlines()}
+        claims = map(json.loads, listing.stdout.splitlines())
+        # The ledger lists whole seconds.
+        left = {claim["key"] for claim in claims if claim["claimed_at"] + 1 <= asked - LEFT_AGE_S}
         # A shard that cannot be asked may hold some.
         if left or listing.returncode:
             last = time.time() - began
