@@ -66,7 +66,7 @@ impl<Id: Copy> Default for Burst<Id> {
 
 impl<Id: Copy> Burst<Id> {
     /// The time in which they start: an app may ask for one image in each frame that it draws.
-    const SPAN: Duration = Duration::from_millis(60);
+    pub(crate) const SPAN: Duration = Duration::from_millis(60);
 
     /// The siblings with which a new request makes a burst, if it does.
     pub(crate) fn siblings(&self, now: Instant, family: Family) -> Option<[Id; LEADERS]> {

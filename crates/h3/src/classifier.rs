@@ -45,6 +45,12 @@ impl Classifier {
         Some(if is_bulk { Guess::Bulk } else { Guess::Interactive })
     }
 
+    /// Until when a request that was judged at `made` may turn out to lead a burst, if its like have lately made one.
+    pub fn may_lead_until(&self, made: Instant, method: &[u8], path: &[u8]) -> Option<Instant> {
+        let family = Family::of(method, path);
+        self.starts.iter().any(|(of, _)| *of == family).then_some(made + Burst::<Instant>::SPAN)
+    }
+
     /// Whether a request that was judged at `made`, and seemed to be alone, has turned out to be among the first of a burst.
     pub fn has_led_a_burst(&self, made: Instant, method: &[u8], path: &[u8]) -> bool {
         self.covers(Family::of(method, path), made)

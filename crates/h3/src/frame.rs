@@ -20,6 +20,8 @@ pub(crate) const PRIORITY_UPDATE: u64 = 0xf0700;
 pub(crate) const PRIORITY_UPDATE_PUSH: u64 = 0xf0701;
 /// Ours: the server will go away, and another serves its address already.
 pub(crate) const REDIAL: u64 = 0x4c5721;
+/// Ours: whether the server is so short of time that its client is to keep to a ration.
+pub(crate) const RATION: u64 = 0x4c5722;
 /// Ours, before a request's HEADERS and empty: the client's [`Guess`]. A server that does not know them skips them.
 const SEEMS_INTERACTIVE: u64 = 0x1c55;
 const SEEMS_BULK: u64 = 0x1c56;
@@ -36,7 +38,7 @@ const PIECE_BYTES: u64 = 16 * 1024;
 
 /// Whether a frame type has a meaning, or is one of HTTP/2's that section 7.2.8 bans. Others are skipped.
 fn is_defined(kind: u64) -> bool {
-    matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH | REDIAL)
+    matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH | REDIAL | RATION)
 }
 
 pub(crate) fn put_header(out: &mut impl BufMut, kind: u64, length: usize) {

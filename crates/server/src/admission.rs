@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
-use larkwire_h3::{Field, Profile, ShedOrder};
+use http::HeaderName;
+use larkwire_h3::{Profile, ShedOrder};
 use larkwire_runtime::driver;
 use larkwire_runtime::probe::Load;
 use larkwire_runtime::shedding::{FULL, SHEDDING};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::Stats;
 use super::admitted::Exchange;
-use super::controller::{Class, Controller, Pan, Warning};
+use super::controller::{Class, Controller, Panner, Warning};
 use super::memory::{Account, Hold, Level, MemoryBudget, Transport};
 use super::roster::Roster;
 use super::stats::Tally;
-use super::{ResponseHead, Stats};
 
 /// A view that is flung about cancels whole bursts of requests, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
@@ -56,10 +57,7 @@ pub(super) struct Quota {
     pub(super) account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
-    /// Until when its bulk requests belong to one pan.
-    pan_ends: Instant,
-    /// `None` if that was turned away.
-    pan: Option<Pan>,
+    pub(super) panner: Panner,
 }
 
 impl Resources {
@@ -105,16 +103,13 @@ impl Resources {
         started.await.is_ok()
     }
 
-    /// Tells the client of this `account`, with a response that it gets anyway, if the worker is short of time.
-    pub(super) fn warn_if_full(&self, account: &Account, head: &mut ResponseHead) {
-        let warning = self.controller.lock().warning(driver::now(), account.turn_to_move);
-        match warning {
-            Some(Warning::Full) => head.push(Field::new(FULL.to_string(), "?1")),
-            Some(Warning::Ration(percent)) => {
-                head.push(Field::new(SHEDDING.to_string(), percent.to_string()))
-            }
-            None => {}
-        }
+    /// The header that tells a client, with a response that it gets anyway, that the worker is short of time.
+    pub(super) fn warning(&self) -> Option<HeaderName> {
+        let warning = self.controller.lock().warning(driver::now())?;
+        Some(match warning {
+            Warning::Full => FULL,
+            Warning::Ration => SHEDDING,
+        })
     }
 
     /// What the worker tells a probe: the greater of the shares of its time and of its memory that it uses.
@@ -133,9 +128,12 @@ impl Resources {
         let now = driver::now();
         let controller = self.controller.lock();
         stats.lag = stats.lag.max(controller.lag(now));
-        stats.held_back_percent = stats.held_back_percent.max(controller.held_back_percent(now));
-        stats.bulk_held_back_percent =
-            stats.bulk_held_back_percent.max(controller.bulk_held_back_percent(now));
+        if let Some(warning) = controller.warning(now) {
+            stats.bulk_held_back_percent = 100;
+            if warning == Warning::Ration {
+                stats.held_back_percent = 100;
+            }
+        }
         drop(controller);
         stats.memory_budget += self.budget.limit() as u64;
         // Read once, so that the two parts add up to what was used at one moment.
@@ -155,7 +153,7 @@ impl Resources {
 
 impl Quota {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, cancels_paid_at: now, pan_ends: now, pan: None }
+        Self { account, cancels_paid_at: now, panner: Panner::default() }
     }
 
     /// Finds `bytes` of memory for a request, which holds them until it ends.
@@ -165,6 +163,7 @@ impl Quota {
         now: Instant,
         bytes: usize,
         profile: Profile,
+        has_window: bool,
     ) -> Option<(Hold, Class)> {
         let interactive = profile.is_interactive();
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
@@ -173,9 +172,11 @@ impl Quota {
             return None;
         }
         let class = match profile.shed_order() {
-            ShedOrder::First => self.pan(resources, now).map(|pan| Class::Bulk { pan, bytes }),
-            ShedOrder::Later => Some(Class::Interactive),
-            ShedOrder::Last => Some(Class::Payment),
+            ShedOrder::First => {
+                resources.controller.lock().pan(now, &mut self.panner).map(|pan| Class::Bulk { pan, bytes })
+            }
+            ShedOrder::Later => Some(Class::Interactive { has_window }),
+            ShedOrder::Last => Some(Class::Keyed),
         };
         let admitted = class.and_then(|class| Some((self.account.reserve(bytes, interactive)?, class)));
         if admitted.is_none() {
@@ -184,22 +185,8 @@ impl Quota {
         admitted
     }
 
-    /// The end of the last pan, if that was turned away.
-    pub(super) fn refuses_bulk_until(&self) -> Option<Instant> {
-        self.pan.is_none().then_some(self.pan_ends)
-    }
-
     /// A request that was still running has been cancelled.
     pub(super) fn on_cancel(&mut self, now: Instant) {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
-    }
-
-    /// A pan is let in or turned away whole, since its answers or its rejections then share packets.
-    fn pan(&mut self, resources: &Resources, now: Instant) -> Option<Pan> {
-        if now >= self.pan_ends {
-            self.pan = resources.controller.lock().begin_pan(now, self.account.turn_to_move);
-            self.pan_ends = Pan::ends(now);
-        }
-        self.pan
     }
 }

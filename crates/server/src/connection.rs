@@ -25,6 +25,8 @@ pub(super) struct Connection {
     /// What its early requests wait on, from the first of them until the handshake ends.
     pub(super) early: Option<EarlyData>,
     pub(super) quota: Quota,
+    /// It waits for its turn to send bulk data.
+    pub(super) is_in_line: bool,
 }
 
 impl Connection {
@@ -35,7 +37,7 @@ impl Connection {
             h3.mark_refusals(&crate::own_answers::UNREADABLE_FIELD);
             h3.set_stand_in(&crate::own_answers::CUT_OFF);
         }
-        Self { session, handshaking: true, early: None, quota: Quota::new(account, now) }
+        Self { session, handshaking: true, early: None, quota: Quota::new(account, now), is_in_line: false }
     }
 
     pub(super) fn on_handshake(&mut self, resources: &Resources, state: &State) {
@@ -60,9 +62,10 @@ impl Connection {
         head: Head,
     ) -> Option<(Exchange, Class)> {
         let piece = self.quota.account.piece_bytes();
-        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.profile);
+        let admitted =
+            self.quota.admit(resources, now, cost(&head, piece), head.profile, state.h3.is_rationed());
         let Some((hold, class)) = admitted else {
-            if let Some(until) = self.quota.refuses_bulk_until() {
+            if let Some(until) = self.quota.panner.refused_until() {
                 state.h3.refuse_bulk_until(until);
             }
             state.h3.reject(id);

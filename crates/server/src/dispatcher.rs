@@ -1,11 +1,13 @@
 //! Takes a worker's requests from its connections to its service, as fast as there is time for.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Instant;
 
 use larkwire_runtime::driver::{self, Notice, Owner, Phase, Session, State};
+use tokio::time::{Sleep, sleep_until};
 
 use super::admission::{Resources, Waiter};
 use super::admitted::Exchange;
@@ -14,6 +16,9 @@ use super::connection::Connection;
 use super::controller::{Backlog, Class, Controller, Turn};
 use super::idlers::Idlers;
 use super::tasks::Tasks;
+
+/// How many clients a round tells of a new ration.
+const ANNOUNCEMENTS: usize = 2048;
 
 pub(super) struct Dispatcher<S, F> {
     resources: Arc<Resources>,
@@ -30,6 +35,12 @@ pub(super) struct Dispatcher<S, F> {
     /// When this round began.
     now: Instant,
     strained: bool,
+    is_rationing: bool,
+    /// The connections below this number have yet to be told so.
+    untold: usize,
+    holds_bulk: bool,
+    /// For requests that may not start yet.
+    alarm: Pin<Box<Sleep>>,
 }
 
 impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
@@ -45,6 +56,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
             idlers: Idlers::default(),
             now: driver::now(),
             strained: false,
+            is_rationing: false,
+            untold: 0,
+            holds_bulk: false,
+            alarm: Box::pin(sleep_until(driver::now().into())),
         }
     }
 
@@ -82,10 +97,16 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         controller.begin_round(now);
         self.now = now;
         self.strained = controller.is_strained();
+        let was_rationing = std::mem::replace(&mut self.is_rationing, controller.is_rationing(now));
+        if self.is_rationing != was_rationing {
+            self.untold = if self.is_rationing { self.connections.len() } else { 0 };
+        }
+        self.holds_bulk = controller.has_downloads_take_turns(now);
         if let Some(batching) = &self.batching {
             batching.set_beat(now, controller.beat(now));
         }
         drop(controller);
+        self.announce_ration();
         while let Some(turn) = { self.resources.controller.lock().next(now) } {
             match turn {
                 Turn::Start(Waiter::Http3(exchange)) => self.start(exchange),
@@ -109,6 +130,16 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         self.tasks.poll_woken();
     }
 
+    /// Lets the downloads whose turn it is send, in a round that has left `backlog`.
+    pub(super) fn run_downloads(&mut self, backlog: Backlog) {
+        for index in self.resources.controller.lock().downloads(backlog) {
+            if let Some(connection) = &mut self.connections[index] {
+                connection.is_in_line = false;
+                connection.session.update(|state, _| state.h3.quic_mut().hold_bulk(false));
+            }
+        }
+    }
+
     /// Has idle connections give back their memory, unless time is shorter.
     pub(super) fn rest_idlers(&mut self, cx: &mut Context<'_>) {
         if self.strained {
@@ -123,12 +154,33 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         }
     }
 
-    /// Has `worker` woken when there is more to do, and says `false` if there is already.
-    pub(super) fn park(&self, worker: &Waker, backlog: Backlog) -> bool {
-        self.resources.round_wanted.register(worker);
+    /// Has the worker woken when there is more to do, and says `false` if there is already.
+    pub(super) fn park(&mut self, cx: &mut Context<'_>, backlog: Backlog) -> bool {
+        let now = driver::now();
+        self.resources.round_wanted.register(cx.waker());
         let mut controller = self.resources.controller.lock();
-        controller.end_round(driver::now(), backlog);
-        self.tasks.park(worker) && !controller.is_busy()
+        controller.end_round(now, backlog);
+        let is_due = controller.due(now).is_some_and(|due| {
+            due <= now || {
+                self.alarm.as_mut().reset(due.into());
+                self.alarm.as_mut().poll(cx).is_ready()
+            }
+        });
+        self.tasks.park(cx.waker()) && !is_due
+    }
+
+    /// It does not wait to hear from a client, since the socket may be dropping most packets by now.
+    fn announce_ration(&mut self) {
+        let rest = self.untold.saturating_sub(ANNOUNCEMENTS);
+        for connection in self.connections[rest..self.untold].iter().flatten() {
+            if !connection.session.lock().wrecked {
+                connection.session.update(|state, _| {
+                    state.h3.set_thrifty(true);
+                    state.h3.set_ration(true);
+                });
+            }
+        }
+        self.untold = rest;
     }
 
     /// A request that has been cancelled by now never reaches the service.
@@ -159,7 +211,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
             }
         }
         match notice {
-            Notice::Request(id, head) => self.admitted = connection.admit(resources, state, now, id, head),
+            Notice::Request(id, head) => {
+                // It leaves with the request's acknowledgement.
+                state.h3.set_ration(self.is_rationing);
+                self.admitted = connection.admit(resources, state, now, id, head);
+            }
             Notice::Refused => resources.count_shed(false),
             Notice::Failed => connection.quota.on_cancel(now),
             Notice::Advanced => {
@@ -169,7 +225,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
                 }
                 connection.quota.account.settle(&mut state.h3);
                 // A late acknowledgement is then the worker's own doing, and copies would make it later.
-                state.h3.quic_mut().pause_repair(self.strained);
+                state.h3.set_thrifty(self.strained || self.is_rationing);
+                if state.h3.quic().has_held_bulk() && !std::mem::replace(&mut connection.is_in_line, true) {
+                    resources.controller.lock().join_download(now, session.handle.0);
+                }
+                state.h3.quic_mut().hold_bulk(self.holds_bulk || connection.is_in_line);
                 self.idlers.on_visit(now, session.handle);
                 self.batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
             }

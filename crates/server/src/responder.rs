@@ -68,7 +68,9 @@ impl Responder {
             tracing::warn!(status = %head.status(), "a service's final response cannot be a 1xx");
             return false;
         }
-        self.resources.warn_if_full(self.hold.account(), &mut head);
+        if let Some(warning) = self.resources.warning() {
+            head.push(Field::new(warning.to_string(), "?1"));
+        }
         let timeouts = head.timeouts;
         let sent = match self.try_to_respond(head, content) {
             Err(SendError::TooLarge) => {

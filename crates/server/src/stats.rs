@@ -50,9 +50,9 @@ pub struct Stats {
     pub stray_packets: u64,
     /// How long the oldest request now has waited for its turn.
     pub lag: Duration,
-    /// The percentage of interactive requests that the most loaded worker now has its clients hold back.
+    /// 100 while any worker has its clients keep their interactive requests to a ration, and else 0.
     pub held_back_percent: u16,
-    /// The percentage of its clients that it has hold back their bulk requests.
+    /// 100 while any has its clients hold back their bulk requests, and else 0.
     pub bulk_held_back_percent: u16,
 
     /// The memory budget.

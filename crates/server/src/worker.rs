@@ -263,6 +263,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         }
         self.shake_hands(cx);
         self.dispatcher.run_requests();
+        let backlog = Backlog { has_packets, has_handshakes: !self.handshakes.is_empty() };
+        self.dispatcher.run_downloads(backlog);
         self.driver.end(cx, &mut self.dispatcher);
         self.dispatcher.rest_idlers(cx);
         self.make_room(cx, None, 0);
@@ -270,8 +272,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         if !newcomers.is_empty() {
             self.make_room(cx, Some(Transport::Tcp), newcomers.iter().map(|(bytes, _)| bytes).sum());
         }
-        let backlog = Backlog { has_packets, has_handshakes: !self.handshakes.is_empty() };
-        if !self.dispatcher.park(cx.waker(), backlog) {
+        if !self.dispatcher.park(cx, backlog) {
             driver::yield_turn(cx);
         }
     }

@@ -31,12 +31,12 @@ impl Snapshot {
         );
         self.gauge(
             "larkwire_held_back_ratio",
-            "The share of interactive requests that the most loaded worker has phones hold back",
+            "1 while any worker has phones keep their interactive requests to a ration",
             f64::from(stats.held_back_percent) / 100.0,
         );
         self.gauge(
             "larkwire_bulk_held_back_ratio",
-            "The share of its phones that the most loaded worker has hold back their bulk requests",
+            "1 while any worker has phones hold back their bulk requests",
             f64::from(stats.bulk_held_back_percent) / 100.0,
         );
 

@@ -76,7 +76,7 @@ impl Connection {
                 }
                 frame::GOAWAY | frame::CANCEL_PUSH => true,
                 frame::MAX_PUSH_ID | frame::PRIORITY_UPDATE | frame::PRIORITY_UPDATE_PUSH => server,
-                frame::REDIAL => !server,
+                frame::REDIAL | frame::RATION => !server,
                 _ => false,
             };
             if !allowed {
@@ -116,6 +116,10 @@ impl Connection {
             if !std::mem::replace(&mut self.control.has_redial, true) {
                 self.events.push_back(Event::Redial);
             }
+            return Ok(());
+        }
+        if kind == frame::RATION {
+            self.on_ration(frame::take_varint(&mut payload)? != 0);
             return Ok(());
         }
         let id = frame::take_varint(&mut payload)?;

@@ -402,6 +402,7 @@ impl Connection {
             // Noticing a dead edge adds at most a quarter to a long wait.
             (quiet / 4).min(LONGEST_PING_INTERVAL).max(usual)
         };
+        let interval = interval.max(self.least_ping_interval());
         let interval = self.watch_interval().map_or(interval, |stated| stated.min(interval));
         // A peer may ask for an idle timeout that is shorter than any of these (RFC 9114 section 5.1).
         last_contact.checked_add(interval.min(self.idle_ping_interval()))

@@ -12,6 +12,7 @@ mod memory;
 mod our_streams;
 mod outbox;
 mod peer_streams;
+mod ration;
 mod receive;
 mod request;
 mod send;
@@ -35,6 +36,7 @@ pub use self::last_word::{LAST_WORD_TIME, StandIn};
 use self::liveness::{Liveness, earliest};
 use self::our_streams::OurStreams;
 use self::peer_streams::PeerStreams;
+use self::ration::Ration;
 pub use self::receive::Recv;
 use self::request::Request;
 pub use self::send::{HeaderBytes, Sent};
@@ -62,6 +64,7 @@ pub struct Connection {
     ours: OurStreams,
     peers: PeerStreams,
     control: Control,
+    ration: Ration,
     peer_settings: Option<Settings>,
     early: Early,
     requests: FxHashMap<StreamId, Box<Request>>,
@@ -133,6 +136,7 @@ impl Connection {
             ours: OurStreams::new(&Settings::ours(&config, quic.takes_parity())),
             peers: PeerStreams::default(),
             control: Control::default(),
+            ration: Ration::default(),
             peer_settings: None,
             early: Early::default(),
             requests: FxHashMap::default(),

@@ -107,6 +107,10 @@ impl OurStreams {
         self.control.send(quic, control_frame(frame::REDIAL, &[]));
     }
 
+    pub(super) fn send_ration(&mut self, quic: &mut Quic, is_on: bool) {
+        self.control.send(quic, control_frame(frame::RATION, &[is_on.into()]));
+    }
+
     /// Whether the peer has all of the control stream, and so every GOAWAY.
     pub(super) fn is_control_acknowledged(&self, quic: &Quic) -> bool {
         self.control.outbox.is_empty() && self.control.id.is_some_and(|id| quic.is_acknowledged(id))

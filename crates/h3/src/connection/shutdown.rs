@@ -219,7 +219,7 @@ impl Connection {
         }
     }
 
-    fn is_peer_larkwire(&self) -> bool {
+    pub(super) fn is_peer_larkwire(&self) -> bool {
         self.peer_settings.as_ref().is_some_and(|settings| settings.decoder_limits().compact)
     }
 

@@ -9,7 +9,7 @@ use larkwire::{Body, ErrorKind, Outcome};
 use tokio::time::Instant;
 
 use crate::payments::verdict;
-use crate::retries::{first_attempts_of_60, hasty_get, interactive, rejected};
+use crate::retries::{first_attempts_of_60, hasty_get, rejected};
 use crate::suspicion::{during_a_drain, enter_tunnel, pause_edge};
 use crate::world::{
     Phone, Visit, World, address, get, ok, pass, post, slowly, stamp, streamed, trickle, unkeyed_post,
@@ -238,69 +238,6 @@ async fn a_warned_phone_sends_one_tile_in_all_of_a_burst_that_cannot_wait() {
         assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
     }
     assert_eq!(world.seen().len(), 2);
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_a_phone_holds_back_under_a_ration_ends_as_not_processed_and_never_arrives() {
-    let world = world_with_a_ration_of_25();
-    let phone = world.phone_at(0).await;
-    let mut answered = 0;
-    for _ in 0..100 {
-        match phone.fetch(hasty_get()).await.unwrap() {
-            Ok(_) => answered += 1,
-            Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
-        }
-    }
-    assert_eq!(world.seen().len(), answered);
-    assert!((25..35).contains(&answered), "{answered}");
-}
-
-fn world_with_a_ration_of_25() -> World {
-    World::new(1, async |_, _| {
-        Response::builder().header("larkwire-shedding", "25").body(Body::empty()).unwrap()
-    })
-}
-
-/// Of 100 interactive requests that wait until their default deadline.
-async fn answered_under_a_ration_of_25() -> usize {
-    let world = world_with_a_ration_of_25();
-    let phone = world.phone_at(0).await;
-    phone.fetch(get()).await.unwrap().unwrap();
-    let arrived = || world.seen().len() - 1;
-    let fetches = Vec::from_iter((0..100).map(|_| phone.fetch(interactive(get()))));
-    pass(2200).await;
-    assert!((25..35).contains(&arrived()), "{}", arrived());
-    let mut answered = 0;
-    for fetched in join_all(fetches).await {
-        match fetched.unwrap() {
-            Ok(_) => answered += 1,
-            Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
-        }
-    }
-    assert_eq!(arrived(), answered);
-    answered
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_burst_with_no_priority_keeps_within_a_ration_too() {
-    let world = world_with_a_ration_of_25();
-    let phone = world.phone_at(0).await;
-    phone.fetch(get()).await.unwrap().unwrap();
-    join_all((0..100).map(|_| phone.fetch(get()))).await;
-    assert!(world.seen().len() < 35, "{}", world.seen().len());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_ration_holds_back_most_requests_that_can_wait_too() {
-    assert!(answered_under_a_ration_of_25().await < 50);
-}
-
-#[tokio::test(start_paused = true)]
-async fn requests_that_wait_keep_to_a_ration_as_closely_as_others() {
-    for _ in 0..5 {
-        let answered = answered_under_a_ration_of_25().await;
-        assert!(answered < 35, "{answered}");
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::refusals::refusal;
 use crate::retries::rejected;
-use crate::world::{Visit, World, get, ok, pass, unkeyed_post};
+use crate::world::{Phone, Visit, World, get, ok, pass, unkeyed_post};
 
 fn at(path: &str) -> Request<Body> {
     let mut request = get();
@@ -145,30 +145,62 @@ async fn phones_leave_a_full_edge_only_for_one_that_shows_room_and_not_all_at_on
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn rides_that_were_held_back_follow_soon_once_a_ration_takes_all_new_ones() {
-    let eases = Instant::now() + Duration::from_secs(3);
+/// An edge that names a ration until so many seconds from now, and meanwhile takes 2 s for each answer.
+async fn rationed_phone(seconds: u64) -> (World, Phone) {
+    let ends = Instant::now() + Duration::from_secs(seconds);
     let world = World::new(1, move |_, _| async move {
-        let percent = if Instant::now() < eases { 10 } else { 100 };
-        Response::builder().header("larkwire-shedding", percent).body(Body::empty()).unwrap()
+        if Instant::now() >= ends {
+            return ok();
+        }
+        pass(2000).await;
+        Response::builder().header("larkwire-shedding", "?1").body(Body::empty()).unwrap()
     });
     let phone = world.connected_phone().await;
     phone.fetch(unkeyed_post()).await.unwrap().unwrap();
-    let held = Vec::from_iter((0..12).map(|_| phone.fetch(unkeyed_post())));
-    for _ in 0..40 {
-        pass(500).await;
-        drop(phone.fetch(unkeyed_post()));
+    (world, phone)
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_ration_requests_leave_as_others_are_answered_and_the_rest_end_as_not_processed() {
+    let (world, phone) = rationed_phone(1000).await;
+    let rides = Vec::from_iter((0..100).map(|_| phone.fetch(unkeyed_post())));
+    pass(1900).await;
+    assert_eq!(world.seen().len() - 1, 4);
+    let mut answered = 0;
+    for ride in join_all(rides).await {
+        match ride.unwrap() {
+            Ok(_) => answered += 1,
+            Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
+        }
     }
+    assert_eq!(world.seen().len() - 1, answered);
+    assert!((30..45).contains(&answered), "one for each 2 s of their deadline, and not {answered}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rides_that_were_held_back_follow_as_soon_as_a_ration_ends() {
+    let (_world, phone) = rationed_phone(8).await;
+    let held = Vec::from_iter((0..40).map(|_| phone.fetch(unkeyed_post())));
+    pass(10_000).await;
     assert!(held.iter().all(|ride| ride.is_finished()));
+    assert!(join_all(held).await.into_iter().all(|ride| ride.unwrap().is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warned_phone_sends_one_tile_of_an_unmarked_pan_and_that_as_bulk() {
+    let (world, phone) = rationed_phone(1000).await;
+    join_all(unmarked_pan().map(|tile| phone.fetch(tile))).await;
+    let before = world.seen().len();
+    pass(1000).await;
+    let _tiles = Vec::from_iter(unmarked_pan().map(|tile| phone.fetch(tile)));
+    pass(1900).await;
+    let sent = &classes(&world)[before..];
+    assert!(matches!(sent, [(_, true)]), "{sent:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_ration_holds_back_a_payment_whose_key_the_client_draws() {
-    let world = World::new(1, async |_, _| {
-        Response::builder().header("larkwire-shedding", 10).body(Body::empty()).unwrap()
-    });
-    let phone = world.connected_phone().await;
-    phone.fetch(get()).await.unwrap().unwrap();
+    let (world, phone) = rationed_phone(1000).await;
     let payments = Vec::from_iter((0..10).map(|_| {
         let mut payment = unkeyed_post();
         payment.extensions_mut().insert(larkwire::client::Keyed);

@@ -13,6 +13,7 @@ mod isolation;
 mod last_words;
 mod lost_acknowledgements;
 mod malformed;
+mod overload;
 mod pinned_table;
 mod resuming;
 mod shutdown;

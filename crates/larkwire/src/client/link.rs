@@ -17,14 +17,14 @@ use larkwire_h3::{Cause, Failure};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, OnceCell, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::announcement::Announcement;
 use super::context::Context;
 use super::early::EarlyDial;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
-use super::overload::{self, Ask, Overload, Room};
+use super::overload::{self, Overload, Room};
 use super::peer_kind::PeerKind;
 use super::rest::{Proof, Usage};
 use super::server_time::ServerTime;
@@ -32,6 +32,7 @@ use super::tcp::{FirstDial, LeftOut, Tcp};
 use crate::connection::{EarlyRequest, LastId};
 use crate::controls::Controls;
 use crate::directory::Edition;
+use crate::payment::Query;
 use crate::{Body, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// A request may need this long to arrive, and as many round trips more, if it meets a loss.
@@ -151,19 +152,51 @@ impl Link {
         head: &Parts,
         controls: &Controls,
         profile: larkwire_h3::Profile,
-        ask: Ask,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        self.overload.check_ration(&head.headers, profile, ask)?;
-        if !(profile.is_read() && profile.shed_order() == ShedOrder::First) {
-            return self.send_now(head, controls, body, timeouts).await;
+        let is_rationed = self.is_rationed();
+        // A payment waits for the answer to a query.
+        let is_query = is_rationed && Query::from_headers(&head.headers).is_some();
+        let order = if is_query { ShedOrder::Last } else { profile.shed_order() };
+        let send = |left| {
+            self.quic().inspect(|it| it.set_thrifty(order != ShedOrder::Last && self.is_rationed()));
+            self.send_now(head, controls, body, Timeouts { head: left, ..timeouts })
+        };
+        match order {
+            ShedOrder::First if profile.is_read() => {
+                self.overload.send(is_rationed, timeouts.head, send).await
+            }
+            ShedOrder::First | ShedOrder::Later if is_rationed => {
+                Box::pin(self.send_in_window(timeouts.head, send)).await
+            }
+            ShedOrder::First | ShedOrder::Later | ShedOrder::Last => send(timeouts.head).await,
         }
-        self.overload
-            .send(timeouts.head, |left| {
-                self.send_now(head, controls, body, Timeouts { head: left, ..timeouts })
-            })
-            .await
+    }
+
+    /// Runs `send` with what is left of `limit`, once the ration allows.
+    async fn send_in_window<F: Future<Output = Result<Response<Body>, Error>>>(
+        &self,
+        limit: Duration,
+        send: impl FnOnce(Duration) -> F,
+    ) -> Result<Response<Body>, Error> {
+        let asked = Instant::now();
+        let place = timeout(overload::latest_departure(limit), self.overload.window.enter());
+        let Some(Ok(place)) = self.retired.run_until_cancelled(place).await else {
+            return Err(overload::held_back());
+        };
+        place.keep(self.next_round_trip(), send(limit.saturating_sub(asked.elapsed()))).await
+    }
+
+    /// Whether the edge is overloaded. Its delays and losses are then its own, and copies of packets, pings and second
+    /// dials would only add to them.
+    fn is_rationed(&self) -> bool {
+        self.overload.is_rationed() || self.quic().is_some_and(|it| it.inspect(|h3| h3.is_rationed()))
+    }
+
+    /// Whether bulk requests wait for a scout.
+    pub(super) fn sends_scouts(&self) -> bool {
+        self.overload.is_wary() || self.is_rationed()
     }
 
     /// Sends a request of the client's own, and reads up to `most_bytes` of its answer. The vitals leave it out: no app waits
@@ -228,7 +261,6 @@ impl Link {
         let _counted = self.on_request(head);
         let response = match &self.wire {
             Wire::Quic(connection) => {
-                connection.pause_repair(self.overload.pauses_repair());
                 connection.exchange(head, controls, body, timeouts).await.inspect_err(|error| {
                     if error.kind() == ErrorKind::Rejected && self.takes_requests() {
                         self.overload.on_shed();
@@ -542,7 +574,8 @@ impl Link {
     }
 
     fn hearing(&self) -> Hearing {
-        let is_busy = self.overload.is_busy();
+        let is_busy = self.is_rationed();
+        let is_full = self.overload.is_full();
         match &self.wire {
             Wire::Quic(connection) => connection.inspect(|h3| Hearing {
                 transport: Transport::Quic,
@@ -557,6 +590,7 @@ impl Link {
                 longest_stall: h3.longest_stall(),
                 is_erratic: h3.quic().is_erratic(),
                 is_busy,
+                is_full,
             }),
             Wire::Tcp(tcp) => Hearing {
                 transport: Transport::Tcp,
@@ -568,6 +602,7 @@ impl Link {
                 longest_stall: Duration::ZERO,
                 is_erratic: false,
                 is_busy,
+                is_full,
             },
         }
     }

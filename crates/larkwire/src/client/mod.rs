@@ -56,6 +56,7 @@ mod success;
 mod tcp;
 mod timeouts;
 mod upload;
+mod window;
 
 use std::fmt;
 use std::sync::Arc;

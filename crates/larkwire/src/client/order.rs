@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use tokio::time::sleep_until;
 
 use super::link::Link;
-use super::overload::Ask;
 use super::server_time::ServerTime;
 use crate::controls::Controls;
 use crate::order::TIME_QUERY;
@@ -49,7 +48,5 @@ async fn ask(link: &Link, uri: &Uri, timeouts: Timeouts) -> Result<Option<Server
     head.headers.insert(QUERY, TIME_QUERY);
     head.headers.insert("priority", HeaderValue::from_static("u=1"));
     let profile = semantics::profile(&head.method, &head.headers);
-    Ok(ServerTime::read(
-        link.send(&head, &Controls::default(), profile, Ask::First, body, timeouts).await?.headers(),
-    ))
+    Ok(ServerTime::read(link.send(&head, &Controls::default(), profile, body, timeouts).await?.headers()))
 }

@@ -62,10 +62,6 @@ impl ShedRequests {
         };
         self.bulk.on_response(room >= Room::ForAll, bulk);
         self.interactive.on_response(room >= Room::ForInteractive, interactive);
-        // One for each new request, so that those which a deeper ration has held back need not wait for its very end.
-        if room == Room::ForAFew && refused.is_none() {
-            self.interactive.is_called.notify_one();
-        }
     }
 }
 

@@ -241,8 +241,8 @@ impl Connection {
         self.0.session.lock().h3.quic().peer_certificates().to_vec()
     }
 
-    pub(crate) fn pause_repair(&self, paused: bool) {
-        self.0.session.lock().h3.quic_mut().pause_repair(paused);
+    pub(crate) fn set_thrifty(&self, is_thrifty: bool) {
+        self.0.session.lock().h3.set_thrifty(is_thrifty);
     }
 
     /// Moves to a new socket, as after a change of network. Open requests carry on.

@@ -29,6 +29,7 @@ use self::handshake::{Handshake, Peer};
 use self::multipath::Multipath;
 pub use self::stats::{FrameCounts, Memory, Stats};
 use self::timers::IdleTimer;
+use self::transmit::BulkHold;
 use crate::ack_request::AckRequest;
 use crate::cid::{LocalId, LocalIds, ResetToken};
 use crate::config::Config;
@@ -86,6 +87,7 @@ pub struct Quic {
     /// What a client may send from, the preferred address first. Empty if it leaves that to the system.
     local_addresses: Box<[IpAddr]>,
     repair: Repair,
+    bulk_hold: BulkHold,
     prompter: Prompter,
     uplink: Uplink,
     stats: Stats,
@@ -157,6 +159,7 @@ impl Quic {
             last_proven: setup.path.remote,
             local_addresses: Box::default(),
             repair: Repair::new(config.repair),
+            bulk_hold: BulkHold::Off,
             prompter: Prompter::default(),
             uplink: Uplink::default(),
             stats: Stats::default(),
@@ -281,7 +284,8 @@ impl Quic {
         self.repair.sends_parity = true;
     }
 
-    /// Stops or resumes copies and parity. Lost packets are retransmitted either way.
+    /// While paused it sends no parity, one early copy of an urgent frame and none of others, and fewer probes. Lost packets
+    /// are retransmitted either way.
     pub fn pause_repair(&mut self, paused: bool) {
         self.repair.paused = paused;
     }

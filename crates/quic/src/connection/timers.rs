@@ -170,7 +170,7 @@ impl Quic {
 
     /// When to send a PING, if the peer stays silent.
     pub(super) fn quick_probe_at(&self) -> Option<Time> {
-        if !self.is_confirmed() {
+        if !self.is_confirmed() || self.repair.paused {
             return None;
         }
         self.path.quick_probe_at(self.now, self.side, self.repair.is_needed(&self.path.radio))
@@ -184,7 +184,7 @@ impl Quic {
     /// When a 1-RTT packet next counts as lost, or else the probe timeout (RFC 9002 section 6.2.1).
     fn loss_timeout(&self) -> Option<Time> {
         match self.path.sent.loss_at() {
-            None if self.is_confirmed() => self.path.probe_at(),
+            None if self.is_confirmed() => self.path.probe_at(self.repair.paused),
             loss_at => loss_at,
         }
     }

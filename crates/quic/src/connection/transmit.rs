@@ -38,6 +38,15 @@ pub(super) struct ShortDraft {
     pub(super) is_alone: bool,
 }
 
+/// See [`Quic::hold_bulk`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BulkHold {
+    Off,
+    On,
+    /// It has kept back data that could have left.
+    Binding,
+}
+
 impl ShortDraft {
     pub(super) fn passive(draft: Draft, has_ack: bool) -> Self {
         Self { draft, has_ack, purpose: Purpose::Passive, is_alone: false }
@@ -63,6 +72,20 @@ impl Quic {
             self.on_drained();
         }
         transmit
+    }
+
+    /// Keeps back data that nobody is taken to be waiting for, or lets it go again. It is for a sender that is short of time.
+    pub fn hold_bulk(&mut self, holds: bool) {
+        self.bulk_hold = match (holds, self.bulk_hold) {
+            (false, _) => BulkHold::Off,
+            (true, BulkHold::Off) => BulkHold::On,
+            (true, held) => held,
+        };
+    }
+
+    /// Whether data waits for the end of [`Quic::hold_bulk`]. No timer is set for it.
+    pub fn has_held_bulk(&self) -> bool {
+        self.bulk_hold == BulkHold::Binding
     }
 
     /// Charges what was just written to the path at hand.
@@ -143,7 +166,7 @@ impl Quic {
     /// How much may leave now. Also readies what waits for such room: probes, lingering streams and parity.
     pub(super) fn room(&mut self) -> Room {
         let now = self.now;
-        if let Some(due) = self.path.data_at.take_if(|due| *due <= now) {
+        if let Some(due) = self.path.data_at.take_if(|due| *due <= now && self.bulk_hold == BulkHold::Off) {
             self.path.controller.on_woken(now, due);
         }
         if self.quick_probe_at().is_some_and(|at| at <= now) {
@@ -158,6 +181,10 @@ impl Quic {
             false => Room { bulk: 0, urgent: 0 },
         };
         if room.bulk > 0 && self.path.is_stalled(self.now) {
+            room.bulk = 0;
+        }
+        if room.bulk > 0 && self.bulk_hold != BulkHold::Off && self.streams.is_bulk_next() {
+            self.bulk_hold = BulkHold::Binding;
             room.bulk = 0;
         }
         if room.bulk > 0 {
@@ -407,10 +434,13 @@ impl Quic {
         }
         let is_urgent = self.has_control() || self.streams.has_urgent();
         let wants_room = is_urgent || is_waiting || self.repair.has_tail();
-        self.path.data_at = wants_room
-            .then(|| self.path.controller.next_send(in_flight, is_urgent))
-            .flatten()
-            .filter(|at| *at > now);
+        let next_send = wants_room.then(|| self.path.controller.next_send(in_flight, is_urgent)).flatten();
+        self.path.data_at = match next_send {
+            Some(at) if at > now => Some(at),
+            // The pacer makes up for the wait.
+            _ if self.has_held_bulk() => Some(self.path.data_at.map_or(now, |due| due.min(now))),
+            _ => None,
+        };
         let copies_at = self.repair.copies_due().and_then(|due| match due > now {
             true => Some(due),
             false => self.path.controller.next_send(in_flight, true),

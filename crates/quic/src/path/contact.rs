@@ -158,13 +158,15 @@ impl Path {
         Some(sent_at + interval).filter(|at| *at < since + PROBE_FOR)
     }
 
-    /// When the probe timeout fires (RFC 9002 section 6.2.1).
-    pub(crate) fn probe_at(&self) -> Option<Time> {
+    /// When the probe timeout fires (RFC 9002 section 6.2.1). It backs off further while one end `is_short_of_time`.
+    pub(crate) fn probe_at(&self, is_short_of_time: bool) -> Option<Time> {
         if self.sent.is_idle() {
             return None;
         }
         let from = self.sent.timed_from?;
-        Some(from + self.contact.backed_off(self.probe_timeout(), self.longest_probe_timeout(from)))
+        let longest = self.longest_probe_timeout(from);
+        let longest = if is_short_of_time { longest.max(GONE_PROBE_TIMEOUT) } else { longest };
+        Some(from + self.contact.backed_off(self.probe_timeout(), longest))
     }
 
     /// RFC 9002 section 6.2.4.

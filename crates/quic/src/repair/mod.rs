@@ -37,6 +37,8 @@ use crate::time::{Span, Time};
 const PARITY_AFTER: f64 = 2.5;
 const PARITY_AMONG_LONG_RUNS_AFTER: f64 = 4.0;
 const COPIES_AFTER: f64 = 3.5;
+/// With none, loss alone would put the slowest small requests past a second.
+const COPIES_WHILE_PAUSED: u8 = 1;
 const COPIES_IN_A_STALL: u8 = 1;
 const COPIES_BETWEEN_STALLS: u8 = 2;
 /// PING frames after a burst: enough for the packet threshold of three, with one lost.
@@ -193,8 +195,11 @@ impl Repair {
                 (Role::Retransmission(_), _) if self.copies.covers(content) => continue,
                 (Role::First(care) | Role::Retransmission(care), _) => care,
             };
-            if !self.paused {
+            if !self.paused || care == Care::Urgent {
                 let mut volley = self.volley(care, copies::frame_len(content), link);
+                if self.paused {
+                    volley.copies = volley.copies.min(COPIES_WHILE_PAUSED);
+                }
                 volley.copies = volley.copies.min(link.affordable_copies(care));
                 if content.is_credit() && (volley.copies <= 1 || !enabled) {
                     volley = Volley::ONE_CLOSE_COPY;

@@ -54,6 +54,12 @@ impl Streams {
         first.is_some_and(|stream| stream.rank.lane != Lane::Bulk)
     }
 
+    /// Whether nobody is taken to be waiting for what is first in line.
+    pub(crate) fn is_bulk_next(&self) -> bool {
+        let first = self.schedule.queue.next(u64::MAX / 4).and_then(|next| self.table.send(next.id));
+        first.is_some_and(|stream| stream.rank.care == Care::Bulk)
+    }
+
     /// Whether all has been sent that a message is known to have.
     pub(crate) fn has_run_dry(&self, id: StreamId) -> bool {
         let Some(stream) = self.table.send(id) else { return false };

@@ -1,11 +1,11 @@
 //! Decides what a worker does first when it has more to do than time to do it. It has no I/O and no clock.
 //!
-//! A *round* is one turn of the worker. Packets go first, then payments, interactive requests and handshakes. Bulk
-//! requests get the time that is left: they start only in a round that follows one which kept up, and wait meanwhile.
-//! So there is no capacity to estimate. A packet that is left in the socket looks lost to both ends, and their repair
-//! multiplies the load. A request that waits here has been acknowledged, and costs nothing more.
+//! A *round* is one turn of the worker. Packets go first, then keyed writes, interactive requests and handshakes. Bulk
+//! gets the time that is left: first the *downloads*, which are the connections with bulk data to send, and then the bulk
+//! requests that wait to start. So there is no capacity to estimate. A packet that is left in the socket looks lost to
+//! both ends, and their repair multiplies the load. A request that waits here has been acknowledged, and costs nothing more.
 //!
-//! Only if the worker stays late with no bulk request starting does it ask its clients for less, with a [`Ration`].
+//! Once a line is long, the worker [warns](Warning) its clients, and they keep the requests that would only wait in it.
 //!
 //! Only the worker's own time counts: a request that waits for a backend or a slow link has started, and is never
 //! shed. `journal/losing-an-edge-at-peak.md` has the measurements.
@@ -14,33 +14,38 @@ mod pans;
 mod ration;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-pub(super) use self::pans::Pan;
 use self::pans::Pans;
-use self::ration::{Ration, Verdict};
+pub(super) use self::pans::{Pan, Panner};
+use self::ration::{Ration, Symptoms};
 
-/// How many payments may start in a round, and how many interactive requests.
+/// How many keyed writes may start in a round, and how many interactive requests.
 const SMALL_STARTS: usize = 512;
+/// So many interactive requests may start in any round.
+const LEAST_SMALL_STARTS: usize = 16;
+/// Small requests start in order until one has waited this long. Then the newest goes first, which may still be in time.
+const STALE: Duration = Duration::from_secs(3);
 /// The least and the most bulk requests that may start in a round. Short rounds cost more for each request.
 const LEAST_BULK_STARTS: usize = 8;
 const MOST_BULK_STARTS: usize = 128;
-/// Fewer start while rounds take longer than this, since an interactive request takes about three.
+/// How many downloads in line may send in a round that is behind, and in any other.
+const LEAST_SENDS: usize = 2;
+const MOST_SENDS: usize = 32;
+/// Fewer bulk requests start while rounds take longer than this, since an interactive request takes about three. None
+/// does while downloads wait for longer.
 const ROUND: Duration = Duration::from_millis(25);
+/// Downloads go on taking turns for this long after the worker has last been short of time.
+const TURNS_FOR: Duration = Duration::from_millis(250);
 /// A worker is late once it has gone this long without catching up.
 const LATE: Duration = Duration::from_millis(100);
 /// From this delay on its clients take packets for lost that are only waiting, and copies would add to the wait.
 const STRAINED: Duration = Duration::from_millis(400);
-/// No wave of acknowledgements for the bulk requests that it has started explains this delay.
-const SWAMPED: Duration = Duration::from_secs(1);
-/// A ration starts once the worker has been late for this much longer than it has been on time.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// A worker that has had nothing to do for this long needs no ration.
-const LONG_REST: Duration = Duration::from_secs(1);
-/// How long any request may wait for its turn.
+/// How long a small request may wait for its turn.
 const DEADLINE: Duration = Duration::from_secs(10);
 /// A longer round is a pause of the process, and says nothing of the load.
-const LONGEST_ROUND: Duration = Duration::from_millis(400);
+const LONGEST_ROUND: Duration = Duration::from_millis(200);
 /// The share of its time that a worker is busy is averaged over this time.
 const BUSY_MEMORY: Duration = Duration::from_millis(500);
 /// The beat of a worker with a crowd of clients grows from the first of these to the second...
@@ -50,20 +55,28 @@ const BEAT_LOADS: [f32; 2] = [0.6, 0.8];
 
 /// One worker's waiting requests, and what it makes of its load.
 pub(super) struct Controller<T> {
-    payments: Line<T>,
+    keyed: Line<T>,
     interactive: Line<T>,
     bulk: Pans<T>,
     /// How many more bulk requests may start in this round.
     bulk_starts: usize,
     /// How many may start in a round that follows one which kept up.
     window: usize,
+    /// How many interactive requests may start in a round. A keyed write takes a few rounds, so none is to be late by itself.
+    small_window: usize,
+    /// How many may start in the next round, if packets are late: one for each that has come in this one, but half of one if
+    /// its client has a window. Those send more as they are answered, so their wait then moves from the socket to a line
+    /// that keyed writes pass.
+    owed_starts: f32,
+    /// The numbers of their connections.
+    downloads: VecDeque<(Instant, usize)>,
+    /// Until when downloads have to wait for their turns.
+    turns_until: Option<Instant>,
     round: Option<Round>,
     backlog: Backlog,
     /// For how long the worker had been working without catching up, as this round began.
     delay: Duration,
-    /// How far it is towards a ration.
-    late_for: Duration,
-    ration: Option<Ration>,
+    ration: Ration,
     /// The share of its recent time that has gone to rounds.
     busy: f32,
     /// The share of a processor that its thread uses. That includes the service's own tasks.
@@ -81,9 +94,16 @@ pub(super) struct Backlog {
 /// Where a request waits.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Class {
-    Payment,
-    Interactive,
-    Bulk { pan: Pan, bytes: usize },
+    /// A write with an idempotency key.
+    Keyed,
+    /// With `has_window`, its client has been told of a ration.
+    Interactive {
+        has_window: bool,
+    },
+    Bulk {
+        pan: Pan,
+        bytes: usize,
+    },
 }
 
 /// How a wait ends.
@@ -96,10 +116,10 @@ pub(super) enum Turn<T> {
 /// What a client is told with a response.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Warning {
-    /// Bulk requests wait here, so an edge with room would serve it better.
+    /// Bulk requests wait here. It is to send a scout ahead of each pan, and an edge with room would serve it better.
     Full,
-    /// It is to send no bulk request for now, and this percentage of its interactive ones.
-    Ration(u16),
+    /// Interactive requests wait too. It is to keep to a [`Ration`] as well.
+    Ration,
 }
 
 #[derive(Clone, Copy)]
@@ -121,16 +141,19 @@ impl<T> Controller<T> {
     /// The bulk requests that wait may hold `bulk_bytes`.
     pub(super) fn new(bulk_bytes: usize) -> Self {
         Self {
-            payments: Line::new(),
+            keyed: Line::new(),
             interactive: Line::new(),
             bulk: Pans::new(bulk_bytes),
             bulk_starts: MOST_BULK_STARTS,
             window: MOST_BULK_STARTS,
+            small_window: SMALL_STARTS,
+            owed_starts: 0.0,
+            downloads: VecDeque::new(),
+            turns_until: None,
             round: None,
             backlog: Backlog::default(),
             delay: Duration::ZERO,
-            late_for: Duration::ZERO,
-            ration: None,
+            ration: Ration::new(),
             busy: 0.0,
             processor_share: 0.0,
         }
@@ -146,9 +169,18 @@ impl<T> Controller<T> {
         }
         self.round = Some(Round { began: now, ended: now, left_work: true });
 
-        self.payments.starts = SMALL_STARTS;
-        self.interactive.starts = SMALL_STARTS;
-        self.bulk_starts = if is_behind || self.delay >= LATE {
+        self.keyed.starts = SMALL_STARTS;
+        let owed_starts = std::mem::take(&mut self.owed_starts) as usize;
+        self.interactive.starts = if self.backlog.has_packets && self.delay >= LATE {
+            owed_starts.clamp(LEAST_SMALL_STARTS, self.small_window)
+        } else {
+            self.small_window
+        };
+        let download_wait = self.downloads.front().map_or(Duration::ZERO, |(since, _)| now - *since);
+        if self.delay >= ROUND || self.downloads.len() > MOST_SENDS {
+            self.turns_until = Some(now + TURNS_FOR);
+        }
+        self.bulk_starts = if is_behind || self.delay >= LATE || download_wait >= ROUND {
             0
         } else if self.backlog.has_handshakes {
             // Not none, or a flood of handshakes would shut the worker's own clients out.
@@ -158,9 +190,25 @@ impl<T> Controller<T> {
         };
     }
 
+    /// Whether a download has to [join](Self::join_download) the line each time that it has data to send.
+    pub(super) fn has_downloads_take_turns(&self, now: Instant) -> bool {
+        self.turns_until.is_some_and(|until| now < until)
+    }
+
+    pub(super) fn join_download(&mut self, now: Instant, connection: usize) {
+        self.downloads.push_back((now, connection));
+    }
+
+    /// The downloads that may send in this round, which has left `backlog` so far.
+    pub(super) fn downloads(&mut self, backlog: Backlog) -> impl Iterator<Item = usize> {
+        let is_behind = backlog.has_packets || backlog.has_handshakes || self.has_small_requests();
+        let sends = if is_behind { LEAST_SENDS } else { MOST_SENDS };
+        self.downloads.drain(..sends.min(self.downloads.len())).map(|(_, connection)| connection)
+    }
+
     pub(super) fn end_round(&mut self, now: Instant, backlog: Backlog) {
         self.backlog = backlog;
-        let left_work = backlog.has_packets || backlog.has_handshakes || self.is_busy();
+        let left_work = backlog.has_packets || backlog.has_handshakes || self.due(now) == Some(now);
         if let Some(round) = &mut self.round {
             round.ended = now;
             round.left_work = left_work;
@@ -172,20 +220,21 @@ impl<T> Controller<T> {
         self.processor_share = share;
     }
 
-    /// Begins a pan, or gives `None` if it is to be turned away unread. That is only so where it would push another
-    /// out, and its client has been asked not to send it. `phase` is as for [`Self::warning`].
-    pub(super) fn begin_pan(&mut self, now: Instant, phase: f32) -> Option<Pan> {
-        if self.bulk.is_nearly_full() && matches!(self.warning(now, phase), Some(Warning::Ration(_))) {
-            return None;
-        }
-        Some(self.bulk.begin_pan(now))
+    /// The pan of a client's next bulk request, or `None` if it is to be turned away unread. That is only so where it would
+    /// push another out, with no time for either.
+    pub(super) fn pan(&mut self, now: Instant, panner: &mut Panner) -> Option<Pan> {
+        let is_welcome = !(self.bulk.is_nearly_full() && self.is_rationing(now));
+        self.bulk.pan(now, panner, is_welcome)
     }
 
     /// Whether a request may start at once. If not, it has to [join](Self::join).
     pub(super) fn try_start(&mut self, class: Class) -> bool {
         match class {
-            Class::Payment => self.payments.try_start(),
-            Class::Interactive => self.interactive.try_start(),
+            Class::Keyed => self.keyed.try_start(),
+            Class::Interactive { has_window } => {
+                self.owed_starts += if has_window { 0.5 } else { 1.0 };
+                self.interactive.try_start()
+            }
             Class::Bulk { .. } => self.bulk.is_empty() && spend(&mut self.bulk_starts),
         }
     }
@@ -193,18 +242,18 @@ impl<T> Controller<T> {
     /// Keeps a request until it comes out of [`Self::next`].
     pub(super) fn join(&mut self, now: Instant, class: Class, request: T) {
         match class {
-            Class::Payment => self.payments.waiting.push_back((now, request)),
-            Class::Interactive => self.interactive.waiting.push_back((now, request)),
+            Class::Keyed => self.keyed.waiting.push_back((now, request)),
+            Class::Interactive { .. } => self.interactive.waiting.push_back((now, request)),
             Class::Bulk { pan, bytes } => self.bulk.join(pan, bytes, request),
         }
     }
 
     /// The next request whose wait ends in this round.
     pub(super) fn next(&mut self, now: Instant) -> Option<Turn<T>> {
-        if let Some(turn) = self.payments.next(now).or_else(|| self.interactive.next(now)) {
+        if let Some(turn) = self.keyed.next(now).or_else(|| self.interactive.next(now)) {
             return Some(turn);
         }
-        if let Some(request) = self.bulk.shed(now, DEADLINE) {
+        if let Some(request) = self.bulk.shed(now) {
             return Some(Turn::Shed { request, interactive: false });
         }
         if self.bulk.is_empty() || !spend(&mut self.bulk_starts) {
@@ -213,34 +262,27 @@ impl<T> Controller<T> {
         self.bulk.next(now).map(Turn::Start)
     }
 
-    /// Whether requests wait, so that it needs another round.
-    pub(super) fn is_busy(&self) -> bool {
-        self.has_small_requests() || !self.bulk.is_empty()
+    /// When it needs another round, if anything waits.
+    pub(super) fn due(&self, now: Instant) -> Option<Instant> {
+        if self.has_small_requests() || !self.downloads.is_empty() { Some(now) } else { self.bulk.due(now) }
     }
 
-    /// Whether the worker is far behind with its packets or its small requests. Bulk requests that wait delay neither,
-    /// and nor does a ration, so those leave interactive requests their repair.
+    /// Whether the worker is far behind with its packets or its small requests. Bulk delays neither.
     pub(super) fn is_strained(&self) -> bool {
         self.delay >= STRAINED
     }
 
-    /// What to tell a client now. Each connection has a `phase` from 0 to 1, by which they take turns under a ration.
-    pub(super) fn warning(&self, now: Instant, phase: f32) -> Option<Warning> {
-        match self.ration(now) {
-            Some(ration) if !ration.is_turn_of(now, phase) => Some(Warning::Ration(ration.small_percent())),
-            _ if self.is_full(now) => Some(Warning::Full),
-            _ => None,
+    pub(super) fn is_rationing(&self, now: Instant) -> bool {
+        self.ration.is_on(now)
+    }
+
+    /// What to tell a client now.
+    pub(super) fn warning(&self, now: Instant) -> Option<Warning> {
+        if self.is_rationing(now) {
+            Some(Warning::Ration)
+        } else {
+            self.is_full(now).then_some(Warning::Full)
         }
-    }
-
-    /// The percentage of interactive requests that clients are asked to hold back.
-    pub(super) fn held_back_percent(&self, now: Instant) -> u16 {
-        self.ration(now).map_or(0, |ration| 100 - ration.small_percent())
-    }
-
-    /// The percentage of clients that are asked to hold back their bulk requests.
-    pub(super) fn bulk_held_back_percent(&self, now: Instant) -> u16 {
-        self.ration(now).map_or(0, |ration| 100 - ration.bulk_percent())
     }
 
     /// From 0 to 1, how much of its time the worker uses. That is not just processor time, which a neighbour on the
@@ -259,20 +301,15 @@ impl<T> Controller<T> {
 
     /// For how long the oldest request has waited.
     pub(super) fn lag(&self, now: Instant) -> Duration {
-        self.payments.lag(now).max(self.interactive.lag(now)).max(self.bulk.lag(now))
+        self.keyed.lag(now).max(self.interactive.lag(now)).max(self.bulk.lag(now))
     }
 
     fn is_full(&self, now: Instant) -> bool {
-        self.ration(now).is_some() || self.is_strained() || self.bulk.is_long(now)
-    }
-
-    fn ration(&self, now: Instant) -> Option<&Ration> {
-        let has_rested = self.round.is_some_and(|round| !round.left_work && now >= round.ended + LONG_REST);
-        if has_rested { None } else { self.ration.as_ref() }
+        self.is_rationing(now) || self.is_strained() || self.bulk.is_long(now)
     }
 
     fn has_small_requests(&self) -> bool {
-        !self.payments.waiting.is_empty() || !self.interactive.waiting.is_empty()
+        !self.keyed.waiting.is_empty() || !self.interactive.waiting.is_empty()
     }
 
     /// Learns from the last round, which `worked` for so long, and then `rested`.
@@ -284,40 +321,15 @@ impl<T> Controller<T> {
                 time.div_duration_f32(BUSY_MEMORY).min(1.0) * (worked.div_duration_f32(time) - self.busy);
         }
 
+        self.small_window = fitted(self.small_window, LEAST_SMALL_STARTS..=SMALL_STARTS, worked, LATE);
         if !is_behind {
-            self.window = if worked > ROUND {
-                (self.window as f32 * ROUND.div_duration_f32(worked)) as usize
-            } else {
-                self.window + LEAST_BULK_STARTS
-            }
-            .clamp(LEAST_BULK_STARTS, MOST_BULK_STARTS);
+            self.window = fitted(self.window, LEAST_BULK_STARTS..=MOST_BULK_STARTS, worked, ROUND);
         }
 
-        let is_late = self.delay >= LATE;
-        if let Some(ration) = &mut self.ration {
-            // Interactive requests rank above handshakes, so none is held back for a storm of those, which passes.
-            let verdict = if self.delay >= SWAMPED && !self.backlog.has_handshakes {
-                Verdict::Swamped
-            } else if is_late {
-                Verdict::Late
-            } else if self.bulk.is_crowded(now) {
-                Verdict::Crowded
-            } else {
-                Verdict::HasRoom
-            };
-            ration.on_round(ration::Round { verdict, worked, rested });
-            if !ration.is_needed() || rested >= LONG_REST {
-                self.ration = None;
-            }
-        } else if is_late {
-            self.late_for = (self.late_for + worked).saturating_sub(rested);
-            if self.late_for >= PATIENCE {
-                self.late_for = Duration::ZERO;
-                self.ration = Some(Ration::new(now));
-            }
-        } else {
-            self.late_for = self.late_for.saturating_sub(time);
-        }
+        self.bulk.review(now, time.min(LONGEST_ROUND), rested.min(LONGEST_ROUND));
+        let symptoms =
+            Symptoms { delay: self.delay, is_late: self.delay >= LATE, is_full: self.bulk.is_long(now) };
+        self.ration.review(now, symptoms);
     }
 }
 
@@ -331,11 +343,13 @@ impl<T> Line<T> {
     }
 
     fn next(&mut self, now: Instant) -> Option<Turn<T>> {
-        let is_overdue = self.lag(now) >= DEADLINE;
+        let lag = self.lag(now);
+        let is_overdue = lag >= DEADLINE;
         if self.waiting.is_empty() || !is_overdue && !spend(&mut self.starts) {
             return None;
         }
-        let (_, request) = self.waiting.pop_front()?;
+        let (_, request) =
+            if lag < STALE || is_overdue { self.waiting.pop_front() } else { self.waiting.pop_back() }?;
         if self.waiting.is_empty() {
             self.waiting.shrink_to(SMALL_STARTS);
         }
@@ -345,6 +359,14 @@ impl<T> Line<T> {
     fn lag(&self, now: Instant) -> Duration {
         self.waiting.front().map_or(Duration::ZERO, |(since, _)| now.saturating_duration_since(*since))
     }
+}
+
+/// How many starts to allow in a round, after one with so many has `worked` for more or less than its `aim`.
+fn fitted(starts: usize, limits: RangeInclusive<usize>, worked: Duration, aim: Duration) -> usize {
+    let (least, most) = limits.into_inner();
+    let starts =
+        if worked > aim { (starts as f32 * aim.div_duration_f32(worked)) as usize } else { starts + least };
+    starts.clamp(least, most)
 }
 
 fn spend(starts: &mut usize) -> bool {

@@ -1,8 +1,8 @@
 //! Searches for states that outlast their cause, in a closed loop of three workers and their phones.
 //!
-//! The workers run the real controller, and work takes them time. The phones feed back as real ones do: they copy
-//! packets that are late, repeat those that are dropped, retry what is shed, save up what a ration holds back, and move to
-//! a worker with room. A seed draws the speeds, the load, the phones' manners and the troubles. `LARKWIRE_MODEL_SEEDS`
+//! The workers run the real controller, and work takes them time. The phones feed back as real ones do: they copy and ping
+//! when packets are late, repeat those that are dropped, retry what is shed, keep requests behind a scout or a window, and
+//! move to a worker with room. A seed draws the speeds, the load, the phones' manners and the troubles. `LARKWIRE_MODEL_SEEDS`
 //! sets how many seeds run.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,6 +27,11 @@ const PAN_GAP: Time = 6.0;
 const RIDE_GAP: Time = 0.7;
 /// The mean time between the tries of a phone's requests that wait, and between its looks for room.
 const PAUSE: Time = 3.0;
+/// As in the client's `window`.
+const FIRST_WIDTH: usize = 4;
+const PROMPT: Time = 2.0 * ONE_WAY + 0.3;
+const LEASE: Time = 3.0;
+const SCOUT_LEASE: Time = 10.0;
 
 /// What work costs a fast worker, in the proportions of a real one.
 const PACKET: Time = 12e-6;
@@ -36,6 +41,9 @@ const START: Time = 55e-6;
 const HANDSHAKE: Time = 600e-6;
 /// The packets that come back for a tile, and for a small request.
 const ACKS: [usize; 2] = [2, 6];
+/// Those for a small request of a phone under a ration.
+const THRIFTY_ACKS: usize = 3;
+const ANNOUNCEMENT: Time = 10e-6;
 /// What a phone's requests cost each second.
 const PHONE: Time = PAN as f64 / PAN_GAP * (DECODING + START + ACKS[0] as f64 * PACKET)
     + (DECODING + START + (ACKS[1] + 1) as f64 * PACKET) / RIDE_GAP;
@@ -53,6 +61,10 @@ struct Request {
     kind: Kind,
     due: Time,
     refusals: u32,
+    /// When it left as a scout.
+    scouted: Option<Time>,
+    /// When it took its place in the window.
+    placed: Option<Time>,
 }
 
 enum Packet {
@@ -69,6 +81,10 @@ enum Event {
     Arrival(usize, Packet),
     Acks(usize, usize),
     Repeat(Vec<Request>),
+    /// A RATION frame reaches a phone.
+    Frame(usize, bool),
+    Lease(usize, Time),
+    ScoutIsLate(usize, Time),
     Answer(Request, Option<Warning>),
     /// Of requests of one kind and phone.
     Refusal(Vec<Request>),
@@ -100,25 +116,30 @@ struct Plot {
 
 struct Phone {
     worker: usize,
-    phase: f32,
     is_stubborn: bool,
     active: Range<Time>,
-    ration: Option<(u16, Time)>,
+    /// What its worker's last frame has said, and the last that has arrived.
+    is_told: bool,
+    is_rationed: bool,
     warning: Option<Warning>,
-    credit: u16,
-    vain_lapses: u32,
-    /// Tiles, and small requests.
+    /// Present while a scout is out.
+    behind_scout: Option<(Time, Vec<Request>)>,
+    width: usize,
+    /// When each place in the window was taken.
+    places: Vec<Time>,
+    behind_window: VecDeque<Request>,
+    /// Tiles, and small requests, that have been refused.
     waiting: [VecDeque<Request>; 2],
     next_look: Time,
     copied_at: Time,
-    /// Its last pan at its worker, and when that ends.
-    pan: (Option<Pan>, Time),
+    panner: Panner,
 }
 
 struct Worker {
     controller: Controller<Request>,
     socket: VecDeque<(Time, Packet)>,
     hellos: usize,
+    is_rationing: bool,
     next_round: Time,
 }
 
@@ -182,10 +203,18 @@ impl Plot {
     }
 }
 
+impl Request {
+    fn new(phone: usize, kind: Kind, due: Time) -> Self {
+        Self { phone, kind, due, refusals: 0, scouted: None, placed: None }
+    }
+}
+
 impl Phone {
-    fn ration(&self, now: Time) -> Option<u16> {
-        let (percent, at) = self.ration?;
-        (now < at + 2.5 * f64::from(1 << self.vain_lapses.min(2))).then_some(percent)
+    /// Takes those that wait behind the scout which left at that time.
+    fn followers(&mut self, scouted: Option<Time>) -> Vec<Request> {
+        self.behind_scout
+            .take_if(|(left, _)| Some(*left) == scouted)
+            .map_or(Vec::new(), |(_, followers)| followers)
     }
 }
 
@@ -197,6 +226,7 @@ impl Model {
             controller: Controller::new(plot.bulk_bytes),
             socket: VecDeque::new(),
             hellos: 0,
+            is_rationing: false,
             next_round: 0.0,
         };
         let end = plot.ends + Self::CALM;
@@ -241,17 +271,19 @@ impl Model {
         self.schedule(active.start, PAUSE, Event::Turn(phone));
         self.phones.push(Phone {
             worker: phone % 3,
-            phase: self.random.random(),
             is_stubborn: self.random.random_bool(self.plot.stubborn),
             active,
-            ration: None,
+            is_told: false,
+            is_rationed: false,
             warning: None,
-            vain_lapses: 0,
-            credit: self.random.random_range(0..100),
+            behind_scout: None,
+            width: FIRST_WIDTH,
+            places: Vec::new(),
+            behind_window: VecDeque::new(),
             waiting: Default::default(),
             next_look: 0.0,
             copied_at: 0.0,
-            pan: (None, 0.0),
+            panner: Panner::default(),
         });
     }
 
@@ -268,12 +300,14 @@ impl Model {
     fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Pan(phone) if self.phones[phone].active.contains(&now) => {
-                self.ask(now, vec![Request { phone, kind: Kind::Tile, due: now, refusals: 0 }; PAN]);
+                self.asked += PAN;
+                self.ask(now, vec![Request::new(phone, Kind::Tile, now); PAN]);
                 self.schedule(now, 2.0 * PAN_GAP, event);
             }
             Event::Ride(phone) if self.phones[phone].active.contains(&now) => {
                 let kind = if self.random.random_ratio(1, 40) { Kind::Payment } else { Kind::Ride };
-                self.ask(now, vec![Request { phone, kind, due: now, refusals: 0 }]);
+                self.asked += 1;
+                self.ask(now, vec![Request::new(phone, kind, now)]);
                 self.schedule(now, 2.0 * RIDE_GAP, event);
             }
             Event::Pan(_) | Event::Ride(_) => {}
@@ -293,66 +327,85 @@ impl Model {
             Event::Arrival(index, packet) => self.arrive(now, index, packet),
             Event::Acks(index, count) => (0..count).for_each(|_| self.arrive(now, index, Packet::Other)),
             Event::Repeat(requests) => self.send(now, requests),
+            Event::Frame(phone, is_on) => self.phones[phone].is_rationed = is_on,
+            Event::ScoutIsLate(phone, left) => self.shed_followers(phone, Some(left)),
+            Event::Lease(phone, placed) => self.give_up_place(now, phone, placed),
             Event::Answer(request, warning) => self.on_answer(now, request, warning),
-            Event::Refusal(mut requests) => {
-                requests.iter_mut().for_each(|request| request.refusals += 1);
-                let Request { phone, kind, refusals, .. } = requests[0];
-                let phone = &mut self.phones[phone];
-                if !phone.is_stubborn && kind != Kind::Payment {
-                    phone.waiting[usize::from(kind != Kind::Tile)].extend(requests);
-                } else if refusals <= 3 {
-                    self.send(now, requests);
-                } else {
-                    requests.into_iter().for_each(|request| self.end(request, Time::INFINITY));
-                }
-            }
+            Event::Refusal(requests) => self.on_refusal(now, requests),
         }
     }
 
-    fn ask(&mut self, now: Time, requests: Vec<Request>) {
-        self.asked += requests.len();
-        let Request { phone, kind, .. } = requests[0];
-        let phone = &mut self.phones[phone];
-        let is_held = match (phone.ration(now), kind) {
-            (Some(_), Kind::Tile) => true,
-            (Some(percent), Kind::Ride) => {
-                let credit = phone.credit + percent;
-                phone.credit = credit % 100;
-                credit < 100
+    /// Sends requests of one kind and phone, or keeps them behind a scout or the window.
+    fn ask(&mut self, now: Time, mut requests: Vec<Request>) {
+        let Request { phone: index, kind, .. } = requests[0];
+        let phone = &mut self.phones[index];
+        match kind {
+            Kind::Tile if let Some((_, behind)) = &mut phone.behind_scout => behind.extend(requests),
+            Kind::Tile if phone.is_rationed || phone.warning.is_some() => {
+                phone.behind_scout = Some((now, requests.split_off(1)));
+                self.schedule(now + SCOUT_LEASE, 0.0, Event::ScoutIsLate(index, now));
+                self.send(now, vec![Request { scouted: Some(now), ..requests[0] }]);
             }
-            _ => false,
-        };
-        // A pan that follows a ration sends a scout ahead.
-        let sends_scout = kind == Kind::Tile && phone.ration.is_some();
-        if is_held || sends_scout {
-            phone.waiting[usize::from(kind != Kind::Tile)].extend(&requests);
-            self.call(now, requests[0].phone, 0, usize::from(!is_held));
-        } else {
-            self.send(now, requests);
+            Kind::Ride if phone.is_rationed => {
+                phone.behind_window.extend(requests);
+                self.fill_window(now, index);
+            }
+            Kind::Tile | Kind::Ride | Kind::Payment => self.send(now, requests),
         }
     }
 
-    /// Sends up to `count` of a phone's requests that wait, if its ration allows.
+    fn fill_window(&mut self, now: Time, index: usize) {
+        loop {
+            let phone = &mut self.phones[index];
+            if phone.is_rationed && phone.places.len() >= phone.width {
+                return;
+            }
+            let line = &mut phone.behind_window;
+            let is_stale = line.front().is_some_and(|request| now > request.due + 1.0);
+            let Some(mut request) = (if is_stale { line.pop_back() } else { line.pop_front() }) else {
+                return;
+            };
+            if phone.is_rationed && now <= request.due + PATIENCE {
+                request.placed = Some(now);
+                phone.places.push(now);
+                self.schedule(now + LEASE, 0.0, Event::Lease(index, now));
+            }
+            self.send(now, vec![request]);
+        }
+    }
+
+    fn give_up_place(&mut self, now: Time, index: usize, placed: Time) {
+        let phone = &mut self.phones[index];
+        if let Some(place) = phone.places.iter().position(|it| *it == placed) {
+            phone.places.remove(place);
+            if now > placed + PROMPT {
+                phone.width = phone.width.div_ceil(2);
+            } else if phone.width < FIRST_WIDTH || !phone.behind_window.is_empty() {
+                phone.width += 1;
+            }
+        }
+        self.fill_window(now, index);
+    }
+
+    /// Tries up to `count` of a phone's refused requests again.
     fn call(&mut self, now: Time, phone: usize, line: usize, count: usize) {
         while let Some(request) = self.phones[phone].waiting[line].pop_front_if(|it| now > it.due + PATIENCE)
         {
             self.end(request, Time::INFINITY);
         }
-        let phone = &mut self.phones[phone];
-        let is_held = phone.ration(now).is_some_and(|percent| line == 0 || percent < 100);
-        let count = count.min(phone.waiting[line].len());
-        if !is_held && count > 0 {
-            let requests =
-                phone.waiting[line].drain(..count).map(|it| Request { refusals: 1, ..it }).collect();
-            self.send(now, requests);
+        let line = &mut self.phones[phone].waiting[line];
+        let requests = Vec::from_iter(line.drain(..count.min(line.len())));
+        if !requests.is_empty() {
+            self.ask(now, requests);
         }
     }
 
-    fn send(&mut self, now: Time, requests: Vec<Request>) {
-        if now > requests[0].due + PATIENCE {
-            return requests.into_iter().for_each(|request| self.end(request, Time::INFINITY));
+    fn send(&mut self, now: Time, mut requests: Vec<Request>) {
+        for request in Vec::from_iter(requests.extract_if(.., |request| now > request.due + PATIENCE)) {
+            self.end(request, Time::INFINITY);
+            self.shed_followers(request.phone, request.scouted);
         }
-        let phone = requests[0].phone;
+        let Some(&Request { phone, .. }) = requests.first() else { return };
         if self.plot.is_lost(self.phones[phone].worker, now) {
             self.move_to(now, phone, 1 + phone / 3 % 2);
         }
@@ -363,12 +416,38 @@ impl Model {
         );
     }
 
+    fn shed_followers(&mut self, phone: usize, scouted: Option<Time>) {
+        let phone = &mut self.phones[phone];
+        let followers = phone.followers(scouted).into_iter();
+        phone.waiting[0].extend(followers.map(|request| Request { refusals: 1, ..request }));
+    }
+
     fn move_to(&mut self, now: Time, phone: usize, worker: usize) {
         let phone = &mut self.phones[phone];
         phone.worker = worker;
-        phone.ration = None;
-        phone.pan = (None, 0.0);
+        phone.is_told = false;
+        phone.is_rationed = false;
+        phone.panner = Panner::default();
         self.schedule(now + ONE_WAY, 0.0, Event::Arrival(worker, Packet::Hello));
+    }
+
+    fn on_refusal(&mut self, now: Time, mut requests: Vec<Request>) {
+        let Request { phone, kind, refusals, due, .. } = requests[0];
+        for request in &mut requests {
+            request.refusals += 1;
+            self.shed_followers(phone, request.scouted.take());
+            if let Some(placed) = request.placed.take() {
+                self.give_up_place(now, phone, placed);
+            }
+        }
+        let phone = &mut self.phones[phone];
+        if !phone.is_stubborn && kind != Kind::Payment && now <= due + PATIENCE {
+            phone.waiting[usize::from(kind != Kind::Tile)].extend(requests);
+        } else if refusals < 3 {
+            self.send(now, requests);
+        } else {
+            requests.into_iter().for_each(|request| self.end(request, Time::INFINITY));
+        }
     }
 
     fn on_answer(&mut self, now: Time, request: Request, warning: Option<Warning>) {
@@ -378,27 +457,19 @@ impl Model {
         if phone.is_stubborn {
             return;
         }
-        phone.vain_lapses = match warning {
-            Some(Warning::Ration(..100)) => {
-                phone.vain_lapses + u32::from(phone.ration.is_some() && phone.ration(now).is_none())
-            }
-            _ => 0,
-        };
         let earlier = std::mem::replace(&mut phone.warning, warning);
-        phone.ration = if let Some(Warning::Ration(percent)) = warning { Some((percent, now)) } else { None };
-        for line in 0..2 {
-            let has_room = |warning: Option<Warning>| match warning {
-                Some(Warning::Ration(_)) => false,
-                Some(Warning::Full) => line == 1,
-                None => true,
-            };
-            let was_waiting = request.refusals > 0 && line == usize::from(request.kind != Kind::Tile);
-            if has_room(warning) {
-                self.call(now, index, line, usize::from(!has_room(earlier)) + 2 * usize::from(was_waiting));
-            }
+        let followers = phone.followers(request.scouted);
+        self.send(now, followers);
+        match request.placed {
+            Some(placed) => self.give_up_place(now, index, placed),
+            None => self.fill_window(now, index),
         }
-        if warning == Some(Warning::Ration(100)) && request.refusals == 0 {
-            self.call(now, index, 1, 1);
+        if request.refusals > 0 && request.kind != Kind::Tile {
+            self.call(now, index, 1, 2);
+        }
+        if warning.is_none() {
+            let was_waiting = request.refusals > 0 && request.kind == Kind::Tile;
+            self.call(now, index, 0, usize::from(earlier.is_some()) + 2 * usize::from(was_waiting));
         }
         if warning.is_some() && now >= self.phones[index].next_look {
             self.phones[index].next_look = now + PAUSE;
@@ -429,7 +500,7 @@ impl Model {
             && now > self.phones[requests[0].phone].copied_at + 0.2
         {
             self.phones[requests[0].phone].copied_at = now;
-            extras = 4;
+            extras = if self.phones[requests[0].phone].is_rationed { 2 } else { 4 };
         }
         if worker.socket.len() < SOCKET {
             worker.socket.push_back((now, packet));
@@ -455,6 +526,12 @@ impl Model {
         let at = self.instant(began);
         let worker = &mut self.workers[index];
         worker.controller.begin_round(at);
+        let is_rationing = worker.controller.is_rationing(at);
+        let mut addressees = Vec::new();
+        if !std::mem::replace(&mut worker.is_rationing, is_rationing) && is_rationing {
+            let is_here = |phone: &Phone| phone.worker == index && phone.active.contains(&began);
+            addressees.extend((0..self.phones.len()).filter(|&phone| is_here(&self.phones[phone])));
+        }
         let mut turns = Vec::from_iter(std::iter::from_fn(|| worker.controller.next(at)));
         let count = worker.socket.len().min(256);
         let has_packets = count == 256;
@@ -470,12 +547,13 @@ impl Model {
             };
             for request in requests {
                 let phone = &mut self.phones[request.phone];
-                if request.kind == Kind::Tile && began >= phone.pan.1 {
-                    phone.pan = (worker.controller.begin_pan(at, phone.phase), began + 0.25);
+                if phone.is_told != is_rationing {
+                    addressees.push(request.phone);
                 }
-                let class = match (request.kind, phone.pan.0) {
-                    (Kind::Payment, _) => Class::Payment,
-                    (Kind::Ride, _) => Class::Interactive,
+                let pan = (request.kind == Kind::Tile).then(|| worker.controller.pan(at, &mut phone.panner));
+                let class = match (request.kind, pan.flatten()) {
+                    (Kind::Payment, _) => Class::Keyed,
+                    (Kind::Ride, _) => Class::Interactive { has_window: phone.is_told },
                     (Kind::Tile, Some(pan)) => Class::Bulk { pan, bytes: 1 },
                     (Kind::Tile, None) => {
                         turns.push(Turn::Shed { request, interactive: false });
@@ -490,6 +568,11 @@ impl Model {
                 }
             }
         }
+        addressees.retain(|&phone| {
+            let phone = &mut self.phones[phone];
+            !phone.is_stubborn && std::mem::replace(&mut phone.is_told, is_rationing) != is_rationing
+        });
+        cost += addressees.len() as f64 * ANNOUNCEMENT;
         let hellos = worker.hellos.min((0.004 / (HANDSHAKE * slowness)).ceil() as usize);
         worker.hellos -= hellos;
         cost += hellos as f64 * HANDSHAKE;
@@ -500,24 +583,31 @@ impl Model {
         // Packets go on coming while it works.
         let ended = began + cost * slowness;
         let backlog = Backlog { has_packets, has_handshakes: worker.hellos > 0 };
-        worker.controller.end_round(self.epoch + Duration::from_secs_f64(ended), backlog);
-        let has_work = has_packets || worker.hellos > 0 || worker.controller.is_busy();
+        let end = self.epoch + Duration::from_secs_f64(ended);
+        worker.controller.end_round(end, backlog);
+        let has_work = has_packets || worker.hellos > 0 || worker.controller.due(end) == Some(end);
         worker.next_round = if has_work { ended + 1e-5 } else { ended.max(began + 0.002) };
-        if worker.controller.ration.is_some() {
+        if is_rationing {
             self.last_ration = began;
         }
         if index > 0 {
             self.worked[began as usize] += (ended - began) / 2.0;
         }
 
-        let mut acks = 0;
+        let mut acks = addressees.len();
+        for phone in addressees {
+            self.schedule(ended + ONE_WAY, 0.0, Event::Frame(phone, is_rationing));
+        }
         let mut refused = Vec::new();
         for turn in turns {
             match turn {
                 Turn::Start(request) => {
-                    acks += ACKS[usize::from(request.kind != Kind::Tile)];
-                    let warning =
-                        self.workers[index].controller.warning(at, self.phones[request.phone].phase);
+                    acks += match request.kind {
+                        Kind::Tile => ACKS[0],
+                        Kind::Ride if self.phones[request.phone].is_rationed => THRIFTY_ACKS,
+                        Kind::Ride | Kind::Payment => ACKS[1],
+                    };
+                    let warning = self.workers[index].controller.warning(at);
                     self.schedule(ended + ONE_WAY, 0.0, Event::Answer(request, warning));
                 }
                 Turn::Shed { request, .. } => refused.push(request),
@@ -573,17 +663,11 @@ impl Model {
             self.p99(&[Kind::Ride, Kind::Payment], calm..calm + 5.0),
             0.6,
         );
-        // Where every phone retries at once, turning tiles away takes a fifth of the time that serving them would. That
-        // can keep a fuller worker's tiles waiting for a minute. No ration helps, since none of them heeds one.
-        if plot.stubborn < 1.0 || plot.load < 0.65 {
-            at_most("tiles' p99 in the calm", self.p99(&[Kind::Tile], calm..calm + 5.0), 3.0);
-        }
-        if plot.stubborn < 1.0 {
-            at_most("the time of the last ration", self.last_ration, calm);
-        }
+        at_most("tiles' p99 in the calm", self.p99(&[Kind::Tile], calm..calm + 5.0), 3.0);
+        at_most("the time of the last ration", self.last_ration, calm);
 
         let settled = TROUBLE_BEGINS + 12.0..plot.ends;
-        if settled.end > settled.start + 5.0 && plot.stubborn == 0.0 && !plot.is_deep() {
+        if settled.end > settled.start + 5.0 && plot.stubborn == 0.0 {
             if self.p99(&[Kind::Tile], settled.clone()) > 5.0 {
                 let seconds = &self.worked[settled.start as usize..settled.end as usize];
                 let idle = 1.0 - seconds.iter().sum::<f64>() / seconds.len() as f64;
@@ -625,20 +709,18 @@ fn runs_of(is_wanted: impl Fn(&Plot) -> bool) -> impl Iterator<Item = Model> {
 }
 
 #[test]
-#[should_panic(expected = "known bug F2441")]
 fn payments_are_prompt_in_a_deep_overload() {
     for model in runs_of(|plot| plot.is_deep() && plot.stubborn == 0.0) {
         let wait = model.p99(&[Kind::Payment], TROUBLE_BEGINS + 12.0..model.plot.ends);
-        assert!(wait <= 1.5, "known bug F2441: {wait:.1} s in {:.2?}", model.plot);
+        assert!(wait <= 1.5, "{wait:.1} s in {:.2?}", model.plot);
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug F2442")]
 fn tiles_recover_when_every_phone_retries_at_once() {
     for model in runs_of(|plot| plot.stubborn == 1.0 && plot.load >= 0.65) {
         let calm = model.calm();
         let wait = model.p99(&[Kind::Tile], calm..calm + 5.0);
-        assert!(wait <= 3.0, "known bug F2442: {wait:.1} s in {:.2?}", model.plot);
+        assert!(wait <= 3.0, "{wait:.1} s in {:.2?}", model.plot);
     }
 }

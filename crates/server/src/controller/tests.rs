@@ -3,6 +3,7 @@ use super::*;
 const MS: Duration = Duration::from_millis(1);
 const BEHIND: Backlog = Backlog { has_packets: true, has_handshakes: false };
 const CAUGHT_UP: Backlog = Backlog { has_packets: false, has_handshakes: false };
+const INTERACTIVE: Class = Class::Interactive { has_window: true };
 
 /// A controller whose requests are numbers, and whose worker never rests.
 struct Bench {
@@ -17,8 +18,14 @@ impl Bench {
 
     /// Has `count` requests of a byte each wait, which all bear `name`.
     fn pan(&mut self, name: usize, count: usize) {
-        let pan = self.controller.bulk.begin_pan(self.now);
-        (0..count).for_each(|_| self.controller.join(self.now, Class::Bulk { pan, bytes: 1 }, name));
+        self.pan_of(&mut Panner::default(), name, count);
+    }
+
+    fn pan_of(&mut self, client: &mut Panner, name: usize, count: usize) {
+        for _ in 0..count {
+            let pan = self.controller.pan(self.now, client).unwrap();
+            self.controller.join(self.now, Class::Bulk { pan, bytes: 1 }, name);
+        }
     }
 
     /// A round that follows one which has left `backlog`.
@@ -34,10 +41,8 @@ impl Bench {
         (0..time.as_millis() / 10).flat_map(|_| self.round(backlog)).collect()
     }
 
-    /// Of 100 connections, how many are asked to hold their bulk requests back.
-    fn rationed(&self) -> usize {
-        let warnings = (0..100).map(|it| self.controller.warning(self.now, it as f32 / 100.0));
-        warnings.filter(|it| matches!(it, Some(Warning::Ration(_)))).count()
+    fn is_rationing(&self) -> bool {
+        self.controller.warning(self.now) == Some(Warning::Ration)
     }
 }
 
@@ -46,13 +51,13 @@ fn starts(names: &[(usize, usize)]) -> Vec<Turn<usize>> {
 }
 
 #[test]
-fn payments_start_first_then_interactive_requests_and_then_bulk_ones() {
+fn keyed_writes_start_first_then_interactive_requests_and_then_bulk_ones() {
     let mut bench = Bench::new(10_000);
     bench.pan(2, 1000);
-    (0..600).for_each(|_| bench.controller.join(bench.now, Class::Interactive, 1));
-    bench.controller.join(bench.now, Class::Payment, 0);
+    (0..600).for_each(|_| bench.controller.join(bench.now, INTERACTIVE, 1));
+    bench.controller.join(bench.now, Class::Keyed, 0);
     assert_eq!(bench.run(CAUGHT_UP, 200 * MS), starts(&[(0, 1), (1, 600), (2, 1000)]));
-    assert!(!bench.controller.is_busy());
+    assert_eq!(bench.controller.due(bench.now), None);
 }
 
 #[test]
@@ -79,8 +84,8 @@ fn a_ration_empties_no_line_but_the_deadline_and_the_budget_shed_the_oldest() {
     let mut bench = Bench::new(100);
     bench.pan(0, 40);
     bench.pan(1, 40);
-    assert_eq!(bench.run(BEHIND, DEADLINE - 100 * MS), []);
-    assert!(bench.rationed() > 90);
+    assert_eq!(bench.run(BEHIND, pans::DEADLINE - 100 * MS), []);
+    assert!(bench.is_rationing());
     let shed = |request| Vec::from_iter((0..40).map(|_| Turn::Shed { request, interactive: false }));
     bench.pan(2, 60);
     assert_eq!(bench.round(BEHIND), shed(0));
@@ -89,16 +94,77 @@ fn a_ration_empties_no_line_but_the_deadline_and_the_budget_shed_the_oldest() {
 }
 
 #[test]
-fn a_pan_is_refused_unread_only_out_of_its_turn_and_if_the_line_is_full() {
-    let taken = |bench: &mut Bench| {
-        (0..100).filter_map(|it| bench.controller.begin_pan(bench.now, it as f32 / 100.0)).count()
-    };
+fn a_pan_is_refused_unread_only_under_a_ration_and_if_the_line_is_full() {
+    let is_taken = |bench: &mut Bench| bench.controller.pan(bench.now, &mut Panner::default()).is_some();
     let (mut full, mut empty) = (Bench::new(100), Bench::new(100));
     full.pan(0, 100);
-    assert_eq!(taken(&mut full), 100);
+    assert!(is_taken(&mut full));
     full.run(BEHIND, 5000 * MS);
     empty.run(BEHIND, 5000 * MS);
-    assert_eq!([taken(&mut full), taken(&mut empty)], [2, 100]);
+    assert_eq!([is_taken(&mut full), is_taken(&mut empty)], [false, true]);
+}
+
+#[test]
+fn while_packets_are_late_every_keyed_write_starts_and_half_of_the_interactive_requests() {
+    let mut bench = Bench::new(100);
+    bench.run(BEHIND, 200 * MS);
+    for (class, name) in [(INTERACTIVE, 1), (Class::Keyed, 0)] {
+        for _ in 0..100 {
+            bench.controller.join(bench.now, class, name);
+            assert!(!bench.controller.try_start(class));
+        }
+    }
+    assert_eq!(bench.round(BEHIND), starts(&[(0, 100), (1, 50)]));
+}
+
+#[test]
+fn the_newest_interactive_request_starts_first_once_the_oldest_is_stale() {
+    for (wait, order) in [(1000, [0, 1]), (4000, [1, 0])] {
+        let mut bench = Bench::new(100);
+        bench.controller.join(bench.now, INTERACTIVE, 0);
+        bench.now += wait * MS;
+        bench.controller.join(bench.now, INTERACTIVE, 1);
+        assert_eq!(bench.round(CAUGHT_UP), order.map(Turn::Start));
+    }
+}
+
+#[test]
+fn downloads_take_turns_once_time_is_short_and_no_pan_starts_while_they_wait() {
+    let mut bench = Bench::new(10_000);
+    bench.run(CAUGHT_UP, 100 * MS);
+    assert!(!bench.controller.has_downloads_take_turns(bench.now));
+    bench.run(BEHIND, 50 * MS);
+    assert!(bench.controller.has_downloads_take_turns(bench.now));
+
+    (0..100).for_each(|connection| bench.controller.join_download(bench.now, connection));
+    bench.pan(0, 10);
+    bench.run(BEHIND, 50 * MS);
+    let mut sent = Vec::from_iter(bench.controller.downloads(BEHIND));
+    assert_eq!(sent.len(), LEAST_SENDS);
+    while sent.len() < 100 {
+        assert_eq!(bench.round(CAUGHT_UP), []);
+        sent.extend(bench.controller.downloads(CAUGHT_UP));
+    }
+    assert!(sent.into_iter().eq(0..100));
+    assert_eq!(bench.run(CAUGHT_UP, 2 * TURNS_FOR), starts(&[(0, 10)]));
+    assert!(!bench.controller.has_downloads_take_turns(bench.now));
+}
+
+#[test]
+fn scouts_in_a_long_line_start_at_a_pace_and_their_sequels_go_first() {
+    let mut bench = Bench::new(10_000);
+    let mut client = Panner::default();
+    bench.pan_of(&mut client, 1, 1);
+    (0..1000).for_each(|_| bench.pan(0, 1));
+    bench.now += 1100 * MS;
+    let turns = bench.run(CAUGHT_UP, 200 * MS);
+    assert!(turns[0] == Turn::Start(1) && (5..40).contains(&turns.len()), "{turns:?}");
+    assert!(bench.controller.due(bench.now - 10 * MS).is_some_and(|due| due > bench.now - 10 * MS));
+
+    bench.pan_of(&mut client, 2, 39);
+    assert!(bench.round(CAUGHT_UP).iter().filter(|turn| **turn == Turn::Start(2)).count() == 39);
+    bench.run(CAUGHT_UP, 4000 * MS);
+    assert_eq!(bench.controller.due(bench.now), None, "lone requests with no sequels soon get all the time");
 }
 
 #[test]
@@ -108,9 +174,9 @@ fn a_worker_that_is_merely_full_says_so_and_has_no_ration_and_no_strain() {
         bench.pan(0, 200);
         bench.round(CAUGHT_UP);
         bench.run(BEHIND, 90 * MS);
-        assert!(bench.rationed() == 0 && !bench.controller.is_strained());
+        assert!(!bench.is_rationing() && !bench.controller.is_strained());
     }
-    assert_eq!(bench.controller.warning(bench.now, 0.0), Some(Warning::Full));
+    assert_eq!(bench.controller.warning(bench.now), Some(Warning::Full));
     assert_eq!(bench.controller.load(bench.now), 1.0);
 }
 
@@ -119,36 +185,25 @@ fn a_pause_of_the_process_starts_no_ration() {
     let mut bench = Bench::new(100);
     bench.run(BEHIND, 50 * MS);
     bench.now += 60_000 * MS;
-    bench.run(BEHIND, 300 * MS);
-    assert_eq!(bench.rationed(), 0);
+    bench.run(BEHIND, 100 * MS);
+    assert!(!bench.is_rationing());
 }
 
 #[test]
-fn a_ration_takes_bulk_requests_step_by_step_before_any_interactive_one_and_ends_with_a_rest() {
-    let mut bench = Bench::new(100);
-    let mut steps = Vec::new();
-    while bench.controller.held_back_percent(bench.now) == 0 {
-        steps.push(bench.rationed());
-        bench.run(BEHIND, 100 * MS);
+fn a_ration_that_is_soon_needed_again_lasts_longer_but_only_while_the_worker_is_full() {
+    let mut ration = Ration::new();
+    let mut now = Instant::now();
+    let mut trials = Vec::new();
+    for is_full in [true, true, true, true, true, true, false] {
+        ration.review(now, Symptoms { delay: STRAINED, is_late: true, is_full });
+        let began = now;
+        while ration.is_on(now) {
+            now += 10 * MS;
+            ration.review(now, Symptoms { delay: MS, is_late: false, is_full });
+        }
+        trials.push((now - began).as_secs_f32().round());
     }
-    steps.dedup();
-    assert!(steps.is_sorted() && steps.len() > 10 && bench.rationed() == 98, "{steps:?}");
-    bench.run(BEHIND, 60_000 * MS);
-    assert!(bench.controller.held_back_percent(bench.now) < 95);
-
-    for _ in 0..300 {
-        bench.controller.end_round(bench.now + MS, CAUGHT_UP);
-        bench.now += 15 * MS;
-        bench.controller.begin_round(bench.now);
-    }
-    assert_eq!((bench.controller.warning(bench.now, 0.0), bench.rationed()), (None, 0));
-}
-
-#[test]
-fn a_storm_of_handshakes_holds_back_no_interactive_request() {
-    let mut bench = Bench::new(100);
-    bench.run(Backlog { has_handshakes: true, ..BEHIND }, 8000 * MS);
-    assert_eq!((bench.rationed(), bench.controller.held_back_percent(bench.now)), (98, 0));
+    assert_eq!(trials, [1.0, 2.0, 4.0, 8.0, 16.0, 16.0, 1.0]);
 }
 
 #[test]
@@ -156,10 +211,10 @@ fn a_ration_ends_though_no_round_follows() {
     let mut bench = Bench::new(100);
     bench.run(BEHIND, 10_000 * MS);
     bench.controller.end_round(bench.now, CAUGHT_UP);
-    bench.now += LONG_REST;
-    assert_eq!(bench.rationed(), 0);
+    bench.now += 1000 * MS;
+    assert!(!bench.is_rationing());
     bench.controller.begin_round(bench.now);
-    assert_eq!(bench.rationed(), 0);
+    assert!(!bench.is_rationing());
 }
 
 #[test]

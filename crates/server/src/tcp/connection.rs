@@ -16,6 +16,7 @@ use http::{Request, Response};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
+use larkwire_runtime::shedding::GUESS;
 use larkwire_runtime::{Body, BoxError, driver, order, semantics};
 use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
@@ -84,10 +85,12 @@ pin_project_lite::pin_project! {
     }
 }
 
-/// Siblings may come on other connections, so any read with no priority is taken for one of a burst.
+/// Siblings may come on other connections, so any read with no priority is taken for one of a burst, unless its client has
+/// made a guess.
 fn profile(request: &Request<Body>) -> Profile {
     let profile = semantics::profile(request.method(), request.headers());
-    if profile.is_read() { profile.or_bulk() } else { profile }
+    let is_bulk = request.headers().get(GUESS).map_or(profile.is_read(), |guess| guess == "bulk");
+    if is_bulk { profile.or_bulk() } else { profile }
 }
 
 impl<S> TcpConnection<S> {
@@ -112,7 +115,8 @@ impl<S> TcpConnection<S> {
             + uri.path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
         let profile = profile(request);
-        let admitted = self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile);
+        let admitted =
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, profile, false);
         self.member.on_request(admitted.is_some().into());
         self.report_breach();
         let (hold, class) = admitted?;
@@ -151,6 +155,9 @@ impl<S> TcpConnection<S> {
             }
             let allowance = Allowance::new(&admission.hold, profile(&request), None);
             request.extensions_mut().insert(allowance);
+            if request.headers().contains_key(GUESS) {
+                semantics::remove_in_order(request.headers_mut(), |name| name == GUESS);
+            }
             heads::join_cookies(request.headers_mut())?;
             let mut service = self.front.service.clone();
             let call = pin!(async {
@@ -174,6 +181,13 @@ impl<S> TcpConnection<S> {
         self.limits
             .max_silence
             .set(Duration::from_secs(self.member.account.max_silence.load(Relaxed).into()));
+        // Another client may be a cache, which would repeat the warning. And on an error it would mark a refusal.
+        if self.software != Software::Other
+            && response.status().as_u16() < 400
+            && let Some(warning) = self.front.resources.warning()
+        {
+            response.headers_mut().insert(warning, HeaderValue::from_static("?1"));
+        }
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
     }

@@ -157,6 +157,14 @@ impl Outgoing {
         }
     }
 
+    /// At a full edge, the first three of each burst would otherwise take the time of interactive requests.
+    async fn await_siblings(&mut self) {
+        if let Some(until) = self.route.may_lead_until(self.log.accepted(), &self.head) {
+            tokio::time::sleep_until(until).await;
+            self.join_burst();
+        }
+    }
+
     /// `link` has served the request. If a detour led to it, it becomes the main one.
     pub(super) fn keep_detour(&mut self, link: &Link) {
         if let Some(detour) = self.detour.take() {
@@ -170,6 +178,9 @@ impl Outgoing {
         oversight::check(self.options.check_peer.as_ref(), peer, plan.deadline)
             .await
             .map_err(Failure::lasting)?;
+        if self.options.controls.guess == Some(Guess::Interactive) && link.sends_scouts() {
+            Box::pin(self.await_siblings()).await;
+        }
         if self.handle.is_some() {
             Box::pin(self.fit_handle(link, plan)).await?;
         }
@@ -199,7 +210,7 @@ impl Outgoing {
         head: Arc<Parts>,
         body: Body,
         early: Option<EarlyRequest>,
-        Plan { deadline, ask, .. }: Plan,
+        Plan { deadline, .. }: Plan,
     ) -> Exchange {
         if self.route.context.tcp.is_some() && head.method == Method::GET && body.is_end_stream() {
             link.on_read(&self.head);
@@ -214,7 +225,7 @@ impl Outgoing {
         Box::pin(async move {
             let mut response = match early {
                 Some(early) => Box::pin(link.see_out(early, &head, &controls, timeouts)).await?,
-                None => link.send(&head, &controls, profile, ask, body, timeouts).await?,
+                None => link.send(&head, &controls, profile, body, timeouts).await?,
             };
             untimed::lift_limit(&mut response);
             Ok(response)

@@ -7,7 +7,6 @@ use http::{Request, Response, StatusCode, Uri};
 use super::failure::{Failure, edge_error};
 use crate::client::announcement::{Announcement, LastReading};
 use crate::client::link::Link;
-use crate::client::overload::Ask;
 use crate::client::peer_kind::PeerKind;
 use crate::client::prepared::Prepared;
 use crate::controls::Controls;
@@ -174,7 +173,7 @@ impl Question {
         head.uri = self.uri;
         head.headers.insert(payment::QUERY, Query::Stamp.into());
         let profile = crate::semantics::profile(&head.method, &head.headers);
-        let answer = link.send(&head, &Controls::default(), profile, Ask::First, body, self.timeouts).await;
+        let answer = link.send(&head, &Controls::default(), profile, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
         if Verdict::from_headers(answer.headers()).is_some() {
             return Err(Failure::of_question(answer).await);

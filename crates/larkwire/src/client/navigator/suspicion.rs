@@ -18,6 +18,8 @@ use crate::probe::Load;
 
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
+/// The same if its edge has named a ration. That may be silent only because all of its clients ping it.
+const BUSY_PING_INTERVAL: Duration = Duration::from_secs(2);
 /// The gap after the first ping. The first few are close, to outlast a run of lost packets.
 const FIRST_PING_GAP: Duration = Duration::from_millis(2);
 /// Gaps double up to this, or to a quarter of the suspicion's age, and at most to [`PING_INTERVAL`].
@@ -202,8 +204,14 @@ impl Suspicion {
         if burst.pings == UNANSWERED_PINGS {
             burst.pinged_at = Some(board.now);
         }
-        burst.next_ping =
-            board.now + if is_offline { self.search.slowed(board, PING_INTERVAL) } else { burst.gap };
+        let gap = if is_offline {
+            self.search.slowed(board, PING_INTERVAL)
+        } else if burst.pings >= UNANSWERED_PINGS && board.vitals(self.link).hearing.is_busy {
+            BUSY_PING_INTERVAL
+        } else {
+            burst.gap
+        };
+        burst.next_ping = board.now + gap;
         board.wake(burst.next_ping);
         burst.gap = (burst.gap * 2).min(((board.now - self.began) / 4).clamp(EARLY_PING_GAP, PING_INTERVAL));
     }

@@ -176,6 +176,7 @@ fn healthy(now: Instant) -> Vitals {
         longest_stall: Duration::ZERO,
         is_erratic: false,
         is_busy: false,
+        is_full: false,
     };
     Vitals {
         hearing,

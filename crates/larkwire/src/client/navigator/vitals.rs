@@ -7,6 +7,8 @@ use crate::directory::Edition;
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
 const ANSWER_SLACK: Duration = Duration::from_millis(45);
+/// The same at a full edge, whose rounds are longer. A suspicion would send it dozens of pings, and lengthen them further.
+const FULL_ANSWER_SLACK: Duration = Duration::from_millis(250);
 /// Stalls up to this are taken for runs of loss.
 const LONGEST_RUN_OF_LOSS: Duration = Duration::from_millis(700);
 /// A quarter of the rest adds to the slack, up to this, as a radio that stalls is late at other times too.
@@ -62,8 +64,10 @@ pub(in crate::client) struct Hearing {
     pub(in crate::client) longest_stall: Duration,
     /// The path has of late kept packets for long, and then delivered them.
     pub(in crate::client) is_erratic: bool,
-    /// The edge has warned that it is overloaded.
+    /// The edge has named a ration.
     pub(in crate::client) is_busy: bool,
+    /// It has said that it is full.
+    pub(in crate::client) is_full: bool,
 }
 
 /// Counts since a QUIC link began.
@@ -114,7 +118,8 @@ impl Hearing {
             return self.rtt + QUEUED_ANSWER_SLACK;
         }
         let stall_slack = self.longest_stall.saturating_sub(LONGEST_RUN_OF_LOSS) / 4;
-        self.rtt + ANSWER_SLACK + stall_slack.min(MOST_STALL_SLACK)
+        let slack = if self.is_full { FULL_ANSWER_SLACK } else { ANSWER_SLACK };
+        self.rtt + slack + stall_slack.min(MOST_STALL_SLACK)
     }
 
     pub(super) fn is_prone_to_stalls(&self) -> bool {

@@ -16,7 +16,6 @@ use tokio::time::{Instant, timeout};
 use crate::client::context::Context;
 use crate::client::link::Link;
 use crate::client::navigator::{Direction, Measurement};
-use crate::client::overload::Ask;
 use crate::controls::Controls;
 use crate::payment::{self, Query};
 use crate::{Body, Timeouts};
@@ -92,5 +91,5 @@ async fn pad(context: &Context, link: &Link, direction: Direction, bytes: &Atomi
 async fn send(link: &Link, query: Builder) -> Option<Response<Body>> {
     let (head, ()) = query.body(()).ok()?.into_parts();
     let profile = crate::semantics::profile(&head.method, &head.headers);
-    link.send(&head, &Controls::default(), profile, Ask::First, Body::empty(), Timeouts::default()).await.ok()
+    link.send(&head, &Controls::default(), profile, Body::empty(), Timeouts::default()).await.ok()
 }

@@ -192,6 +192,12 @@ impl Route {
         self.classifier.lock().has_led_a_burst(made.into_std(), method, path)
     }
 
+    /// Until when it may yet turn out so, if that is likely.
+    pub(super) fn may_lead_until(&self, made: Instant, head: &Parts) -> Option<Instant> {
+        let (method, path) = (head.method.as_str().as_bytes(), head.uri.path().as_bytes());
+        self.classifier.lock().may_lead_until(made.into_std(), method, path).map(Instant::from_std)
+    }
+
     /// Waits for a link that takes requests.
     pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
         self.start_driver();

@@ -142,6 +142,10 @@ impl Tcp {
     ) -> Result<Response<Body>, Error> {
         state_length(&mut request)?;
         let is_edge = self.kind == PeerKind::Edge;
+        if is_edge && let Some(guess) = controls.guess {
+            let guess = if guess == larkwire_h3::Guess::Bulk { "bulk" } else { "interactive" };
+            request.headers_mut().insert(crate::shedding::GUESS, http::HeaderValue::from_static(guess));
+        }
         // By default a gRPC server ends the connection at the third ping between two messages.
         if !is_edge && semantics::is_grpc(request.headers()) {
             self.dialer.liveness.stop_pinging();

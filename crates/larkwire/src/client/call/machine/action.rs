@@ -4,7 +4,6 @@ use tokio::time::Instant;
 
 use super::event::AttemptId;
 use crate::Outcome;
-use crate::client::overload::Ask;
 use crate::client::route::Caution;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,7 +23,6 @@ pub(in crate::client) struct Plan {
     pub(in crate::client) deadline: Instant,
     pub(in crate::client) caution: Caution,
     pub(in crate::client) may_change: MayChange,
-    pub(in crate::client) ask: Ask,
 }
 
 /// How much of a payment's handle may be fitted to the ledger that it is about to meet.

@@ -27,7 +27,6 @@ use self::pace::Pace;
 pub(in crate::client) use self::remedy::{LinkState, Remedy};
 pub(in crate::client) use self::ruling::{Ruling, Slots, retry_after};
 use self::verdicts::{Judgement, Worth};
-use crate::client::overload::Ask;
 use crate::client::route::Caution;
 use crate::client::shed::{LONGEST_PAUSE, Refusal};
 use crate::client::upload::Replay;
@@ -238,8 +237,7 @@ impl Machine {
             Kind::Payment(_) if may_change == MayChange::Nothing => Caution::Write,
             Kind::Payment(_) | Kind::Write { .. } => Caution::OnlyOnce,
         };
-        let ask = if self.was_refused { Ask::Again } else { Ask::First };
-        Plan { deadline: self.deadline, caution, may_change, ask }
+        Plan { deadline: self.deadline, caution, may_change }
     }
 
     fn protection(&self) -> Protection {
