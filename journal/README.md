@@ -219,6 +219,8 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 
 | Entry | Question |
 | --- | --- |
+| [light-phones](light-phones.md) | How can 32 cores drive 30,000 phones and their edge? |
+| [one-edge-at-its-target](one-edge-at-its-target.md) | What do 30,000 phones cost one edge, for an hour, and what does a zone's loss cost at peak? |
 | [where-the-time-goes](where-the-time-goes.md) | On 400 machines, what do the edges spend their time on, and why are the last ones last? |
 | [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
 | [baseline](baseline.md) | What are later versions measured against? |

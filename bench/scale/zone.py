@@ -25,6 +25,8 @@ from table import row
 
 CLUSTER = Path(__file__).resolve().parents[2] / "crates/ledger/cluster/cluster"
 CALM_S, DRIVERS_RAMP_S, LOSS_S = 20, 15, 20
+# The drivers and the watch on the ledger end before the fleet does.
+LEAST_AFTER_S = 30
 # A claim that is listed at this age is no payment that is merely under way.
 LEFT_AGE_S = 2
 STEP_S = 10
@@ -70,8 +72,8 @@ def offers(out: Path) -> str:
     return f"{len(waits)} offers, {lost} lost: p99 {waits[len(waits) * 99 // 100]:.2f} s, longest {waits[-1]:.2f} s."
 
 
-def sightings(out: Path) -> Iterator[tuple[int, dict[str, Any]]]:
-    """Each request of the crowd, with its phone."""
+def sightings(out: Path) -> Iterator[tuple[int, dict[str, Any], bool]]:
+    """Each request of the crowd, with its phone and whether it was answered."""
     for path in out.glob("crowd*.jsonl"):
         phones = {}
         with path.open() as lines:
@@ -81,28 +83,30 @@ def sightings(out: Path) -> Iterator[tuple[int, dict[str, Any]]]:
                 elif ended := event.get("ended"):
                     phone = phones.pop(ended["id"])
                     if "to" in ended.get("seen", {}):
-                        yield phone, ended["seen"]
+                        yield phone, ended["seen"], "response" in ended["outcome"]
 
 
 def course(out: Path, struck: float) -> None:
-    """Where the phones were, and what their small requests waited for."""
+    """Where the phones were, and how long their answered small requests waited."""
     world = json.loads((out / "map.json").read_text())
     cities = {edge["address"]: edge["city"] for edge in world["edges"]}
     at_edge: dict[int, Counter[str]] = {}
     at_home: Counter[int] = Counter()
     waits: dict[int, list[int]] = {}
-    for phone, seen in sightings(out):
+    for phone, seen, is_answered in sightings(out):
         step = int((seen["due_ms"] / 1000 - struck) // STEP_S)
         at_edge.setdefault(step, Counter())[seen["to"]] += 1
         at_home[step] += cities[seen["to"]] == phone % len(world["cities"])
-        if seen["class"] in ("ride", "payment"):
+        # A write with no key that the lost edge may have run ends as unknown. The drill counts those.
+        if seen["class"] in ("ride", "payment") and is_answered:
             waits.setdefault(step, []).append(seen["wait_ms"])
     row("Seconds from the loss", "Small p99, ms", "In their own city, %", "Requests a second at each edge")
     for step in sorted(waits)[:-1]:
         if -2 <= step < 6 or step > 0 and step % 3 == 0:
             small, counts = sorted(waits[step]), at_edge[step]
             home = f"{100 * at_home[step] / counts.total():.1f}"
-            row(step * STEP_S, small[len(small) * 99 // 100], home, " ".join(str(counts[it] // STEP_S) for it in cities))
+            rates = " ".join(str(counts[edge] // STEP_S) for edge in cities)
+            row(step * STEP_S, small[len(small) * 99 // 100], home, rates)
 
 
 def main() -> None:
@@ -122,10 +126,20 @@ def main() -> None:
         mailbox = start(stack, args.offers, "mailbox", "127.0.0.1:0", stdout=subprocess.PIPE)
         assert mailbox.stdout
         flags = {
-            **{"out": out, "cluster": CLUSTER, "mailbox": f"h2c://{mailbox.stdout.readline().split()[-1]}"},
-            **{"regions": 2, "shards": 1, "cities": 2, "edges-per-city": 3, "acts": "lose-zone", "seed": args.seed},
-            **{"phones": args.phones, "phones-per-process": 500, "warm-up-seconds": 40, "act-seconds": LOSS_S},
-            **{"rest-seconds": 5, "last-rest-seconds": args.after},
+            "out": out,
+            "cluster": CLUSTER,
+            "mailbox": f"h2c://{mailbox.stdout.readline().split()[-1]}",
+            "regions": 2,
+            "shards": 1,
+            "cities": 2,
+            "edges-per-city": 3,
+            "phones": args.phones,
+            "phones-per-process": 500,
+            "seed": args.seed,
+            "acts": "lose-zone",
+            "warm-up-seconds": 40,
+            "act-seconds": LOSS_S,
+            "last-rest-seconds": max(args.after, LEAST_AFTER_S),
         }
         words = (f"--{name}={value}" for name, value in flags.items())
         drill = start(stack, args.larkwire, "drill", "--settle", *words, *more, stderr=subprocess.PIPE)
