@@ -5,9 +5,11 @@
   storm  Cold phones all launch within two seconds.
   trips  One edge carries whole trips of an app that marks no request, and is stalled for 1.5 s.
   flood  One edge is offered several times its peak.
+  origin One edge has a fast backend, and then one that takes 1 s for everything.
 
-Builds run side by side, each on its own part of the CPUs that this is started on. Every answer is checked. Loads are found
-by measuring each build. On few cores, --slowdown gives each worker a part of a core, so that fewer phones fill it.
+Builds run side by side, each on its own part of the CPUs that this is started on. All have the first one's backend.
+Every answer is checked. Loads are found by measuring each build.
+On few cores, --slowdown gives each worker a part of a core, so that fewer phones fill it.
 """
 
 import argparse
@@ -86,6 +88,13 @@ class Run:
         last = max((second for second in seconds if not self.is_calm(second)), default=seconds.start - 1)
         return "never" if last == seconds[-1] else str(last + 1 - seconds.start)
 
+    def were_phones_late(self) -> bool:
+        return bool(self.report["counters"].get("requests_started_late", 0) * 100 > self.report["requests"])
+
+    def share_within(self, kinds: tuple[str, ...], seconds: range, limit: float) -> str:
+        waits = self.of(kinds, seconds) or [float("nan")]
+        return f"{sum(wait <= limit for wait in waits) / len(waits):.0%}"
+
     def course(self) -> list[list[object]]:
         rows: list[list[object]] = [["s", "small p99", "payments", "tiles", "failed", "answers", "CPU", "held back"]]
         for second, (cpu, gauges) in enumerate(zip(self.cpu, self.gauges, strict=True)):
@@ -108,12 +117,13 @@ class Site:
     seats: list[Cpus] = field(default_factory=list)
     edges: list[Server] = field(default_factory=list)
 
-    def open(self, cpus: Cpus, edges: int, workers: int) -> None:
+    def open(self, cpus: Cpus, edges: int, workers: int, delay_ms: int) -> None:
         own, self.rest = cpus.set_aside(-(-edges // self.args.slowdown) * workers)
         self.workers = workers
         groups = [Cpus(own.cores[at : at + workers]) for at in range(0, len(own), workers)]
         self.seats = [group for group in groups for _ in range(self.args.slowdown)]
-        self.backend = self.serve(self.rest, self.build.edge, "backend", "--threads", 1 + workers, "--listen", ANY_PORT)
+        flags = "--threads", 1 + workers, "--listen", ANY_PORT, *(["--delay-ms", delay_ms] if delay_ms else [])
+        self.backend = self.serve(self.rest, self.args.build[0].edge, "backend", *flags)
         self.edges = [self.start_edge(index, lasting_address()) for index in range(edges)]
         for seat in self.seats[edges:]:
             self.occupy(seat)
@@ -214,10 +224,10 @@ class Bench:
     identity: Identity
 
     @contextlib.contextmanager
-    def site(self, build: Build, cpus: Cpus, edges: int = 1, workers: int = 1) -> Iterator[Site]:
+    def site(self, build: Build, cpus: Cpus, edges: int = 1, workers: int = 1, delay_ms: int = 0) -> Iterator[Site]:
         with tempfile.TemporaryDirectory(dir=self.scratch) as folder, contextlib.ExitStack() as running:
             site = Site(build, self.args, Path(folder), self.identity, running)
-            site.open(cpus, edges, workers)
+            site.open(cpus, edges, workers, delay_ms)
             yield site
 
     def side_by_side(self, trial: Callable[[Cpus, Build], tuple[list[object], Run | None]]) -> None:
@@ -225,7 +235,7 @@ class Bench:
         for build, (cells, run) in zip(
             builds, cpus.side_by_side(len(cpus.cores) // len(builds), trial, builds), strict=True
         ):
-            row(build.name, *cells, *(["the phones were short of CPU"] if run and run.report["notes"] else []))
+            row(build.name, *cells, *(["the phones were short of CPU"] if run and run.were_phones_late() else []))
             if run and self.args.seconds_to:
                 with self.args.seconds_to.open("a") as file:
                     print(f"\n{build.name}: {cells[0]}\n", file=file)
@@ -384,9 +394,7 @@ def flood(bench: Bench) -> None:
         cells: list[object] = [f"{times:g} times {peak:.0f}", f"{run.answers(settled) / peak:.0%}"]
         cells += ["/".join(f"{run.p99(('payment',), it):.2f}" for it in (onset, settled))]
         cells += [run.failed(("payment",), range(settled.stop))]
-        for kinds in (("ride",), ("tile",)):
-            waits = run.of(kinds, settled) or [float("nan")]
-            cells += [f"{sum(wait <= CALM_TILE_S for wait in waits) / len(waits):.0%}"]
+        cells += [run.share_within(kinds, settled, CALM_TILE_S) for kinds in (("ride",), ("tile",))]
         return [*cells, f"{statistics.mean(run.cpu[settled.start :]):.0%}", run.resident_mib], run
 
     served = "rides answered in 3 s", "tiles"
@@ -397,26 +405,46 @@ def flood(bench: Bench) -> None:
 
 
 def trips(bench: Bench) -> None:
-    args, launch, later = bench.args, range(20), range(25, 50)
+    args, steady, later = bench.args, range(10, 30), range(35, 50)
 
     def trial(cpus: Cpus, build: Build, count: int) -> tuple[list[object], Run]:
         with bench.site(build, cpus) as site:
-            phones = site.phones(count, later.stop, "--kind", "trips", "--apps", "rides", "--timeout", 20)
+            # No stay begins in a workload's last seconds.
+            phones = site.phones(count, later.stop + 10, "--kind", "trips", "--apps", args.apps, "--timeout", 20)
             start = site.began(phones)
-            staller = threading.Timer(start + launch.stop - time.time(), stall, [site.edges])
+            staller = threading.Timer(start + steady.stop - time.time(), stall, [site.edges])
             staller.start()
             run = site.watch(phones, later.stop, site.edges, start)
             staller.join()
-        p99s = ("/".join(f"{run.p99(kinds, it):.2f}" for it in (launch, later)) for kinds in (SMALL, ("tile",)))
-        cpu = "/".join(f"{statistics.mean(run.cpu[it.start : it.stop]):.0%}" for it in (launch, later))
-        return [f"{count} phones", *p99s, cpu, run.report["failed"], run.report["counters"].get("retries")], run
+        p99s = ("/".join(f"{run.p99(kinds, it):.2f}" for it in (steady, later)) for kinds in (SMALL, ("tile",)))
+        offered = len(run.of((*SMALL, "tile"), steady)) / len(steady)
+        load = f"{count} phones, {offered:.0f} a second"
+        served = f"{run.answers(steady) / offered:.0%}", run.share_within(("tile",), steady, CALM_TILE_S)
+        cpu = f"{statistics.mean(run.cpu[steady.start : steady.stop]):.0%}"
+        return [load, *p99s, *served, cpu, run.failed(SMALL, range(later.stop)), run.resident_mib], run
 
-    row("build", "load", "small p99: first 20 s/from 5 s after the stall", "tiles' p99", "CPU", "failed", "retries")
-    for _ in range(args.runs):
-        bench.side_by_side(lambda cpus, build: trial(cpus, build, args.phones or 2000 // args.slowdown))
+    p99s = "small p99: before the stall/from 5 s after it", "tiles' p99"
+    row("build", "load", *p99s, "answered", "tiles answered in 3 s", "CPU", "failed small", "MiB")
+    for count, _ in itertools.product(args.trip_phones, range(args.runs)):
+        bench.side_by_side(lambda cpus, build: trial(cpus, build, count // args.slowdown))  # noqa: B023
 
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (loss, storm, trips, flood)}
+def origin(bench: Bench) -> None:
+    args, seconds = bench.args, range(10)
+
+    def trial(cpus: Cpus, build: Build, delay_ms: int) -> tuple[list[object], Run]:
+        with bench.site(build, cpus, delay_ms=delay_ms) as site:
+            phones = site.phones(args.phones or 450 // args.slowdown, seconds.stop)
+            run = site.watch(phones, seconds.stop, site.edges, site.began(phones))
+        p99s = (f"{run.p99(kinds, seconds):.2f}" for kinds in (SMALL, ("tile",)))
+        return [f"{delay_ms} ms", *p99s, run.report["failed"], run.report["counters"].get("retries")], run
+
+    row("build", "the origin takes", "small p99", "tiles' p99", "failed", "retries")
+    for delay_ms, _ in itertools.product((0, 1000), range(args.runs)):
+        bench.side_by_side(lambda cpus, build: trial(cpus, build, delay_ms))  # noqa: B023
+
+
+SCENARIOS = {scenario.__name__: scenario for scenario in (loss, storm, trips, flood, origin)}
 
 
 def build(text: str) -> Build:
@@ -435,7 +463,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--slowdown", type=int, default=1, metavar="N", help="give each worker 1/N of a core")
     parser.add_argument("--no-priority", action="store_true", help="the app marks no request")
-    parser.add_argument("--phones", type=int, help="loss, storm, trips: in place of the measured or usual number")
+    parser.add_argument("--phones", type=int, help="loss, storm, origin: in place of the measured or usual number")
     faults = ["kill", "freeze", "kill+stall", "freeze+stall"]
     parser.add_argument(
         "--faults", nargs="+", choices=faults, default=faults, help="a stall stops the survivors for 1.5 s"
@@ -448,6 +476,8 @@ def main() -> None:
     parser.add_argument(
         "--stock", type=Path, metavar="PROGRAM", help="storm: bench's `compare`, for a third party's phones"
     )
+    parser.add_argument("--trip-phones", type=int, nargs="+", default=[3800], metavar="N", help="trips: how many")
+    parser.add_argument("--apps", default="rides", help="trips: as for `larkwire fleet`")
     parser.add_argument("--times", type=float, nargs="+", default=[3, 10], help="flood: multiples of the peak")
     parser.add_argument("--peak", type=float, help="flood: answers a second, in place of the measured peak")
     args = parser.parse_args()

@@ -49,6 +49,9 @@ pub(crate) struct Args {
     /// How long a request with an idempotency key takes
     #[arg(long, value_name = "MS", default_value_t = 0)]
     payment_ms: u32,
+    /// How long every request waits first, as at a distant origin
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    delay_ms: u32,
     /// How many threads serve [default: one a core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -68,7 +71,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let listener =
             backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let history = args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
-        let mut backend = Backend::new(workload, history).with_payment_time(payment_time);
+        let mut backend = Backend::new(workload, history)
+            .with_payment_time(payment_time)
+            .with_delay(Duration::from_millis(args.delay_ms.into()));
         if !args.plain {
             let shared = args.attempts.as_deref().map(Attempts::shared).transpose()?;
             backend = backend.with_attempts(shared.unwrap_or_default());

@@ -64,6 +64,7 @@ pub struct Backend {
     workload: Option<Workload>,
     history: Option<history::Writer>,
     payment_time: Duration,
+    delay: Duration,
     attempts: Option<Attempts>,
     refusing: AtomicBool,
     /// Those that have no row among the attempts.
@@ -84,6 +85,7 @@ impl Backend {
             workload,
             history,
             payment_time: Duration::ZERO,
+            delay: Duration::ZERO,
             attempts: None,
             refusing: false.into(),
             executions: Mutex::default(),
@@ -94,6 +96,12 @@ impl Backend {
     #[must_use]
     pub fn with_payment_time(self, payment_time: Duration) -> Self {
         Self { payment_time, ..self }
+    }
+
+    /// Has every request, probes included, wait this long first, as at a distant origin.
+    #[must_use]
+    pub fn with_delay(self, delay: Duration) -> Self {
+        Self { delay, ..self }
     }
 
     /// Has it keep a row for each attempt that an edge names, and answer at [`SETTLE_PATH`].
@@ -131,6 +139,9 @@ impl Backend {
                 .body(Content { rest: executions.into(), hides_length: false })?);
         }
 
+        if !self.delay.is_zero() {
+            sleep(self.delay).await;
+        }
         if self.refusing.load(Relaxed) {
             return Ok(empty(StatusCode::SERVICE_UNAVAILABLE));
         }
